@@ -21,7 +21,7 @@ Whoever adds a message should add its row.
 | `End` that aborts | pledged for [every server that may have prepared elsewhere](bugs/set-back-host-undoes-an-unread-offer.md) |
 | `Prepare` for a server of the birth host | not pledged, so the server may prepare in both histories. One that does so elsewhere must not commit one name twice. In PostgreSQL the row of each commit has its gid as a primary key |
 | `Begun`, `Returned`, `Attached`, `Scanned`, `Forced` | their process goes back with the host, but see the next row. An owner may do its work again, and hears of an id what the history that was logged has made of it |
-| `Issued`, and a request with a token | a token is good only in a history that has issued it, and [what its issuer reads afterwards](bugs/set-back-issuer-forgets-what-it-sent.md) is pledged. **Open** for [a server that pledges none of its own locks](bugs/set-back-handler-sends-what-it-read-unpledged.md) |
+| `Issued`, and a request with a token | a token is good only in a history that has issued it, and [its request is complete before it](bugs/set-back-handler-sends-what-it-read-unpledged.md) |
 
 This is by reading. It found [the dropped call](bugs/set-back-host-drops-a-call-that-had-left.md), [the voided vote](bugs/set-back-host-undoes-a-voided-vote.md), [the brief](bugs/set-back-host-forgets-a-brief.md) and the last row.
 

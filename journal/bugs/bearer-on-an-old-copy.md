@@ -22,3 +22,6 @@ After a restart in the fleet, such a reply or answer waits once for the force th
 
 ## An independent check
 Its story fails without the fix. By reading, an issuer on the old copy sends its voucher with the call, and a stateless proxy there is called before its bearer, which is validated. Nothing was found.
+
+## Since then
+A request is now [complete before it gets its token](set-back-handler-sends-what-it-read-unpledged.md). Briefs, `pledge_lock` and the pledges beside a token are gone, and their tests were restated.

@@ -20,3 +20,6 @@ One more force, at the bearer's host, whenever an issuer is shown something new 
 
 ## An independent check
 Its story fails without the fix. A request whose token has yet to be redeemed gets no brief, and so [its issuer could still forget a voucher](set-back-issuer-forgets-what-it-sent.md), which is fixed.
+
+## Since then
+A request is now [complete before it gets its token](set-back-handler-sends-what-it-read-unpledged.md). Briefs, `pledge_lock` and the pledges beside a token are gone, and their tests were restated.

@@ -30,3 +30,6 @@ So the writer commits only if it is served, as it is without the fix. New are `n
 ## An independent check
 Only by reading, and only the core's part. A return to before the token, to between the token and a read, and to while a reply is held were traced, for an owner and a handler, and none shows a mix.
 The issuer also takes a secret in its undated form, but no token shows that. The stores of the SDKs were not read.
+
+## Since then
+A request is now [complete before it gets its token](set-back-handler-sends-what-it-read-unpledged.md). Briefs, `pledge_lock` and the pledges beside a token are gone, and their tests were restated.

@@ -27,3 +27,6 @@ used to reach, has `nor_if_the_writer_has_called_by_a_token`.
 
 ## An independent check
 Stories with the bearer's host replaced [still showed a mix](bearer-on-an-old-copy.md), which is fixed. By reading, a brief cannot overtake its call, a lost one is repeated since its branch then stands still, and a token that is redeemed late gets the vouchers of that moment.
+
+## Since then
+A request is now [complete before it gets its token](set-back-handler-sends-what-it-read-unpledged.md). Briefs, `pledge_lock` and the pledges beside a token are gone, and their tests were restated.

@@ -215,18 +215,3 @@ async def test_an_abort_is_pledged_first_unless_the_server_prepares_only_when_as
         assert await gate.ends.get() == (tx.id, False)
         status = await asyncio.to_thread(cluster.status, 0)
         assert status.counters["pledges"] == (0 if is_declared else 1)
-
-
-@pytest.mark.anyio
-async def test_a_lock_is_pledged_only_while_its_handler_has_a_token_out(cluster: Cluster) -> None:
-    async def read(access: store.Access, request: bytes) -> bytes:
-        if request == b"with a token":
-            await access.tx.carry(lambda _: access.get("a"), lambda _: None)
-        return await access.get("b") or b""
-
-    async with storing(cluster, 0, "reader", read), AsyncHost(cluster.socket(0)) as host:
-        for request, pledges in [("without", 0), ("with a token", 1)]:
-            async with host.transaction() as tx:
-                await tx.call(0, "reader", request)
-                status = await asyncio.to_thread(cluster.status, 0)
-                assert status.counters["pledges"] == pledges

@@ -116,9 +116,7 @@ impl Outbox {
             Message::Fence(_) | Message::Fenced(_) | Message::AskLogged(_) | Message::Logged(_) => {
                 "messages_fencing"
             }
-            Message::Vouch(_) | Message::Vouched(_) | Message::Brief(_) | Message::Briefed(_) => {
-                "messages_vouchers"
-            }
+            Message::Vouch(_) | Message::Vouched(_) => "messages_vouchers",
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
             Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
             Message::Replica(_) => "messages_replicas",

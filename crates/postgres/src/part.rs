@@ -137,14 +137,6 @@ impl Part {
         lock(&self.state).doom.clone().map_or(Ok(()), Err)
     }
 
-    /// A statement has taken effect, and its handler has yet to hear of that. So to give up here aborts too.
-    pub async fn pledge_locks(&self, call: &Caller) -> Result<(), Abort> {
-        let abandoned = Abandoned(self);
-        let pledged = call.pledge_lock().await;
-        std::mem::forget(abandoned);
-        pledged.map_err(|error| self.fail(Abort::new(Reason::Failure, error.to_string())))
-    }
-
     /// Runs one of a handler's statements.
     pub async fn run(
         &self,

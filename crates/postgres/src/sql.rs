@@ -94,10 +94,9 @@ impl Sql {
         if self.is_late() {
             return Err(self.veto("it ran SQL while votes were collected"));
         }
+        self.ensure_not_sending()?;
         let query = Query { text, parameters };
-        let done = self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?;
-        self.part.pledge_locks(&self.caller).await?;
-        Ok(done)
+        Ok(self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?)
     }
 
     /// Aborts the transaction, whether or not the handler passes the error on.

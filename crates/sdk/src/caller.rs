@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use amalgam_wire::{
     Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Call, Force, Invoke, Notice, Prepare, Quit, Request, Returned},
+    local::{Call, Invoke, Notice, Prepare, Quit, Request, Returned},
 };
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -42,7 +42,6 @@ struct Progress {
     is_over: bool,
     /// It, or a server that it has called, may have changed something.
     has_changed: bool,
-    tokens_out: usize,
     doom: Option<Abort>,
 }
 
@@ -140,22 +139,6 @@ impl Caller {
         self.keeps_locks
     }
 
-    /// For a server that takes its own locks, after each, and before its handler sees the data. It returns at once
-    /// unless that handler has a request under way by [`Self::carry`]. Such a request could pass the data on, and
-    /// outlive a machine that is set back to before the lock. So this then waits for a force.
-    pub async fn pledge_lock(&self) -> Result<()> {
-        if self.within.is_none() || lock(&self.progress).tokens_out == 0 {
-            return Ok(());
-        }
-        self.link.ask(|tag| Force { tag }).await.map_err(Error::before_commit)?;
-        if self.is_over() { Err(call_is_over()) } else { Ok(()) }
-    }
-
-    pub(crate) fn count_tokens(&self, change: isize) {
-        let mut progress = lock(&self.progress);
-        progress.tokens_out = progress.tokens_out.saturating_add_signed(change);
-    }
-
     /// Calls a server, which thereby joins the transaction. Calls may run in parallel. Dropping
     /// the future does not recall the call: what it does is still part of the transaction.
     pub async fn call(
@@ -193,6 +176,7 @@ impl Caller {
 
     /// To be held for as long as a call is outstanding.
     pub(crate) async fn permit(&self) -> Result<Outstanding> {
+        self.ensure_not_sending()?;
         let permit = self.outstanding.clone().acquire_owned().await;
         let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         match &lock(&self.progress).doom {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use amalgam_wire::{
-    Abort, Reason, Secret,
+    Abort, Reason, Secret, TxnId,
     local::{Issue, Notice, Recall},
 };
 use bytes::Bytes;
@@ -16,9 +16,18 @@ pub const TOKEN_HEADER: &str = "amalgam-token";
 /// The one in which whoever redeemed the token sends it back with the response.
 pub const RECEIPT_HEADER: &str = "amalgam-receipt";
 
+tokio::task_local! {
+    /// The transaction whose request is being sent.
+    static SENDING: TxnId;
+}
+
 impl Caller {
     /// Makes one call over any transport. `send` takes a token to a [`crate::Door`] on any host, and
     /// `has_receipt` says whether what came back is from behind that door.
+    ///
+    /// The request must be complete, but for its token, before this is called. The daemons check that
+    /// the callee sees one consistent state, and they cover only what was read before the token was
+    /// issued. So `send` may not call or read in this transaction, and must not wait for a task that does.
     ///
     /// What `send` returned is passed on if it has a receipt, or if nobody redeemed the token, and
     /// then nobody ever will. In any other case the transaction aborts, as it does if this future is
@@ -34,7 +43,6 @@ impl Caller {
             let (txn, within) = (self.id(), self.within);
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
-            self.count_tokens(1);
             let issued = self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within });
             let mut recalling = Recalling { issuer: self, recall };
             let token = match issued.await {
@@ -43,7 +51,8 @@ impl Caller {
                 // Its return says whether that has aborted the transaction.
                 Err(error) => return Self::result_of(returned.await?).and(Err(error)),
             };
-            let (response, returned) = match select(returned, pin!(send(token.clone()))).await {
+            let sending = SENDING.scope(txn, async { send(token.clone()).await });
+            let (response, returned) = match select(returned, pin!(sending)).await {
                 Either::Left((returned, _)) => {
                     return Self::result_of(returned?).and(Err(Error::veto("it returned early")));
                 }
@@ -61,6 +70,19 @@ impl Caller {
         };
         self.within_deadline(carried).await.map_err(Error::before_commit)
     }
+
+    /// Fails inside the `send` of this transaction's [`Self::carry`]. Calls and the stores check this
+    /// themselves. A server that keeps its own data can check it before each read.
+    pub fn ensure_not_sending(&self) -> Result<()> {
+        match SENDING.try_get() {
+            Ok(txn) if txn == self.id() => Err(Error::Refused(
+                "a request must be complete before it gets its token: \
+                 call and read before `carry`, not inside its `send`"
+                    .into(),
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Recalls a token however its request ends.
@@ -72,7 +94,6 @@ struct Recalling<'a> {
 impl Drop for Recalling<'_> {
     fn drop(&mut self) {
         self.issuer.link.send(std::mem::take(&mut self.recall));
-        self.issuer.count_tokens(-1);
     }
 }
 

@@ -74,8 +74,6 @@ class AsyncCaller:
         self._within = within
         self._deadline = deadline
         self._outstanding: set[asyncio.Future[Any]] = set()
-        #: Those of them that stand for tokens.
-        self._tokens: set[asyncio.Future[Any]] = set()
         self._is_over = False
         #: Some work has come after that, and been refused.
         self._has_refused = False
@@ -142,7 +140,6 @@ class AsyncCaller:
         txn, secret = id_to_wire(self.id), secrets.token_bytes(16)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
-        self._tokens.add(returned)
         returned.add_done_callback(lambda _: self._judge(token))
         issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
         try:
@@ -193,7 +190,6 @@ class AsyncCaller:
 
     def _note_return(self, returned: asyncio.Future[Any]) -> None:
         self._outstanding.discard(returned)
-        self._tokens.discard(returned)
         if isinstance(notice := returned.result(), local.Returned):
             result = notice.result
             self._has_changed |= result.HasField("reply") and not result.changed_nothing

@@ -358,15 +358,10 @@ async fn an_abort_has_the_reason_of_the_query_that_failed_first() {
     }
 }
 
-/// The request could pass its rows on, and outlive a machine that is set back to before the statement.
 #[tokio::test]
-async fn a_statement_costs_a_pledge_only_while_its_handler_has_a_token_out() {
+async fn a_statement_cannot_add_to_a_request_that_has_its_token() {
     let fleet = Fleet::start(2).await;
-    let host = &fleet.hosts[1];
-    let pledges = async || host.status().await.unwrap().counters.get("pledges").map_or(0, |&n| n);
-    for (prefix, cost) in [("", 0), ("carrying ", 1)] {
-        let (before, txn) = (pledges().await, host.begin().await.unwrap());
-        sql(&txn, 1, &format!("{prefix}{}", get(0))).await.unwrap();
-        assert_eq!(pledges().await - before, cost, "{prefix}");
-    }
+    let txn = fleet.begin().await;
+    let error = sql(&txn, 1, &format!("carrying {}", get(0))).await.unwrap_err();
+    assert!(error.to_string().contains("complete before it gets its token"), "{error}");
 }

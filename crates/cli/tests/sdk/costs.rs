@@ -3,7 +3,7 @@
 use amalgam::{
     Bytes, Caller, HostId, Result, Style,
     server::{self, Server},
-    store::{self, Access, Durability, Options},
+    store::{Durability, Options},
 };
 use futures::future::try_join_all;
 
@@ -142,25 +142,5 @@ async fn an_abort_costs_a_force_unless_the_server_prepares_only_when_asked() {
         drop(txn);
         fleet.settle().await;
         assert_eq!(fleet.counter(0, "pledges").await, pledges, "{service}");
-    }
-}
-
-/// The request could pass the value on, and outlive a machine that is set back to before the read.
-#[tokio::test]
-async fn a_handlers_read_costs_a_pledge_only_while_it_has_a_token_out() {
-    async fn read(txn: Access, request: Bytes) -> Result<Bytes> {
-        if request == "with a token" {
-            txn.carry(|_| txn.get("a"), |_, _| false).await??;
-        }
-        Ok(txn.get("b").await?.unwrap_or_default())
-    }
-
-    let fleet = Fleet::start(&[]).await;
-    tokio::spawn(store::serve(fleet.cluster.socket(0), "reader", Durability::Volatile, read));
-    fleet.wait_for_server(0, "reader").await;
-    for (request, pledges) in [("without", 0), ("with a token", 1)] {
-        let txn = fleet.hosts[0].begin().await.unwrap();
-        txn.call(0, "reader", request).await.unwrap();
-        assert_eq!(fleet.counter(0, "pledges").await, pledges, "{request}");
     }
 }

@@ -150,7 +150,7 @@ impl Host {
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => streams.write(cx, txns, session, write)?,
-            Request::Force(force) => streams.force(cx, txns, session, force.tag)?,
+            Request::Force(force) => streams.force(cx, session, force.tag)?,
             Request::Scan(scan) => streams.scan(cx, session, scan)?,
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
 
@@ -212,8 +212,6 @@ impl Host {
             | Message::Dishonoured(_)
             | Message::Vouch(_)
             | Message::Vouched(_)
-            | Message::Brief(_)
-            | Message::Briefed(_)
             | Message::Prepare(_)
             | Message::Commit(_)
             | Message::Dismiss(_)

@@ -280,7 +280,6 @@ impl Streams {
     pub fn force(
         &mut self,
         cx: &mut Context,
-        txns: &Manager,
         session: SessionId,
         tag: u64,
     ) -> Result<(), Violation> {
@@ -290,7 +289,6 @@ impl Streams {
             return Ok(());
         }
         cursor.forces += 1;
-        txns.note_force(cx);
         self.forces.push(cx.replicas.force(), (session, AfterForce::Forced { tag }));
         Ok(())
     }

@@ -240,11 +240,7 @@ impl Calls {
     }
 
     pub fn has_any_by(&self, caller: Caller) -> bool {
-        self.first_by(caller).is_some()
-    }
-
-    pub fn first_by(&self, caller: Caller) -> Option<&Call> {
-        self.with(Key::by(caller)).find(|call| call.caller == caller)
+        self.with(Key::by(caller)).any(|call| call.caller == caller)
     }
 
     /// Whether the server that handles this call has made one for it, which is still outstanding.
@@ -262,11 +258,6 @@ impl Calls {
             || [false, true]
                 .into_iter()
                 .any(|is_within| self.has(Key::BySession(session, is_within)))
-    }
-
-    pub fn has_token(&self) -> bool {
-        let tokens = (Key::ToToken(0), 0)..=(Key::ToToken(u32::MAX), u64::MAX);
-        self.index.range(tokens).next().is_some()
     }
 
     /// The call that stands for a token, by the secret that its issuer chose or the one that its bearer shows.

@@ -51,13 +51,6 @@ impl Manager {
             Message::Vouched(it) => {
                 self.step(cx, it.txn, |branch, cx, shared| branch.handle_vouched(cx, shared, it));
             }
-            Message::Brief(brief) => {
-                self.shared.eras.hear(cx, brief.extent.era);
-                self.step(cx, brief.txn, |it, cx, shared| it.handle_brief(cx, shared, from, brief));
-            }
-            Message::Briefed(briefed) => {
-                self.step(cx, briefed.txn, |it, _, _| it.handle_briefed(from, briefed));
-            }
 
             Message::Prepare(prepare) => self.handle_prepare(cx, from, prepare),
             Message::Voted(voted) => {

@@ -14,13 +14,12 @@
 //!   [`held`] until the host knows that it has not been replaced, and a reply until an abort has left no [`orphans`].
 //! - **A machine that is set back** must not break its word, so promises are first forced as [`pledges`].
 //! - **The age** by which a server orders its waiters is corrected for wrong [`clocks`].
-//! - **Other transports** carry calls as [`tokens`], whose bearers get [`briefs`].
+//! - **Other transports** carry calls as [`tokens`].
 //!
 //! What makes an implicit vote safe is in [`crate::fencing`]. Nothing here knows of load or contention.
 
 mod ballots;
 mod branch;
-mod briefs;
 mod call;
 mod clocks;
 mod era;
@@ -44,7 +43,7 @@ mod validation;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 pub(crate) use self::table::Table;
 use self::{
@@ -107,8 +106,6 @@ struct Shared {
     last_stamp: Stamp,
     /// The transaction of each outstanding call, by the sequence number of its stamp.
     calls: FxHashMap<u64, TxnId>,
-    /// Those of them that stand for tokens.
-    tokens: FxHashSet<u64>,
     held: HeldCalls,
     proofs: Proofs,
     pledges: Pledges,
@@ -122,11 +119,6 @@ impl Shared {
     fn next_stamp(&mut self) -> Stamp {
         self.last_stamp.sequence += 1;
         self.last_stamp
-    }
-
-    fn forget_call(&mut self, sequence: u64) {
-        self.calls.remove(&sequence);
-        self.tokens.remove(&sequence);
     }
 }
 

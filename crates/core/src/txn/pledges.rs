@@ -9,10 +9,9 @@
 //!
 //! - **A vote** is pledged, so no host forgets one. There are no implicit votes.
 //! - **Prepare** is pledged, so branches prepare in only one history, and a commit of their id is their own.
-//! - **A voucher** is pledged, so no host forgets a lock that others rely on. So are a brief and its answer.
+//! - **A voucher** is pledged, so no host forgets a lock that others rely on.
 //! - **Every call and return** is pledged, and so is the word that a call is over or refused, or an abort
 //!   [final](super::orphans). So no host forgets an orphan, or goes on with locks that others have freed on its word.
-//! - **What an issuer is shown while its [token](super::tokens) is out** is pledged, since its request may pass that on.
 //! - **An abort** is pledged before it answers [an inquiry](super::inquiries) or a request to commit. A prepared
 //!   branch takes no other word for it. And it is pledged before a local server that may have prepared hears of it, unless
 //!   that server keeps all in the log, and so is set back too.
@@ -194,12 +193,6 @@ impl Pledges {
     pub fn is_empty(&self) -> bool {
         self.held.is_empty() && self.untold.is_empty()
     }
-}
-
-/// Pledges whatever has happened here so far. The time keeps a second history from making the same pledge of something else.
-pub(super) fn pledge_the_present(cx: &mut Context) {
-    cx.out.count("pledges");
-    cx.replicas.write(Pledge { checksum: crc32c(&cx.now.0.to_le_bytes()) }.into());
 }
 
 pub(super) fn pledge_abort(cx: &mut Context, txn: TxnId) -> Ticket {

@@ -17,7 +17,6 @@ use super::{
     branch::Branch,
     call::{Callee, Caller, Presented},
     owner::{Owner, refuse},
-    pledges::pledge_the_present,
     tokens::{dated, is_same, new_token},
 };
 use crate::{
@@ -134,14 +133,6 @@ impl Manager {
     fn handle_reply(&mut self, cx: &mut Context, server: ServerId, reply: Reply) {
         if let Some(&txn) = self.shared.calls.get(&reply.call) {
             self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
-        }
-    }
-
-    /// A server asks for a force. A handler with a token out does so before it passes on what it has read from
-    /// its own data, of which this host hears nothing else.
-    pub fn note_force(&self, cx: &mut Context) {
-        if cx.config.makes_pledges() && !self.shared.tokens.is_empty() {
-            pledge_the_present(cx);
         }
     }
 

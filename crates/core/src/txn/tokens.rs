@@ -10,9 +10,12 @@
 //! twice. So the call stays outstanding until the issuer recalls the token, and says whether the
 //! response came with the bearer's receipt.
 //!
-//! Nor does the transport wait for [pledges](super::pledges), so a request may be from a history that its issuer's
-//! machine has forgotten. A token is therefore good only in a history that has issued it, and all that its issuer
-//! is shown from then on is pledged.
+//! A request must be complete before its token is issued, which the SDKs ensure. So the vouchers
+//! that the issuer's host sends with the call cover all that the request says.
+//!
+//! The transport does not wait for [pledges](super::pledges), so a request may outlive a rollback of
+//! its issuer's machine. If the snapshot is older than the token, the token is refused, because it
+//! depends on the time of its issue. If it is newer, the host still knows all that the request rests on.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -18,18 +18,15 @@
 //! Two hosts of a transaction may have no link, so a repeated request also goes back the way that the
 //! voucher came.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    Abort, CallResult, HostId, Stamp, TxnId,
-    peer::{Briefed, Extent, Vouch, Voucher},
+    Abort, CallResult, HostId, TxnId,
+    peer::{Vouch, Voucher},
 };
 
-use super::{briefs::Briefs, call::Caller, held::Invocation};
-use crate::{Time, context::Context, replica::Ticket};
+use super::{call::Caller, held::Invocation};
+use crate::{Time, context::Context};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A host that is silent towards this one counts as lost only after so many repeats by way of others.
@@ -46,7 +43,6 @@ const CLEARING_INTERVALS_MAX: u32 = 8;
 pub(super) struct View {
     /// In order of hosts, this one included.
     sources: Vec<Source>,
-    pub briefs: Briefs,
     validation: Option<Box<Validation>>,
 }
 
@@ -63,15 +59,8 @@ struct Source {
 
 /// What waits for a validation.
 pub(super) enum Held {
-    /// With the force of its pledge, if it needs one.
-    Reply(Caller, CallResult, Option<Ticket>),
+    Reply(Caller, CallResult),
     Call(Invocation),
-}
-
-impl Held {
-    fn awaits_pledge(&self, cx: &Context) -> bool {
-        matches!(self, Self::Reply(.., Some(force)) if *force > cx.replicas.forced())
-    }
 }
 
 #[derive(Default)]
@@ -80,10 +69,6 @@ struct Validation {
     for_handlers: VecDeque<(u64, Held)>,
     /// The same, but the hosts must have cleared it too.
     for_owner: VecDeque<(u64, Held)>,
-    /// Answers to briefs, by the sequence numbers that their bearers' calls have here.
-    answers: BTreeMap<u64, (HostId, Briefed)>,
-    /// The era that the vouchers must reach for those.
-    briefed: u64,
     /// The era that this host cannot clear until the vouchers reach it.
     clearing: Option<u64>,
     clearing_since: Time,
@@ -98,8 +83,7 @@ impl Validation {
     /// The latest era that anything waits for.
     fn era(&self) -> Option<u64> {
         let last = |queue: &VecDeque<(u64, Held)>| queue.back().map(|&(era, _)| era);
-        let briefed = (!self.answers.is_empty()).then_some(self.briefed);
-        last(&self.for_handlers).max(last(&self.for_owner)).max(self.clearing).max(briefed)
+        last(&self.for_handlers).max(last(&self.for_owner)).max(self.clearing)
     }
 
     fn waits_for(&self, Source { voucher, is_unproved, .. }: &Source) -> bool {
@@ -126,13 +110,11 @@ impl View {
     /// Whether a handler may be shown what was made in this era.
     pub fn reaches(&self, era: u64) -> bool {
         self.sources.iter().all(|source| source.voucher.era >= era)
-            && self.briefs.cover(self.extent(era))
     }
 
     /// The same for the owner, who might go on to commit.
     pub fn has_cleared(&self, era: u64) -> bool {
         self.sources.iter().all(|source| source.voucher.cleared >= era)
-            && self.briefs.cover(self.extent(era))
     }
 
     pub fn is_validating(&self) -> bool {
@@ -210,25 +192,6 @@ impl View {
         self.validation(cx).for_owner.push_back((era, held));
     }
 
-    /// A call to a bearer leaves in this era, with the vouchers so far.
-    pub fn add_bearer(&mut self, host: HostId, call: Stamp, era: u64) {
-        self.briefs.add(host, call, self.extent(era));
-    }
-
-    /// A mere repeat raises no era, or a flood of those could put the answer off for ever.
-    pub fn hold_answer(
-        &mut self,
-        cx: &mut Context,
-        era: u64,
-        call: u64,
-        answer: (HostId, Briefed),
-    ) {
-        let validation = self.validation(cx);
-        if validation.answers.insert(call, answer) != Some(answer) {
-            validation.briefed = era;
-        }
-    }
-
     pub fn start_clearing(&mut self, cx: &mut Context, era: u64) {
         let validation = self.validation(cx);
         (validation.clearing, validation.clearing_since) = (Some(era), cx.now);
@@ -264,33 +227,18 @@ impl View {
     }
 
     /// Asks for the vouchers that are missing, and gives up what no longer waits for any.
-    pub fn validate(
-        &mut self,
-        cx: &mut Context,
-        txn: TxnId,
-        mut answer: impl FnMut(&mut Context, HostId, Briefed),
-    ) -> Vec<Held> {
+    pub fn validate(&mut self, cx: &mut Context, txn: TxnId) -> Vec<Held> {
         let mut released = Vec::new();
-        if let Some(era) = self.validation.as_ref().and_then(|validation| validation.era()) {
-            self.briefs.extend_to(self.extent(era));
-        }
         let Some(validation) = &mut self.validation else { return released };
         let least = |of: fn(&Source) -> Option<u64>| self.sources.iter().map(of).min();
         let reached = least(|it| Some(it.voucher.era));
         let cleared = least(|it| (!it.is_unproved).then_some(it.voucher.cleared));
         let is_within =
             |era: u64, bound: Option<Option<u64>>| bound.is_none_or(|it| Some(era) <= it);
-        let unbriefed = self.briefs.last_awaited();
-        if is_within(validation.briefed, reached) {
-            let answers = validation.answers.split_off(&unbriefed.unwrap_or(0));
-            answers.into_values().for_each(|(host, briefed)| answer(cx, host, briefed));
-        }
-        let is_within = |era, bound| unbriefed.is_none() && is_within(era, bound);
         validation.clearing.take_if(|&mut era| is_within(era, reached));
         let Validation { for_handlers, for_owner, .. } = &mut **validation;
         for (queue, bound) in [(for_handlers, reached), (for_owner, cleared)] {
-            let is_due =
-                |(era, held): &mut (u64, Held)| is_within(*era, bound) && !held.awaits_pledge(cx);
+            let is_due = |(era, _): &mut (u64, Held)| is_within(*era, bound);
             while let Some((_, held)) = queue.pop_front_if(is_due) {
                 released.push(held);
             }
@@ -309,7 +257,6 @@ impl View {
         if let Some(validation) = self.validation.as_mut().filter(|it| it.repeat_at <= cx.now) {
             validation.repeats += 1;
             validation.repeat_at = cx.now + repeat_interval(cx, validation.repeats);
-            self.briefs.repeat();
             self.ask(cx, txn, true);
         }
     }
@@ -357,10 +304,6 @@ impl View {
 
     fn held_for_handlers(&self) -> impl Iterator<Item = &Held> {
         self.validation.iter().flat_map(|it| &it.for_handlers).map(|(_, held)| held)
-    }
-
-    fn extent(&self, era: u64) -> Extent {
-        Extent { era, vouchers: self.sources.len() as u32 }
     }
 
     fn find(&self, host: HostId) -> Result<usize, usize> {

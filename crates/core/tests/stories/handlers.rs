@@ -4,7 +4,7 @@
 
 use amalgam_wire::{
     Answer, Outcome, Reason, Style, TxnId, Vote,
-    local::{Cancel, Force, Issue, Issued, Notice, Recall, Redeem, Reply},
+    local::{Cancel, Issue, Issued, Notice, Recall, Redeem, Reply},
     peer::Message,
 };
 
@@ -149,8 +149,6 @@ fn nobody_is_shown_a_mix_by_two_calls_at_once() {
         scene.stage.call_within(scene.txn, within, &[caller, scene.x]);
         scene.lose_x();
         scene.write();
-        // A bearer's host has been briefed, so it can tell too.
-        assert!(!by_token || !scene.stage.ended(scene.y));
         scene.commit();
         scene.stage.reply(scene.y, call);
         scene.stage.ask(caller, Recall { txn: scene.txn, secret: SECRET, has_receipt: true });
@@ -350,14 +348,12 @@ fn an_abort_that_reaches_its_orphans_starts_no_era() {
     assert_eq!(scene.eras(), eras);
 }
 
-/// The request may still be on its way when the token is redeemed, and go on to tell of `x`.
 #[test]
-fn a_bearer_relies_on_all_that_its_issuer_is_shown_while_the_request_lasts() {
-    let mut scene = Scene::new();
+fn a_bearer_relies_on_all_that_its_issuer_read_before_the_token() {
+    let mut scene = Scene::having_read_x();
     let token = scene.issue(scene.reader, None);
     scene.stage.ask(scene.y, Redeem { tag: 72, token });
     hears!(scene.stage, scene.y, Invoke);
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
     scene.lose_x();
     scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
     scene.write();
@@ -489,25 +485,30 @@ fn an_orphan_is_stopped_also_if_the_lock_was_lost_on_the_birth_host() {
     assert_eq!(stage.returned(owner), Ok(()));
 }
 
-/// The bearer has read `x` itself, and the request might go on to tell it of `y`.
+/// The bearer has read `x` itself, and its response tells of that. Meanwhile its issuer reads the new `y`.
 #[test]
-fn an_issuer_is_shown_nothing_that_would_be_a_mix_to_its_bearer() {
-    let mut scene = Scene::new();
-    let bearer = scene.stage.styled_server(2, "bearer", Style::Stateless);
-    let token = scene.issue(scene.reader, None);
-    scene.stage.ask(bearer, Redeem { tag: 72, token });
-    let within = Some(hears!(scene.stage, bearer, Invoke).call);
-    scene.stage.call_within(scene.txn, within, &[bearer, scene.x]);
-    scene.lose_x_to_the_writer();
-    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-    scene.stage.reply_if_called(scene.y);
-    assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Failure));
+fn an_issuer_is_not_shown_a_response_that_is_older_than_its_other_reads() {
+    for is_handler in [false, true] {
+        let mut scene = Scene::new();
+        let bearer = scene.stage.styled_server(2, "bearer", Style::Stateless);
+        let gateway = scene.stage.styled_server(6, "gateway", Style::Stateless);
+        let outer = is_handler.then(|| scene.leave_call_in_hand(gateway));
+        let issuer = if is_handler { gateway } else { scene.reader };
+        let token = scene.issue(issuer, outer);
+        scene.stage.ask(bearer, Redeem { tag: 72, token });
+        let call = hears!(scene.stage, bearer, Invoke).call;
+        scene.stage.call_within(scene.txn, Some(call), &[bearer, scene.x]);
+        scene.lose_x_to_the_writer();
+        scene.stage.call_within(scene.txn, outer, &[issuer, scene.y]);
+        scene.stage.reply(bearer, call);
+        scene.stage.ask(issuer, Recall { txn: scene.txn, secret: SECRET, has_receipt: true });
+        assert_eq!(scene.stage.returned(issuer), Err(Reason::Failure));
+    }
 }
 
 /// The bearer has read `x` from its own data, and its host has been replaced since. The issuer may be there too.
 #[test]
-fn nor_to_a_bearer_on_an_old_copy() {
-    let mut shown = Vec::new();
+fn an_issuer_is_not_shown_a_mix_by_a_bearer_on_an_old_copy() {
     for (birth, makes_pledges) in [(0, true), (0, false), (4, true), (4, false)] {
         let mut stage = if makes_pledges { Stage::new(16) } else { Stage::implicit(16) };
         let (reader, x, y) = (stage.owner(birth), stage.server(4, "x"), stage.server(8, "y"));
@@ -517,7 +518,7 @@ fn nor_to_a_bearer_on_an_old_copy() {
         stage.ask(reader, Issue { tag: 70, returned_tag: 71, txn, secret: SECRET, within: None });
         let token = hears!(stage, reader, Issued).token;
         stage.ask(x, Redeem { tag: 72, token });
-        let _ = hears!(stage, x, Invoke);
+        let request = hears!(stage, x, Invoke).call;
         // Nobody learns that the reader's part has gone, and the old copy hears nothing of its successor.
         stage.lose(|_, _, it| matches!(it, Message::Vouch(_) | Message::Inquire(_)));
         stage.supplant(4, |stage| {
@@ -528,32 +529,18 @@ fn nor_to_a_bearer_on_an_old_copy() {
         stage.lose(|from, to, it| (from == 4 || to == 4) && matches!(it, Message::Replica(_)));
         stage.reply(y, call);
         stage.pass_ms(20);
-        assert_eq!(stage.next(x), None, "the bearer is no longer at work");
-        shown.extend(stage.next(reader).map(|it| (birth, makes_pledges, it)));
+        stage.reply(x, request);
+        stage.ask(reader, Recall { txn, secret: SECRET, has_receipt: true });
+        stage.pass_ms(20);
+        let shown = std::iter::from_fn(|| stage.next(reader)).filter(is_reply).count();
+        assert!(shown < 2, "it is shown the old x beside the new y: {birth}, {makes_pledges}");
     }
-    assert_eq!(shown, [], "the request may bring the new y to the bearer");
-}
-
-/// Here the issuer is a handler, which could read the new `y` at any time.
-#[test]
-fn nor_can_a_writer_commit_beside_such_an_issuer() {
-    let mut scene = Scene::new();
-    let bearer = scene.stage.styled_server(2, "bearer", Style::Stateless);
-    let outer = Some(scene.leave_call_in_hand(scene.y));
-    let token = scene.issue(scene.y, outer);
-    scene.stage.ask(bearer, Redeem { tag: 72, token });
-    let within = Some(hears!(scene.stage, bearer, Invoke).call);
-    scene.stage.call_within(scene.txn, within, &[bearer, scene.x]);
-    scene.lose_x();
-    scene.write();
-    assert!(!scene.stage.ended(scene.y), "the issuer is still at work");
-    assert_eq!(scene.stage.returned(scene.owner), Ok(()));
 }
 
 /// The request goes from host 0 by hosts 2, 0 and 2 again to `y`, and each may pass on what it is sent.
 #[test]
 fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
-    let mut scene = Scene::new();
+    let mut scene = Scene::having_read_x();
     let proxies = [(2, "first"), (0, "second"), (2, "third")]
         .map(|(host, name)| scene.stage.styled_server(host, name, Style::Stateless));
     let (txn, mut issuer, mut within) = (scene.txn, scene.reader, None);
@@ -564,7 +551,6 @@ fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
         scene.stage.ask(bearer, Redeem { tag: 72, token });
         (issuer, within) = (bearer, Some(hears!(scene.stage, bearer, Invoke).call));
     }
-    scene.stage.call(txn, &[scene.reader, scene.x]);
     scene.lose_x();
     scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 2 | 8));
     scene.write();
@@ -572,24 +558,17 @@ fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
 }
 
 #[test]
-fn an_issuer_waits_for_its_bearers_host_only_until_that_hears_it_or_the_bearer_replies() {
-    for does_reply in [false, true] {
-        let mut scene = Scene::new();
-        let token = scene.issue(scene.reader, None);
-        scene.stage.ask(scene.y, Redeem { tag: 72, token });
-        let call = hears!(scene.stage, scene.y, Invoke).call;
-        scene.stage.lose(|from, to, _| (from, to) == (0, 8));
-        scene.stage.send_call(scene.reader, None, scene.txn, scene.x);
-        scene.stage.reply_if_called(scene.x);
-        assert_eq!(scene.stage.next(scene.reader), None);
-        if does_reply {
-            scene.stage.reply(scene.y, call);
-        } else {
-            scene.stage.heal();
-            scene.stage.pass_ms(120);
-        }
-        assert_eq!(scene.stage.returned(scene.reader), Ok(()));
-    }
+fn a_request_under_way_holds_up_no_other_reply() {
+    let mut scene = Scene::new();
+    let local = scene.stage.server(0, "local");
+    let token = scene.issue(scene.reader, None);
+    scene.stage.ask(scene.y, Redeem { tag: 72, token });
+    hears!(scene.stage, scene.y, Invoke);
+    scene.stage.lose(|from, to, _| (from, to) == (0, 8));
+    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+    let pledges = scene.stage.counter(0, "pledges");
+    scene.stage.call(scene.txn, &[scene.reader, local]);
+    assert_eq!(scene.stage.counter(0, "pledges"), pledges);
 }
 
 #[test]
@@ -709,17 +688,15 @@ fn a_refusal_for_overload_starts_no_era() {
     assert_eq!(scene.eras(), eras);
 }
 
-/// The request goes on after the snapshot, and tells the bearer of `x`.
 #[test]
 fn a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on() {
     let [mut scene, snapshot] = [(); 2].map(|()| {
-        let mut scene = Scene::new();
+        let mut scene = Scene::having_read_x();
         let token = scene.issue(scene.reader, None);
         scene.stage.ask(scene.y, Redeem { tag: 72, token });
         hears!(scene.stage, scene.y, Invoke);
         scene
     });
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
     scene.stage.set_back(8, snapshot.stage);
     scene.lose_x();
     scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
@@ -730,17 +707,54 @@ fn a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on() {
     assert_eq!(stage.next(owner), None, "the writer could commit beside the bearer");
 }
 
-/// The owner has its token. Then it reads `x` on its own host, and sends a request that tells of that.
+/// The issuer reads `x`, gets a token, and sends a request that tells of `x`. The snapshot is from before
+/// the read, or from between the read and the token. A handler reads its own data without a word to its host.
 #[test]
-fn an_issuer_that_is_set_back_leaves_no_request_under_way_that_shows_a_mix() {
-    let [(mut scene, token), (snapshot, _)] = [(); 2].map(|()| {
-        let mut scene = Scene::new();
-        scene.x = scene.stage.server(0, "x");
-        let token = scene.issue(scene.reader, None);
-        (scene, token)
-    });
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-    assert_request_shows_no_mix(scene, snapshot.stage, token);
+fn a_token_is_refused_after_its_issuer_is_set_back_to_before_it() {
+    for (is_handler, has_read) in [(false, false), (false, true), (true, false)] {
+        let [(mut scene, within), (snapshot, _)] = [(); 2].map(|()| {
+            let mut scene = Scene::new();
+            scene.x = scene.stage.server(0, "x");
+            let within = is_handler.then(|| scene.leave_call_in_hand(scene.x));
+            if has_read {
+                scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+            }
+            (scene, within)
+        });
+        if !is_handler && !has_read {
+            scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+        }
+        let token = scene.issue(if is_handler { scene.x } else { scene.reader }, within);
+        assert_request_shows_no_mix(scene, snapshot.stage, token);
+    }
+}
+
+/// The snapshot has the lock on `x`, so the writer gets that only if it is lost.
+#[test]
+fn an_issuer_that_is_set_back_to_after_its_token_knows_what_the_request_rests_on() {
+    for (is_handler, host) in [(false, 0), (false, 4), (true, 0)] {
+        let [(mut scene, token), (snapshot, _)] = [(); 2].map(|()| {
+            let mut scene = Scene::new();
+            if host == 0 {
+                scene.x = scene.stage.server(0, "x");
+            }
+            let within = is_handler.then(|| scene.leave_call_in_hand(scene.x));
+            if !is_handler {
+                scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+            }
+            let token = scene.issue(if is_handler { scene.x } else { scene.reader }, within);
+            (scene, token)
+        });
+        scene.stage.set_back(0, snapshot.stage);
+        scene.stage.lose(|_, _, message| matches!(message, Message::Objection(_)));
+        scene.stage.kill(scene.x);
+        scene.x = scene.stage.server(host, "x");
+        scene.write();
+        scene.commit();
+        scene.stage.ask(scene.y, Redeem { tag: 72, token });
+        let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
+        assert!(!is_shown, "the bearer is shown the old x beside the new y: {is_handler}, {host}");
+    }
 }
 
 /// After the set-back the writer commits, unless host 0 is found out and serves it no reply. Then the request arrives.
@@ -766,15 +780,15 @@ fn is_reply(notice: &Notice) -> bool {
 
 /// In the snapshot the call to `x` has left, so the second history has no voucher of host 4.
 #[test]
-fn nor_if_it_forgets_a_return_from_another_host() {
-    let [(mut scene, token, call), (snapshot, ..)] = [(); 2].map(|()| {
+fn a_token_is_refused_after_its_issuer_forgets_a_return_from_another_host() {
+    let [(mut scene, call), (snapshot, _)] = [(); 2].map(|()| {
         let mut scene = Scene::new();
-        let token = scene.issue(scene.reader, None);
         let call = scene.leave_call_in_hand(scene.x);
-        (scene, token, call)
+        (scene, call)
     });
     scene.stage.reply(scene.x, call);
     assert_eq!(scene.stage.returned(scene.reader), Ok(()));
+    let token = scene.issue(scene.reader, None);
     scene.stage.set_back(0, snapshot.stage);
     scene.lose_x_to_the_writer();
     scene.stage.ask(scene.y, Redeem { tag: 72, token });
@@ -782,9 +796,9 @@ fn nor_if_it_forgets_a_return_from_another_host() {
     assert!(!is_shown, "the bearer is shown the old x beside the new y");
 }
 
-/// The first request is complete before its token. The source of random numbers goes back with the machine.
+/// The source of random numbers goes back with the machine.
 #[test]
-fn nor_if_it_draws_the_same_secret_again() {
+fn a_token_is_refused_in_a_second_history_that_draws_the_same_secret() {
     let [mut scene, snapshot] = [(); 2].map(|()| {
         let mut scene = Scene::new();
         scene.x = scene.stage.server(0, "x");
@@ -802,44 +816,4 @@ fn nor_if_it_draws_the_same_secret_again() {
     let _ = hears!(scene.stage, scene.y, Refused);
     scene.stage.ask(scene.y, Redeem { tag: 72, token });
     let _ = hears!(scene.stage, scene.y, Invoke);
-}
-
-/// A handler at `x` on host 0 has its token, and is about to read.
-fn issuing_handlers() -> [(Scene, String); 2] {
-    [(); 2].map(|()| {
-        let mut scene = Scene::new();
-        scene.x = scene.stage.server(0, "x");
-        let within = Some(scene.leave_call_in_hand(scene.x));
-        let token = scene.issue(scene.x, within);
-        (scene, token)
-    })
-}
-
-#[test]
-fn nor_if_it_is_a_handler_that_forces_after_its_lock() {
-    let [(mut scene, token), (snapshot, _)] = issuing_handlers();
-    scene.stage.ask(scene.x, Force { tag: 1 });
-    let _ = hears!(scene.stage, scene.x, Forced);
-    assert_request_shows_no_mix(scene, snapshot.stage, token);
-}
-
-// Known issue: journal/bugs/set-back-handler-sends-what-it-read-unpledged.md
-#[test]
-#[should_panic(expected = "the bearer is shown the old x beside the new y")]
-fn nor_if_it_is_a_handler_that_takes_its_lock_without_a_word() {
-    let [(scene, token), (snapshot, _)] = issuing_handlers();
-    assert_request_shows_no_mix(scene, snapshot.stage, token);
-}
-
-#[test]
-fn a_reply_that_waits_for_the_sake_of_a_token_ends_with_its_transaction() {
-    let mut scene = Scene::new();
-    let x = scene.stage.server(0, "x");
-    scene.issue(scene.reader, None);
-    let call = scene.leave_call_in_hand(x);
-    scene.stage.lose(|_, _, it| is_about_logs(it));
-    scene.stage.reply(x, call);
-    assert_eq!(scene.stage.next(scene.reader), None);
-    scene.stage.pass_ms(3000);
-    assert_eq!([(); 2].map(|()| scene.stage.returned(scene.reader)), [Err(Reason::Failure); 2]);
 }

@@ -112,9 +112,8 @@ impl Access {
     }
 
     async fn read(&self, key: Bytes, mode: Mode) -> Result<Option<Bytes>> {
-        let value = self.execute(Operation::Read(key, mode)).await?;
-        self.pledge_lock().await?;
-        Ok(value)
+        self.ensure_not_sending()?;
+        self.execute(Operation::Read(key, mode)).await
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {

@@ -1,9 +1,8 @@
 """A handler's part in its transaction."""
 
-from .._caller import AsyncCaller, before_commit
+from .._caller import AsyncCaller
 from .._id import TxnId
-from .._link import Link, answer
-from .._wire import local_pb2 as local
+from .._link import Link
 
 _BLOCKER, _CAN_YIELD, _BACKLOG, _THRASHING = 1, 2, 4, 8
 
@@ -29,14 +28,3 @@ class Call(AsyncCaller):
         self._has_ended = False
         #: For a voter: the server was called after it was asked, so the daemon ignores this vote.
         self._is_overtaken = False
-
-    async def pledge_lock(self) -> None:
-        """For a server that keeps its locks outside `Locks`: after each, and before it reads.
-
-        This returns at once unless a request with a token is under way. That could pass the data
-        on, and outlive a machine that is set back to before the lock. So this then awaits a force.
-        """
-        if self._tokens:
-            async with before_commit(None):
-                await answer(self._link.ask(local.Force()))
-            self._ensure_open()

@@ -111,7 +111,7 @@ class Locks:
             own = self._own(call.id, key)
             held = [claim for claim in own if claim.standing == deadlock.STANDING_HOLDING]
             if any(claim.exclusive or not exclusive for claim in held):
-                return await call.pledge_lock()
+                return
             if call.is_late:
                 raise call._doom(Vetoed("it needed a new lock while votes were collected"))
             if len(held) < len(own):

@@ -116,9 +116,6 @@ impl Branch {
         let (timeout_ms, era, marks) =
             (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
         let vouchers = self.vouchers(cx, shared);
-        if redeems.is_some() && !late {
-            self.view.add_bearer(host, call, era);
-        }
         let is_chained = self.chain.is_chained.then_some(true);
         let call = peer::Call {
             call,
@@ -403,9 +400,6 @@ impl Branch {
         }
         let stamp = shared.next_stamp();
         shared.calls.insert(stamp.sequence, self.txn);
-        if let Callee::Token(..) = callee {
-            shared.tokens.insert(stamp.sequence);
-        }
         self.calls.push(Call {
             stamp,
             caller,
@@ -427,8 +421,7 @@ impl Branch {
         is_it: impl Fn(&Call) -> bool,
     ) -> Option<Caller> {
         let call = self.calls.take(sequence, is_it)?;
-        shared.forget_call(sequence);
-        self.view.briefs.remove(sequence);
+        shared.calls.remove(&sequence);
         self.moved_at = cx.now;
         Some(call.caller)
     }

@@ -204,7 +204,7 @@ impl Branch {
         self.view.abort(cx, &abort);
         let last_awaited = remains.awaited.last_key_value().map(|(&call, _)| call);
         for Call { stamp, caller, .. } in std::mem::take(&mut self.calls) {
-            shared.forget_call(stamp.sequence);
+            shared.calls.remove(&stamp.sequence);
             if matches!(caller, Caller::Peer { .. })
                 && (needs_pledge || Some(stamp.sequence) < last_awaited)
             {

@@ -6,17 +6,16 @@
 
 use amalgam_wire::{
     Answer, CallResult, HostId, Style,
-    peer::{Brief, Briefed, Objection, Vouch, Vouched, Voucher},
+    peer::{Objection, Vouch, Vouched, Voucher},
 };
 use bytes::Bytes;
 
 use super::Branch;
 use crate::{
     context::Context,
-    replica::Ticket,
     txn::{
         Shared, call::Caller, era::send_back, held::Invocation, lost_its_part, not_open,
-        pledges::pledge_the_present, validation::Held,
+        validation::Held,
     },
 };
 
@@ -30,39 +29,18 @@ impl Branch {
         result: CallResult,
     ) {
         let era = shared.eras.present();
-        self.rest_on_handlers(cx, shared);
         if self.is_late {
             return self.hand_over(cx, shared, caller, result);
         }
-        let pledge = self.pledge_for_bearers(cx, shared);
         match caller {
-            Caller::Session { within: None, .. } | Caller::Root
-                if pledge.is_some() || !self.view.has_cleared(era) =>
-            {
-                self.view.hold_for_owner(cx, era, Held::Reply(caller, result, pledge));
+            Caller::Session { within: None, .. } | Caller::Root if !self.view.has_cleared(era) => {
+                self.view.hold_for_owner(cx, era, Held::Reply(caller, result));
             }
-            _ if pledge.is_some()
-                || !self.view.reaches(era) && !planted!("handlers-reply-skips-validation") =>
-            {
-                self.view.hold_for_handler(cx, era, Held::Reply(caller, result, pledge));
+            _ if !self.view.reaches(era) && !planted!("handlers-reply-skips-validation") => {
+                self.view.hold_for_handler(cx, era, Held::Reply(caller, result));
             }
             _ => self.hand_over(cx, shared, caller, result),
         }
-    }
-
-    /// A request with a token may pass a reply on, and outlive this host's memory of what that rests on.
-    fn pledge_for_bearers(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Ticket> {
-        if !cx.config.makes_pledges()
-            || !self.calls.has_token()
-            || planted!("issuer-reads-unpledged")
-        {
-            return None;
-        }
-        pledge_the_present(cx);
-        let force = cx.replicas.force();
-        shared.proofs.await_force(force, self.txn);
-        self.pledge = Some(force);
-        self.pledge
     }
 
     /// Last calls take locks like others, so the votes wait for them as an owner would.
@@ -99,7 +77,7 @@ impl Branch {
         cx.out.count("views_confirmed");
         self.moved_at = cx.now;
         self.view.demand_proof(cx, shared.next_stamp().sequence);
-        let reply = Held::Reply(caller, Answer::Reply(Bytes::new()).into(), None);
+        let reply = Held::Reply(caller, Answer::Reply(Bytes::new()).into());
         self.view.hold_for_owner(cx, shared.eras.present(), reply);
     }
 
@@ -206,44 +184,6 @@ impl Branch {
         }
     }
 
-    /// The request of a bearer on this host may go on to tell it more.
-    pub fn handle_brief(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        from: HostId,
-        Brief { txn, call, extent, vouchers }: Brief,
-    ) {
-        let Some(&own) = self.calls.first_by(Caller::Peer { host: from, call }) else { return };
-        if let Err(host) = self.rest_on(cx, from, &vouchers) {
-            return self.fail(cx, shared, lost_its_part(host));
-        }
-        self.rest_on_handlers(cx, shared);
-        let answer = (from, Briefed { txn, call, extent });
-        self.view.hold_answer(cx, shared.eras.present(), own.stamp.sequence, answer);
-    }
-
-    pub fn handle_briefed(&mut self, from: HostId, briefed: Briefed) {
-        self.view.briefs.note_answer(from, briefed.call, briefed.extent);
-    }
-
-    /// They rest on locks as a call may, and must not overtake one that waits for its pledge.
-    fn send_briefs(&mut self, cx: &mut Context, shared: &mut Shared) {
-        for (host, call, extent) in self.view.briefs.take_due() {
-            let brief = Brief { txn: self.txn, call, extent, vouchers: self.view.vouchers() };
-            self.pledge = shared.pledges.send(cx, self.txn, host, brief);
-        }
-    }
-
-    /// A bearer that is at work here may be streamed what this branch is about to let through. If that is from the
-    /// time of this host's successor, the ceiling will not rise, and so this voucher will never reach its era.
-    fn rest_on_handlers(&mut self, cx: &Context, shared: &Shared) {
-        let is_behind = shared.eras.safe() < shared.eras.present();
-        if is_behind && !self.is_late && self.participants.is_any_two_phase_called(&self.calls) {
-            self.vouch(cx, shared);
-        }
-    }
-
     /// Whether a server with locks is handling a call, or will be as soon as it is validated.
     fn has_call_in_hand(&self) -> bool {
         self.participants.is_any_two_phase_called(&self.calls) || self.view.holds_call()
@@ -251,21 +191,11 @@ impl Branch {
 
     /// Asks for the vouchers that are missing, and shows what no longer waits for any.
     pub fn validate(&mut self, cx: &mut Context, shared: &mut Shared) {
-        // The issuer relies on this host to remember the vouchers of a brief.
-        let released = self.view.validate(cx, self.txn, |cx, host, briefed| {
-            if planted!("answer-to-brief-not-pledged") {
-                return cx.send(host, briefed);
-            }
-            self.pledge = shared.pledges.send(cx, self.txn, host, briefed);
-        });
-        self.send_briefs(cx, shared);
-        for held in released {
+        for held in self.view.validate(cx, self.txn) {
             self.moved_at = cx.now;
             match (held, self.failure().or(self.end().flatten())) {
                 (Held::Reply(caller, ..), Some(abort)) => caller.abort(cx, abort.clone()),
-                (Held::Reply(caller, result, _), None) => {
-                    self.hand_over(cx, shared, caller, result)
-                }
+                (Held::Reply(caller, result), None) => self.hand_over(cx, shared, caller, result),
                 (Held::Call(invocation), _) => self.deliver(cx, shared, invocation),
             }
         }
