@@ -18,7 +18,8 @@ const SECTIONS: [(&str, &str); 4] = [
 
 const FOOTER: &str = "Those that see inside reach every host through this machine's daemon, and take \
 --json.\nThey exit with 0 if all is well, 1 on bad news or if a host was not seen, and 2 if they \
-could not ask.\n`amalgam help COMMAND` tells more.";
+could not ask.\nThe last two sections, except `shell`, need `amalgam-lab` beside this program.\n\
+`amalgam help COMMAND` tells more.";
 
 #[derive(clap::Args)]
 pub struct Completions {

@@ -39,6 +39,7 @@ pub fn size(bytes: u64) -> String {
     }
 }
 
+/// Such as "1 host" or "3 hosts".
 pub fn count(number: u32, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

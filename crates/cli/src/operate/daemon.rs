@@ -1,6 +1,9 @@
 //! `amalgam daemon`
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
 use amalgam_daemon::{HostConfig, LogFormat, Logs, Superseded};
 use anyhow::Result;
@@ -9,6 +12,7 @@ use tracing::Level;
 /// The packaged unit does not start a daemon again that has exited with this.
 const SUPERSEDED: u8 = 3;
 
+/// The options of a daemon.
 #[derive(clap::Args)]
 pub struct Args {
     /// The host's amalgam.toml
@@ -22,19 +26,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    args.with_logs(|| amalgam_daemon::run(HostConfig::load(&args.config)?))
-}
-
-pub fn run_rigged(args: Args) -> Result<ExitCode> {
-    args.with_logs(|| amalgam_lab::faults::run_rigged_daemon(&args.config))
+    args.with_logs(|config| amalgam_daemon::run(HostConfig::load(config)?))
 }
 
 impl Args {
+    /// Starts logging, and calls `run` with the config's path.
+    ///
     /// The last words go the way of all lines, so that a blocked pipe cannot keep it from exiting.
-    fn with_logs(&self, run: impl FnOnce() -> Result<()>) -> Result<ExitCode> {
+    pub fn with_logs(&self, run: impl FnOnce(&Path) -> Result<()>) -> Result<ExitCode> {
         let format = if self.log_format == "json" { LogFormat::Json } else { LogFormat::Text };
         let _logs = Logs::start(self.log_level, format)?;
-        Ok(run().map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
+        Ok(run(&self.config).map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
             tracing::error!("{error:#}");
             if error.is::<Superseded>() { SUPERSEDED.into() } else { ExitCode::FAILURE }
         }))

@@ -62,6 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Says what so many replicas survive.
 pub fn explain_replicas(replicas: u32) -> String {
     format!("Each log has {}: {}.", count(replicas, "replica"), setup::what_replicas_buy(replicas))
 }

@@ -213,8 +213,11 @@ fn really_different_users_get_only_what_they_are_given() {
     let directory = tempfile::tempdir().unwrap();
     let path = |name: &str| directory.path().join(name);
     chmod(directory.path(), 0o755);
-    let by_copy = || Command::new("cp").arg(BINARY).arg(path("amalgam")).status().map(drop);
-    fs::hard_link(BINARY, path("amalgam")).or_else(|_| by_copy()).unwrap();
+    for (name, binary) in [("amalgam", BINARY), ("amalgam-lab", env!("CARGO_BIN_EXE_amalgam-lab"))]
+    {
+        let by_copy = || Command::new("cp").arg(binary).arg(path(name)).status().map(drop);
+        fs::hard_link(binary, path(name)).or_else(|_| by_copy()).unwrap();
+    }
     assert!(amalgam(directory.path(), &["init", "--hosts", "1", "--dir", "."]).0);
     let policy = format!(
         "[access]\nclients = [\"@62000\"]\ninspectors = [\"{watcher}\"]\nadmins = [\"{admin}\"]\n\

@@ -25,7 +25,7 @@ pub use process::Exit;
 pub(crate) use process::Process;
 pub use reaper::Reaper;
 pub(crate) use spec::cores_at;
-pub use spec::{Hosts, Service, Spec};
+pub use spec::{Hosts, Service, Spec, amalgam_binary};
 
 /// Generous, since it only ends a start that has gone wrong.
 const START_LIMIT: Duration = Duration::from_secs(120);

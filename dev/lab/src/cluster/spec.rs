@@ -1,13 +1,25 @@
 //! What a local cluster is made of.
 
-use std::path::PathBuf;
+use std::{env, path::PathBuf};
 
 use amalgam_daemon::Settings;
 use amalgam_wire::HostId;
+use anyhow::{Result, ensure};
 use nix::{
     sched::{CpuSet, sched_getaffinity},
     unistd::Pid,
 };
+
+/// The `amalgam` binary whose daemons the lab runs: the one that started this process and put its
+/// path in `AMALGAM_BINARY`, or else the one in this program's folder.
+pub fn amalgam_binary() -> Result<PathBuf> {
+    let path = match env::var_os("AMALGAM_BINARY") {
+        Some(path) => path.into(),
+        None => env::current_exe()?.with_file_name("amalgam"),
+    };
+    ensure!(path.exists(), "the daemons need {}, which is missing", path.display());
+    Ok(path)
+}
 
 /// How to start a [`super::LocalCluster`].
 #[derive(Clone, Debug)]

@@ -84,7 +84,7 @@ pub struct Summary {
     pub replicas: u32,
 }
 
-/// Runs `trace`, on this binary's daemon and cell service. After an error `sink` has all that happened.
+/// Runs `trace`, on real daemons and cell services. After an error `sink` has all that happened.
 pub fn replay(
     mut trace: Trace<impl Iterator<Item = Result<Transaction>> + Send>,
     options: &Options,

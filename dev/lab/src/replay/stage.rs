@@ -175,7 +175,7 @@ fn spec(
     directory: &Path,
     share: &[u16],
 ) -> Result<Spec> {
-    let mut spec = Spec::new(std::env::current_exe()?, directory, header.hosts.into());
+    let mut spec = Spec::new(crate::cluster::amalgam_binary()?, directory, header.hosts.into());
     spec.rigged = faults.iter().any(|line| needs_rig(line.fault.kind));
     spec.cores_each = options.pin.map(usize::from);
     spec.settings.force_pace_us = options.force_pace_us;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use amalgam::{Host, HostId};
-use amalgam_lab::cluster::{LocalCluster, Spec};
+use amalgam_lab::cluster::{LocalCluster, Spec, amalgam_binary};
 use anyhow::Result;
 use freight::SERVICES;
 use futures::future::try_join_all;
@@ -37,7 +37,7 @@ pub async fn run() -> Result<ExitCode> {
 
 async fn perform(directory: &Path) -> Result<()> {
     heading("Tidewater Freight opens in five ports");
-    let spec = Spec::new(std::env::current_exe()?, directory, PORTS.len() as u32);
+    let spec = Spec::new(amalgam_binary()?, directory, PORTS.len() as u32);
     let spec = SERVICES.iter().fold(spec, |spec, name| spec.service(name, ["freight", name]));
     let cluster = Arc::new(LocalCluster::start(spec)?);
     println!("  {}.", PORTS.join(", "));

@@ -12,15 +12,14 @@ use std::{
     process::{self, Command, ExitCode, Stdio},
 };
 
+use amalgam_cli::{DEFAULT_DIRECTORY, count, explain_replicas};
 use amalgam_daemon::{Cluster, setup::Layout};
-use amalgam_lab::cluster::{Hosts, LocalCluster, Spec};
+use amalgam_lab::cluster::{Hosts, LocalCluster, Spec, amalgam_binary};
 use anyhow::{Context, Result, ensure};
 use nix::{
     sys::signal::{self, SigSet, Signal},
     unistd::Pid,
 };
-
-use crate::{operate::init::explain_replicas, text::count};
 
 const HOSTS_DEFAULT: u32 = 5;
 const PID_FILE: &str = "up.pid";
@@ -31,7 +30,7 @@ pub struct Up {
     #[arg(long)]
     hosts: Option<u32>,
     /// The cluster's directory. A cluster that is there already goes on with its data
-    #[arg(long, default_value = crate::DEFAULT_DIRECTORY)]
+    #[arg(long, default_value = DEFAULT_DIRECTORY)]
     dir: PathBuf,
     /// Stay, and stop the cluster on Ctrl-C
     #[arg(long)]
@@ -41,7 +40,7 @@ pub struct Up {
 #[derive(clap::Args)]
 pub struct Down {
     /// The cluster's directory
-    #[arg(long, default_value = crate::DEFAULT_DIRECTORY)]
+    #[arg(long, default_value = DEFAULT_DIRECTORY)]
     dir: PathBuf,
 }
 
@@ -109,7 +108,7 @@ fn claim(directory: &Path) -> Result<File> {
 }
 
 fn spec(args: &Up) -> Result<Spec> {
-    let mut spec = Spec::new(env::current_exe()?, &args.dir, args.hosts.unwrap_or(HOSTS_DEFAULT));
+    let mut spec = Spec::new(amalgam_binary()?, &args.dir, args.hosts.unwrap_or(HOSTS_DEFAULT));
     let cluster_file = Layout(args.dir.clone()).cluster_file();
     if cluster_file.exists() {
         let present: Vec<_> = Cluster::load(&cluster_file)?.present().collect();

@@ -3,5 +3,4 @@
 pub mod demo;
 pub mod freight;
 pub mod orders;
-pub mod shell;
 pub mod up;

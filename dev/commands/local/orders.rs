@@ -1,7 +1,8 @@
 //! `amalgam orders`: the example with PostgreSQL and Python, and its billing process.
 
-use std::{env, path::PathBuf, process::ExitCode, time::Duration};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
 
+use amalgam_lab::cluster::amalgam_binary;
 use orders::{billing, drill::Drill};
 
 #[derive(clap::Args)]
@@ -24,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(Args { hosts, seconds, customers, seed, python }: Args) -> anyhow::Result<ExitCode> {
-    let (binary, span) = (env::current_exe()?, Duration::from_secs(seconds));
+    let (binary, span) = (amalgam_binary()?, Duration::from_secs(seconds));
     Drill { binary, python, hosts, span, customers, seed }.run()?;
     Ok(ExitCode::SUCCESS)
 }

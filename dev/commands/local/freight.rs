@@ -1,4 +1,4 @@
-//! `amalgam freight`: the processes of the example, in the one binary.
+//! `amalgam freight`: the processes of the example.
 
 use std::{path::PathBuf, process::ExitCode};
 

@@ -1,0 +1,100 @@
+//! The `amalgam` command: the daemon, and what an operator runs. Each command lives in a module of
+//! its own, in a folder for what it is used for. Those in [`lab`] are run by `amalgam-lab`.
+
+mod help;
+mod inspect;
+pub mod lab;
+mod operate;
+mod shell;
+mod text;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser};
+
+use self::operate::{admin, daemon, fleet, init};
+pub use self::{
+    operate::{daemon::Args as DaemonArgs, init::explain_replicas},
+    text::count,
+};
+
+/// The C library's took a sixth of a busy daemon's time. `journal/cpu.md` has the figures.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Where a local cluster is, unless a command is told otherwise.
+pub const DEFAULT_DIRECTORY: &str = ".amalgam";
+
+/// All-or-nothing updates across hosts, through crashes, with deadlocks broken.
+#[derive(Parser)]
+#[command(name = "amalgam", version)]
+enum Command {
+    /// Run transactions by hand or from a script
+    Shell(shell::Args),
+    /// Show the hosts and their replica groups, the troubled ones first
+    Status(inspect::status::Args),
+    /// Watch the rate, p99, aborts, forces, the hottest keys and the longest waits
+    Top(inspect::top::Args),
+    /// List the transactions in flight and in doubt, oldest first
+    Txns(inspect::txns::Args),
+    /// Show one transaction's tree, votes and locks, and say why it waits
+    Txn(inspect::txn::Args),
+    /// Show who waits for whom
+    Waits(inspect::waits::WaitsArgs),
+    /// Show the latest deadlocks and their victims
+    Deadlocks(inspect::waits::DeadlocksArgs),
+    /// Ask what became of a transaction
+    Outcome(inspect::outcome::Args),
+    /// Dump or verify a log, or show who pins the logs' tails
+    #[command(subcommand)]
+    Log(inspect::log::Command),
+    /// Make the files of a new cluster: placement, certificates and a directory for each host
+    Init(init::Args),
+    /// Change a running cluster: add, drain, remove and replace hosts, and rotate certificates
+    Fleet(fleet::Args),
+    /// Run one host's recovery manager
+    Daemon(daemon::Args),
+    /// Print the completions for a shell
+    Completions(help::Completions),
+    /// Make a daemon read the [access] and [limits] of its config again
+    Reload(inspect::Daemons),
+    /// Delete the records of a service that is gone for good
+    Retire(admin::Retire),
+}
+
+/// Runs the command that this process was started with.
+pub fn main() -> ExitCode {
+    if lab::is_called() {
+        return report(Err(lab::exec()));
+    }
+    let matches = help::in_sections(lab::list_in(Command::command())).get_matches();
+    report(run(Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())))
+}
+
+/// Prints a command's error. It is for the user, who has no use for a backtrace.
+pub fn report(result: anyhow::Result<ExitCode>) -> ExitCode {
+    result.unwrap_or_else(|error| {
+        eprintln!("Error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Shell(args) => shell::run(args),
+        Command::Status(args) => inspect::exit_code(inspect::status::run(args)),
+        Command::Top(args) => inspect::exit_code(inspect::top::run(args)),
+        Command::Txns(args) => inspect::exit_code(inspect::txns::run(args)),
+        Command::Txn(args) => inspect::exit_code(inspect::txn::run(args)),
+        Command::Waits(args) => inspect::exit_code(inspect::waits::waits(args)),
+        Command::Deadlocks(args) => inspect::exit_code(inspect::waits::deadlocks(args)),
+        Command::Outcome(args) => inspect::exit_code(inspect::outcome::run(args)),
+        Command::Log(args) => inspect::exit_code(inspect::log::run(args)),
+        Command::Completions(args) => help::completions(args, lab::list_in(Command::command())),
+        Command::Init(args) => init::run(args),
+        Command::Fleet(args) => fleet::run(args),
+        Command::Daemon(args) => daemon::run(args),
+        Command::Reload(args) => admin::reload(args),
+        Command::Retire(args) => admin::retire(args),
+    }
+}
