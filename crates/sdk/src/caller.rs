@@ -164,10 +164,9 @@ impl Caller {
         self.within_deadline(returned).await
     }
 
-    pub(crate) async fn within_deadline<T>(
-        &self,
-        work: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    /// Gives `work` up at an owner's deadline. A handler has none, since it is stopped when its
+    /// transaction ends.
+    pub async fn within_deadline<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         match self.deadline {
             Some(deadline) => deadline.bound(work).await,
             None => work.await,

@@ -6,13 +6,16 @@ use std::{
 };
 
 use amalgam::{Abort, Caller, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use tower::{BoxError, Service};
 
-use crate::{CarriedBody, body::grpc_status};
+use crate::{CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_status};
 
 /// A client whose requests are calls of one transaction. It is cheap to make one for each.
+///
+/// A request's body is read to its end before the request gets its token, so a stream cannot wait
+/// for the response.
 ///
 /// A response is passed on if it is the handler's, or if it says that the request has failed, no handler
 /// has run and none ever will. The same goes for an error of the transport. In every other case the
@@ -22,12 +25,18 @@ use crate::{CarriedBody, body::grpc_status};
 pub struct Carry<S> {
     client: S,
     txn: Caller,
+    stream_bytes_max: usize,
 }
 
 impl<S> Carry<S> {
     /// Retries belong outside of this, where each gets a token of its own.
     pub fn new(client: S, txn: &Caller) -> Self {
-        Self { client, txn: txn.clone() }
+        Self { client, txn: txn.clone(), stream_bytes_max: STREAM_BYTES_MAX }
+    }
+
+    /// Changes the limit on a streamed request. A longer one is refused, and not sent.
+    pub fn with_stream_bytes_max(self, stream_bytes_max: usize) -> Self {
+        Self { stream_bytes_max, ..self }
     }
 }
 
@@ -36,7 +45,7 @@ where
     S: Service<Request<B>, Response = Response<R>> + Clone + Send + 'static,
     S::Error: Into<BoxError>,
     S::Future: Send,
-    B: Send + 'static,
+    B: RequestBody,
     R: Send + 'static,
 {
     type Response = Response<CarriedBody<R>>;
@@ -47,11 +56,11 @@ where
         self.client.poll_ready(context).map_err(Into::into)
     }
 
-    fn call(&mut self, mut request: Request<B>) -> Self::Future {
+    fn call(&mut self, request: Request<B>) -> Self::Future {
         // The one that was polled is the one that is ready.
         let spare = self.clone();
-        let Self { mut client, txn } = std::mem::replace(self, spare);
-        let send = |token: String| async move {
+        let Self { mut client, txn, stream_bytes_max } = std::mem::replace(self, spare);
+        let send = |token: String, mut request: Request<B>| async move {
             let mut token = HeaderValue::try_from(token)?;
             token.set_sensitive(true);
             request.headers_mut().insert(TOKEN_HEADER, token);
@@ -61,6 +70,10 @@ where
             client.call(request).await.map_err(Into::into)
         };
         Box::pin(async move {
+            let (head, body) = request.into_parts();
+            let body = WholeBody::read(body, stream_bytes_max).map(Ok);
+            let request =
+                Request::from_parts(head, B::from_whole(txn.within_deadline(body).await??));
             let mut is_handlers = false;
             let has_receipt = |response: &Result<Response<R>, BoxError>, token: &str| {
                 let receipt =
@@ -68,7 +81,7 @@ where
                 is_handlers = receipt.is_some_and(|receipt| receipt == token);
                 is_handlers
             };
-            let response = txn.carry(send, has_receipt).await??;
+            let response = txn.carry(|token| send(token, request), has_receipt).await??;
             if !is_handlers && !is_turned_away(&response) {
                 // No retry, since a service outside of the transaction may have done the work.
                 let detail = format!("a response of {} was not the handler's", response.status());

@@ -5,12 +5,14 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam::{Door, Error, RECEIPT_HEADER, TOKEN_HEADER};
-use futures::{FutureExt, channel::oneshot, future::BoxFuture};
+use amalgam::{Bytes, Door, Error, RECEIPT_HEADER, TOKEN_HEADER};
+use futures::{FutureExt, TryFutureExt, channel::oneshot, future::BoxFuture};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
+use http_body::Body;
+use http_body_util::Either;
 use tower::{BoxError, Layer, Service};
 
-use crate::body::grpc_status;
+use crate::{STREAM_BYTES_MAX, WholeBody, body::grpc_status, cause};
 
 /// Unknown, deadline exceeded, aborted, internal, unavailable and data loss: the codes that say
 /// that a handler broke off, as 5xx does.
@@ -19,29 +21,39 @@ const GRPC_FAILURES: [&str; 6] = ["2", "4", "10", "13", "14", "15"];
 /// Runs each request that has a token behind a [`Door`], with the door's `T` among its extensions.
 /// A request without one passes untouched.
 ///
-/// The handler's call ends with the head of its response. An error for the client's fault rejects
-/// the call, and one for the server's aborts the transaction. An [`Error`] among the response's
-/// extensions takes the place of either. If the service returns an error or panics, that vetoes the
-/// transaction, and the client gets a bare 503.
-pub struct JoinLayer<T>(Door<T>);
+/// The handler's call ends with the last byte of its response, and none of that is sent earlier. So
+/// a streamed body works inside the transaction.
+///
+/// An error for the client's fault rejects the call, and one for the server's aborts the transaction.
+/// An [`Error`] among the response's extensions takes the place of either. If the service or its body
+/// fails or panics, that aborts the transaction, and the client gets a bare 503.
+pub struct JoinLayer<T> {
+    door: Door<T>,
+    stream_bytes_max: usize,
+}
 
 /// The service that a [`JoinLayer`] makes.
 #[derive(Clone)]
 pub struct Join<S, T> {
     inner: S,
-    door: Door<T>,
+    layer: JoinLayer<T>,
 }
 
 impl<T> JoinLayer<T> {
     /// Until the door's `serve` runs, requests with a token get 503.
     pub fn new(door: &Door<T>) -> Self {
-        Self(door.clone())
+        Self { door: door.clone(), stream_bytes_max: STREAM_BYTES_MAX }
+    }
+
+    /// Changes the limit on a streamed response. A longer one vetoes its transaction.
+    pub fn with_stream_bytes_max(self, stream_bytes_max: usize) -> Self {
+        Self { stream_bytes_max, ..self }
     }
 }
 
 impl<T> Clone for JoinLayer<T> {
     fn clone(&self) -> Self {
-        Self::new(&self.0)
+        Self { door: self.door.clone(), ..*self }
     }
 }
 
@@ -49,7 +61,7 @@ impl<S, T> Layer<S> for JoinLayer<T> {
     type Service = Join<S, T>;
 
     fn layer(&self, inner: S) -> Join<S, T> {
-        Join { inner, door: self.0.clone() }
+        Join { inner, layer: self.clone() }
     }
 }
 
@@ -60,11 +72,11 @@ where
     S::Future: Send,
     T: Clone + Send + Sync + 'static,
     B: Send + 'static,
-    R: Default + Send + 'static,
+    R: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
-    type Response = Response<R>;
+    type Response = Response<Either<R, WholeBody>>;
     type Error = S::Error;
-    type Future = BoxFuture<'static, Result<Response<R>, S::Error>>;
+    type Future = BoxFuture<'static, Result<Self::Response, S::Error>>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), S::Error>> {
         self.inner.poll_ready(context)
@@ -72,47 +84,60 @@ where
 
     fn call(&mut self, mut request: Request<B>) -> Self::Future {
         let Some(token) = request.headers_mut().remove(TOKEN_HEADER) else {
-            return Box::pin(self.inner.call(request));
+            return Box::pin(self.inner.call(request).map_ok(|it| it.map(Either::Left)));
         };
         // The one that was polled is the one that is ready.
         let spare = self.clone();
-        let Self { mut inner, door } = std::mem::replace(self, spare);
+        let Self { mut inner, layer: JoinLayer { door, stream_bytes_max } } =
+            std::mem::replace(self, spare);
         let (respond, mut responded) = oneshot::channel();
         let (start, mut started) = oneshot::channel();
         let handle = move |txn: T| async move {
             _ = start.send(());
             request.extensions_mut().insert(txn);
+            let response = async move {
+                let response = inner.call(request).await.map_err(|error| failed(error.into()))?;
+                let (head, body) = response.into_parts();
+                let body = WholeBody::read(body, stream_bytes_max).await.map_err(failed)?;
+                Ok(Response::from_parts(head, body))
+            };
             // The client is owed an answer after a panic too.
-            let response = AssertUnwindSafe(async move { inner.call(request).await });
-            let response =
-                response.catch_unwind().await.map_err(|_| Error::veto("a handler panicked"))?;
-            let failed =
-                |error: S::Error| Error::veto(format!("a handler failed: {}", error.into()));
-            let response = response.map_err(failed)?;
+            let response = AssertUnwindSafe(response).catch_unwind().await;
+            let response = response.unwrap_or_else(|_| Err(Error::veto("a handler panicked")))?;
             let verdict = judge(&response);
             _ = respond.send(response);
             verdict
         };
         Box::pin(async move {
             let entered = door.enter(token.to_str().unwrap_or_default(), handle).await;
-            match responded.try_recv() {
-                Ok(Some(response)) => Ok(with_receipt(response, token)),
+            let response = match responded.try_recv() {
+                Ok(Some(response)) => with_receipt(response, token),
                 // The handler started and has no response, so the transaction aborts. Without a
                 // receipt the caller would take the response for lost, and might retry a veto.
                 _ if started.try_recv() == Ok(Some(())) => {
-                    Ok(with_receipt(bare(StatusCode::SERVICE_UNAVAILABLE), token))
+                    with_receipt(bare(StatusCode::SERVICE_UNAVAILABLE), token)
                 }
-                _ if matches!(entered, Err(Error::Refused(_))) => Ok(bare(StatusCode::FORBIDDEN)),
-                _ => Ok(bare(StatusCode::SERVICE_UNAVAILABLE)),
-            }
+                _ if matches!(entered, Err(Error::Refused(_))) => bare(StatusCode::FORBIDDEN),
+                _ => bare(StatusCode::SERVICE_UNAVAILABLE),
+            };
+            Ok(response.map(Either::Right))
         })
     }
 }
 
+/// An abort that the handler has met keeps its reason, so that the owner may try again.
+fn failed(error: BoxError) -> Error {
+    let abort = cause(&*error).filter(|it| it.reason().is_some());
+    abort.unwrap_or_else(|| Error::veto(format!("a handler failed: {error}")))
+}
+
 /// What a response means for the transaction.
-fn judge<R>(response: &Response<R>) -> Result<(), Error> {
+fn judge(response: &Response<WholeBody>) -> Result<(), Error> {
     if let Some(error) = response.extensions().get::<Error>() {
         return Err(error.clone());
+    }
+    if let Some(code) = response.body().trailers().and_then(grpc_status).filter(|&it| it != "0") {
+        return Err(Error::veto(format!("a handler ended with gRPC code {code}")));
     }
     let status = response.status();
     match grpc_status(response.headers()) {
@@ -134,7 +159,7 @@ fn with_receipt<R>(mut response: Response<R>, token: HeaderValue) -> Response<R>
 }
 
 /// A gRPC client reads these two as "permission denied" and "unavailable".
-fn bare<R: Default>(status: StatusCode) -> Response<R> {
+fn bare(status: StatusCode) -> Response<WholeBody> {
     let mut response = Response::default();
     *response.status_mut() = status;
     response

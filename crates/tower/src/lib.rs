@@ -8,9 +8,11 @@
 mod body;
 mod carry;
 mod join;
+mod whole;
 
 pub use self::{
     body::CarriedBody,
     carry::{Carry, cause},
     join::{Join, JoinLayer},
+    whole::{RequestBody, STREAM_BYTES_MAX, WholeBody},
 };

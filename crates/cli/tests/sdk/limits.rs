@@ -74,11 +74,11 @@ async fn a_good_token_that_finds_no_room_gets_503_and_not_403() {
     let (socket, behind) = (fleet.cluster.socket(1), door.clone());
     tokio::spawn(async move { behind.serve(socket).await });
     eventually(async || door.is_open()).await;
-    let service = service_fn(async |_| Ok::<_, BoxError>(Response::new(())));
+    let service = service_fn(async |_| Ok::<_, BoxError>(Response::new(String::new())));
     let service = JoinLayer::new(&door).layer(service);
     set_limits(&fleet, "connection.requests = 0").await;
     let txn = fleet.hosts[0].begin().await.unwrap();
-    let response = Carry::new(service, &txn).oneshot(Request::new(())).await.unwrap();
+    let response = Carry::new(service, &txn).oneshot(Request::new(String::new())).await.unwrap();
     assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
 }
 

@@ -39,9 +39,10 @@ pub async fn through<F>(
 where
     F: Future<Output = Result<Response<Body>, BoxError>> + Send,
 {
-    let token = |request: Request<()>| request.headers()[TOKEN_HEADER].to_str().unwrap().to_owned();
+    let token =
+        |request: Request<Body>| request.headers()[TOKEN_HEADER].to_str().unwrap().to_owned();
     let proxy = service_fn(move |request| proxy(token(request)));
-    Ok(Carry::new(proxy, txn).oneshot(Request::new(())).await.map_err(failure)?.status())
+    Ok(Carry::new(proxy, txn).oneshot(Request::new(Body::empty())).await.map_err(failure)?.status())
 }
 
 pub fn bad_gateway() -> Result<Response<Body>, BoxError> {
@@ -114,7 +115,7 @@ async fn a_service_that_returns_an_error_vetoes_and_still_sends_a_receipt() {
     let (socket, behind) = (fleet.cluster.socket(1), door.clone());
     tokio::spawn(async move { behind.serve(socket).await });
     eventually(async || door.is_open()).await;
-    let broken = service_fn(async |_| Err::<Response<()>, _>("the till is jammed"));
+    let broken = service_fn(async |_| Err::<Response<Body>, _>("the till is jammed"));
     let service = JoinLayer::new(&door).layer(broken);
 
     let (tell, told) = tokio::sync::oneshot::channel();

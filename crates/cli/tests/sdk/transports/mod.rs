@@ -4,6 +4,7 @@ mod grpc;
 mod http;
 mod responses;
 mod storm;
+mod streams;
 mod web;
 
 use std::{net::TcpListener, path::PathBuf};

@@ -90,7 +90,7 @@ async fn a_grpc_reply_that_is_lost_after_its_head_is_not_paid_twice() {
 
 /// Deposits a dollar, and gets the handler's head with this type and body.
 async fn deposit(txn: &Caller, url: String, kind: &'static str, body: fn() -> Body) -> Body {
-    let proxy = service_fn(move |request: Request<()>| {
+    let proxy = service_fn(move |request: Request<Body>| {
         let url = url.clone();
         async move {
             let mut response = send(&url, request.headers()[TOKEN_HEADER].to_str()?).await?;
@@ -98,7 +98,9 @@ async fn deposit(txn: &Caller, url: String, kind: &'static str, body: fn() -> Bo
             Ok::<_, BoxError>(response.map(|_| body()))
         }
     });
-    Body::new(Carry::new(proxy, txn).oneshot(Request::new(())).await.unwrap().into_body())
+    Body::new(
+        Carry::new(proxy, txn).oneshot(Request::new(Body::empty())).await.unwrap().into_body(),
+    )
 }
 
 #[tokio::test]
