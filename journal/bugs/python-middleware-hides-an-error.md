@@ -1,6 +1,6 @@
 # Half of a streamed body's work commits behind middleware that is inside `Join`
 
-New. Open.
+New. Fixed.
 
 Found by an independent tester who attacked [an earlier fix](python-stream-behind-middleware.md), on real processes.
 
@@ -18,5 +18,17 @@ Left to try: sending the held bytes before the error. On a patched copy that men
 
 No wait shows an error that is swallowed. With `Join` innermost the body cannot begin early, but ASGI gives it no way to see what is inside it.
 
+It later turned out that an innermost `Join` was not safe either. With an `@app.middleware("http")` *outside* it, a debit in the endpoint and a credit in the body,
+the credit was refused, the outer middleware ended the body cleanly, and the debit committed alone. `amalgam-tower` had the same hole for a client that did not read the body.
+
+## The fix
+The call ends with the last byte of the response, and `Join` holds all of it until then, up to a limit. And `Join` must be innermost, or the application does not start.
+Of seven arrangements, holding alone failed four and innermost alone two. Together they fail none. `JoinLayer` holds its responses too.
+
+A mounted application's middleware does not show at start-up, and refusing every mount that has some would stop applications whose mounts never see a token.
+So `Join` looks for `BaseHTTPMiddleware` on the stack of whoever sends it the head, and vetoes that request.
+
+Ending the call only when the application returns was considered. It would put background tasks inside the transaction, but every response would wait for them, and a swallowed error would still not show.
+
 ## Tests
-`test_nor_if_that_body_raises_or_its_response_seems_whole` and `test_nor_if_other_middleware_hides_that_error` are expected to fail.
+`test_streams.py`, and `a_streamed_response_commits_all_of_its_work_or_none` in Rust.

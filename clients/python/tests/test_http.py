@@ -164,55 +164,6 @@ def test_a_request_takes_no_step_after_its_abort(
     assert once(host, 1, "tally", "0") == "0"
 
 
-def test_half_of_a_streamed_bodys_work_does_not_commit_behind_other_middleware(
-    cluster: Cluster, host: Host, client: httpx.Client
-) -> None:
-    url = cluster.uvicorn(1, "web:layered")
-    cluster.await_server(1, "layered")
-    with host.transaction() as tx:
-        assert tx.request(client.post, url, params={"late": False}).text == "done"
-    with pytest.raises(amalgam.Failure), host.transaction() as tx:
-        tx.request(client.post, url, params={"late": True})
-    assert once(host, 1, "layered", "count debit") == "0"
-
-
-def stop_halfway(cluster: Cluster, host: Host, client: httpx.Client, how: str) -> str:
-    url = cluster.uvicorn(1, "web:layered")
-    cluster.await_server(1, "layered")
-    with suppress(amalgam.Aborted), host.transaction() as tx:
-        tx.request(client.post, f"{url}/{how}")
-    return once(host, 1, "layered", "count debit")
-
-
-# Known issue: journal/bugs/python-middleware-hides-an-error.md
-# A 204 may also abort, now and then.
-@pytest.mark.parametrize(
-    "how",
-    [
-        pytest.param(how, marks=pytest.mark.xfail(strict=how != "empty", raises=AssertionError))
-        for how in ["raises", "rejects", "length", "empty"]
-    ],
-)
-def test_nor_if_that_body_raises_or_its_response_seems_whole(
-    cluster: Cluster, host: Host, client: httpx.Client, how: str
-) -> None:
-    assert stop_halfway(cluster, host, client, how) == "0"
-
-
-# Known issue: journal/bugs/python-middleware-hides-an-error.md
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_nor_if_other_middleware_hides_that_error(
-    cluster: Cluster, host: Host, client: httpx.Client
-) -> None:
-    assert stop_halfway(cluster, host, client, "hidden") == "0"
-
-
-def test_a_response_does_not_wait_for_the_end_of_a_background_task(
-    cluster: Cluster, host: Host, client: httpx.Client
-) -> None:
-    assert stop_halfway(cluster, host, client, "background") == "1"
-
-
 def test_a_gateway_may_pass_on_the_headers_and_the_rejection_of_a_response(
     cluster: Cluster, host: Host, client: httpx.Client, desk: str
 ) -> None:

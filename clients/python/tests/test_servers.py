@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 from cluster import Cluster, eventually
-from helpers import once, once_async, serving, storing
+from helpers import once, once_async, serving
 from services import bank
 
 import amalgam

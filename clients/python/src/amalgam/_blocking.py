@@ -9,6 +9,8 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from ._bodies import complete
+from ._callbacks import finished, require_plain
 from ._caller import AsyncCaller
 from ._id import TxnId
 from ._link import Path, socket_path
@@ -51,14 +53,16 @@ class Caller:
 
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """See `AsyncCaller.request`."""
-        return self.carry(lambda token: send(*args, **with_token(kwargs, token)), receipt_of)
+        positional, named = complete(args, kwargs)
+        return self.carry(lambda it: send(*positional, **with_token(named, it)), receipt_of)
 
     def carry(self, send: Callable[[str], T], receipt: Callable[[T], str | None]) -> T:
         """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""
         token = _wait(self._loop, self._caller._issue())
         try:
-            response = send(token.text)
-            token.note(receipt(response))
+            with self._caller._sending():
+                response = finished("send", send(token.text))
+            token.note(finished("receipt", receipt(response)))
             return response
         finally:
             _wait(self._loop, self._caller._close(token))
@@ -117,7 +121,7 @@ class Host:
                 with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
                     retries.tx = tx._caller
                     try:
-                        return work(tx)
+                        return finished("work", work(tx))
                     except Exception as error:
                         _wait(tx._loop, tx._caller._confirm_grounds(error))
                         raise
@@ -126,6 +130,7 @@ class Host:
 
     def transactional(self, work: Callable[Concatenate[Transaction, P], T]) -> Callable[P, T]:
         """`transact` as a decorator, which supplies the function's first argument."""
+        require_plain("work", work, ": use `AsyncHost` for that")
 
         @functools.wraps(work)
         def run(*args: P.args, **kwargs: P.kwargs) -> T:

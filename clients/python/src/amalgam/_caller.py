@@ -2,10 +2,13 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from contextvars import ContextVar
 from typing import Any, ParamSpec, TypeVar
 
+from ._bodies import complete_async
+from ._callbacks import awaited, finished
 from ._errors import (
     Aborted,
     Disconnected,
@@ -27,6 +30,9 @@ T = TypeVar("T")
 
 _SENDING_GRACE_S = 1.0
 _NAME_BYTES_MAX = 128
+
+#: The caller whose `send` is running.
+_sender: ContextVar["AsyncCaller | None"] = ContextVar("amalgam_sender", default=None)
 
 
 @asynccontextmanager
@@ -75,8 +81,6 @@ class AsyncCaller:
         self._deadline = deadline
         self._outstanding: set[asyncio.Future[Any]] = set()
         self._is_over = False
-        #: Some work has come after that, and been refused.
-        self._has_refused = False
         #: It, or a server that it has called, may have changed something.
         self._has_changed = False
         #: What its commit, reply or vote has to turn into.
@@ -106,13 +110,20 @@ class AsyncCaller:
 
         `send` is a method of any client that takes `headers`, as httpx and aiohttp do. See `carry`.
         A response that is not the handler's aborts the transaction, unless it is an error.
+        A streamed body is read to its end first, up to 16 MiB.
         """
-        return await self.carry(lambda it: send(*args, **with_token(kwargs, it)), receipt_of)
+        async with before_commit(self._deadline):
+            positional, named = await complete_async(args, kwargs)
+        return await self.carry(lambda it: send(*positional, **with_token(named, it)), receipt_of)
 
     async def carry(
         self, send: Callable[[str], Awaitable[T]], receipt: Callable[[T], str | None]
     ) -> T:
         """Makes one call over any transport. `send` takes a token to a door on any host.
+
+        The request must be complete by now, but for its token: the daemons make sure that the
+        callee sees one consistent state, and cover only what was read before the token. So `send`
+        may not call or read in this transaction, and must not wait for a task that does.
 
         What `send` returns or raises is passed on if `receipt` finds the token in it, or if nobody
         redeemed the token, and then nobody ever will. Otherwise the transaction aborts, as it does
@@ -122,18 +133,27 @@ class AsyncCaller:
         """
         token = await self._issue()
         try:
-            sending = asyncio.ensure_future(send(token.text))
+            with self._sending():
+                sending = asyncio.ensure_future(awaited("send", send(token.text)))
             try:
                 async with before_commit(self._deadline):
                     await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
                 if sending.done() and not sending.cancelled() and not sending.exception():
-                    token.note(receipt(sending.result()))
+                    token.note(finished("receipt", receipt(sending.result())))
             finally:
                 _give_up(sending)
         finally:
             token.recall()
         await self._close(token)
         return sending.result()
+
+    @contextmanager
+    def _sending(self) -> Iterator[None]:
+        outer = _sender.set(self)
+        try:
+            yield
+        finally:
+            _sender.reset(outer)
 
     async def _issue(self) -> Token:
         self._ensure_open()
@@ -208,10 +228,14 @@ class AsyncCaller:
 
     def _ensure_open(self) -> None:
         if self._is_over:
-            self._has_refused = True
             raise Refused(f"the time for work in {self.id} is over")
         if self._abort:
             raise self._abort
+        if _sender.get() is self:
+            raise Refused(
+                "a request must be complete before it gets its token: "
+                "call and read before `carry`, not inside its `send`"
+            )
 
     async def _settle(self) -> None:
         """Allows no more calls, and waits for all to return, abandoned ones too.

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from ._callbacks import awaited
 from ._caller import before_commit
 from ._errors import Disconnected, OutcomeUnknown, Refused, abort_from_wire, is_transient
 from ._id import TxnId, id_to_wire
@@ -104,7 +105,7 @@ class AsyncHost:
                 async with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
                     retries.tx = tx
                     try:
-                        return await work(tx)
+                        return await awaited("work", work(tx))
                     except Exception as error:
                         await tx._confirm_grounds(error)
                         raise

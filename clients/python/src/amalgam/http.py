@@ -10,7 +10,9 @@ from collections.abc import Awaitable, Callable, Mapping, MutableMapping
 from functools import partial
 from typing import Any, TypeVar
 
+from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
+from ._innermost import misplacement, misplacement_of_sender
 from ._token import RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
 
@@ -24,6 +26,7 @@ _App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
 
 _SCOPE_KEY = "amalgam"
 _REOPENING_PAUSE_S = 0.5
+_NO_RESPONSE = "a handler gave no response"
 
 
 def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
@@ -35,16 +38,27 @@ def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
 class Join:
     """Runs each request that has a token behind a door. One without passes untouched.
 
-    The call ends with the head of the response. A status of 4xx or a `Rejected` rejects it, and
-    5xx or any other exception aborts the transaction. A token that is no good gets 403, and one
-    that cannot be checked 503, and the application sees neither.
+    The call ends with the last byte of the response, and none of that is sent earlier. So a
+    streamed body works inside the transaction, and one over `stream_bytes_max` aborts it.
+
+    A status of 4xx or a `Rejected` rejects the call, and 5xx or any other exception aborts the
+    transaction. A token that is no good gets 403, and one that cannot be checked 503, and the
+    application sees neither. The application fails to start if other middleware is inside this.
     """
 
-    def __init__(self, app: _App, door: Door[Any]) -> None:
-        self._app, self._door = app, door
+    def __init__(
+        self, app: _App, door: Door[Any], stream_bytes_max: int = STREAM_BYTES_MAX
+    ) -> None:
+        self._app, self._door, self._stream_bytes_max = app, door, stream_bytes_max
         self._serving: asyncio.Task[Any] | None = None
 
     async def __call__(self, scope: _Message, receive: _Receive, send: _Send) -> None:
+        if self._serving is None and (why := misplacement(type(self), scope.get("app"), self._app)):
+            # A server takes a mere exception to mean that the application has no start-up.
+            if scope["type"] == "lifespan":
+                await receive()
+                await send({"type": "lifespan.startup.failed", "message": why})
+            raise RuntimeError(why)
         if self._serving is None:
             self._serving = asyncio.create_task(_keep_open(self._door))
         if scope["type"] == "lifespan":
@@ -58,22 +72,27 @@ class Join:
         if token is None:
             return await self._app(scope, receive, send)
         scope["headers"] = [header for header in scope["headers"] if header[0] != name]
-        await _Visit(self._app, scope, receive, send, token).run(self._door)
+        body = Held(self._stream_bytes_max)
+        await _Visit(self._app, scope, receive, send, token, body).run(self._door)
 
 
 class _Visit:
     """One request. Its application runs in a task of its own, which an abort can cancel."""
 
     def __init__(
-        self, app: _App, scope: _Message, receive: _Receive, send: _Send, token: bytes
+        self, app: _App, scope: _Message, receive: _Receive, send: _Send, token: bytes, body: Held
     ) -> None:
         self._app, self._scope, self._receive, self._send = app, scope, receive, send
         self._token = token
+        #: The response so far.
+        self._head: _Message | None = None
+        self._body = body
+        self._tail: list[_Message] = []
         # A response may show what is not committed, and is true only within its transaction.
         self._ours = {RECEIPT_HEADER.encode(): token, b"cache-control": b"no-store"}
         self._context = contextvars.copy_context()
-        self._call: Call | None = None
         self._task: asyncio.Task[None] | None = None
+        #: Known once the response is complete.
         self._status: asyncio.Future[int] = asyncio.Future()
         self._has_replied = asyncio.Event()
 
@@ -95,10 +114,10 @@ class _Visit:
 
     async def _work(self, door: Door[Any], call: Call, given: object) -> None:
         async def run_app() -> None:
-            await self._app(self._scope, self._receive, self._send_after_reply)
+            await self._app(self._scope, self._receive, partial(self._hold, call))
 
         if not self._status.cancelled():
-            self._call, self._scope[_SCOPE_KEY] = call, {door: given}
+            self._scope[_SCOPE_KEY] = {door: given}
             self._task = asyncio.create_task(run_app(), context=self._context)
             either: list[asyncio.Future[Any]] = [self._task, self._status]
             try:
@@ -114,25 +133,50 @@ class _Visit:
             raise Failure("a request was cut short")
         if not self._status.done():
             self._task.result()
-            raise Vetoed("a handler gave no response")
+            # An application stops its body without an error when its client has gone.
+            raise Failure("a response was cut short") if self._head else Vetoed(_NO_RESPONSE)
         if (status := self._status.result()) >= 400:
             raise (Vetoed if status >= 500 else Rejected)(f"a handler answered {status}")
 
-    async def _send_after_reply(self, message: _Message) -> None:
-        """The head waits while the call ends, so nothing that follows it here is in the call.
-
-        But other middleware may let the application run ahead of its head, or hide its errors.
-        So a response breaks off once some of its work has been refused, and its caller aborts.
-        """
-        if message["type"] == "http.response.start":
-            self._status.set_result(message["status"])
+    async def _hold(self, call: Call, message: _Message) -> None:
+        """The application's `send`. The last message waits until the call has ended."""
+        if self._status.done():
+            raise Refused("the response is over")
+        try:
+            is_last = self._add(message)
+        except Refused as refusal:
+            logging.getLogger("amalgam").error("a response is refused: %s", refusal)
+            raise call._doom(Vetoed(str(refusal))) from None
+        if is_last and (head := self._head):
+            self._status.set_result(head["status"])
             await self._has_replied.wait()
             # A gateway may pass on the headers of another response, with that one's receipt.
-            others = [it for it in message.get("headers", ()) if it[0].lower() not in self._ours]
-            message = {**message, "headers": [*others, *self._ours.items()]}
-        if self._call and self._call._has_refused:
-            raise Refused("a handler went on in its transaction after the head of its response")
-        await self._send(message)
+            others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
+            await self._send({**head, "headers": [*others, *self._ours.items()]})
+            for rest in self._tail:
+                await self._send(rest)
+
+    def _add(self, message: _Message) -> bool:
+        """Returns whether the response is complete."""
+        match message["type"]:
+            case "http.response.start":
+                if why := misplacement_of_sender() or (self._head and "a response began twice"):
+                    raise Refused(why)
+                self._head = message
+                return False
+            case "http.response.body":
+                self._body.add(message.get("body", b""))
+                if message.get("more_body"):
+                    return False
+                self._tail.append({**message, "body": bytes(self._body)})
+            case "http.response.pathsend":
+                self._tail.append(message)
+            case "http.response.trailers":
+                self._tail.append(message)
+                return not message.get("more_trailers")
+            case _:
+                return False  # Early hints and pushes are optional.
+        return not (self._head and self._head.get("trailers"))
 
     async def _answer_in_its_place(self) -> None:
         """With the receipt, or the caller would take a veto for a lost response, and try again."""

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, Generic, NoReturn, TypeVar
 
+from .._callbacks import awaited
 from .._errors import Disconnected, Rejected
 from .._link import Link, Path
 from ._call import Call
@@ -52,7 +53,7 @@ class Door(Generic[T]):
         This raises only if `work` does not run: `Refused` if the token is no good, and `Aborted`
         or `Disconnected` if it cannot be checked now. If it returns, answer with the receipt.
         """
-        await self._enter(token, lambda _, given: work(given))
+        await self._enter(token, lambda _, given: awaited("work", work(given)))
 
     async def _enter(self, token: str, work: Callable[[Call, T], Awaitable[None]]) -> None:
         try:

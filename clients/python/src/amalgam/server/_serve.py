@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import closing
 from typing import Any, NoReturn
 
+from .._callbacks import awaited, require_plain
 from .._errors import (
     Disconnected,
     Refused,
@@ -69,13 +70,14 @@ async def keep_connected(
     while True:
         try:
             link = await Link.open(socket_path(socket))
-            with closing(link), closing(await open_session(link)):
+            with closing(link), closing(await open_session(link)) as session:
                 backoff, refused_at = pauses(), None
                 why = await asyncio.shield(link.closed)
                 if link.has_voted_volatile:
                     # Committed data is gone. Python shows an error even if no logging is set up.
                     news = 'the server "%s" has lost its volatile state with its connection: %s'
                     _logger.error(news, link.server_name, why)
+                await session.finish()
                 raise why
         except Disconnected as error:
             _logger.debug("starting over: %s", error)
@@ -109,7 +111,9 @@ async def attach(
     # A checkpoint may be asked for at once, if recovery writes.
     early: list[Any] = []
     link.on_notice = early.append
-    server = await recover(Start(link.welcome.host, log, locks, in_doubt))
+    server = await awaited("recover", recover(Start(link.welcome.host, log, locks, in_doubt)))
+    require_plain("offer", server.offer)
+    require_plain("locks_are_logged", server.locks_are_logged)
     session = Session(link, locks, server, style)
     link.send(local.Ready())
     for notice in early:

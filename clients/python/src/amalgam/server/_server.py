@@ -2,6 +2,7 @@
 
 import abc
 import enum
+from collections.abc import Awaitable
 from dataclasses import dataclass
 
 from .._id import TxnId
@@ -81,10 +82,12 @@ class Server(abc.ABC):
         """
         return False
 
-    def end(self, txn: TxnId, committed: bool) -> None:
+    def end(self, txn: TxnId, committed: bool) -> Awaitable[None] | None:
         """The transaction is over here: apply or forget its changes. If this raises, so does serve.
 
         Who hears before the decision, as an immediate server or a reader does, hears false.
+        It may be `async def`. Then no later handler, vote, checkpoint or `end` starts until it has
+        returned, and the transaction keeps its locks for that long.
         """
         return None
 

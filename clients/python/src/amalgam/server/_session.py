@@ -1,10 +1,12 @@
 """The handlers that a server runs on one connection."""
 
 import asyncio
+import inspect
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
+from .._callbacks import awaited, finished
 from .._errors import (
     Aborted,
     Failure,
@@ -48,6 +50,8 @@ class Session:
         self._voters: dict[TxnId, Call] = {}
         #: The work that waits for its token to be checked, and then its task, by tag.
         self._visitors: dict[int, Work | asyncio.Task[None]] = {}
+        #: The tasks that await an `async def end`, or their turn to call it, oldest first.
+        self._endings: dict[asyncio.Task[None], None] = {}
 
     async def enter(self, token: str, work: Work) -> None:
         """Runs `work` as the handler of a token's call. Raises only if that does not begin."""
@@ -68,10 +72,18 @@ class Session:
         except Exception as error:
             self._link.close(error)
 
+    async def finish(self) -> None:
+        """The connection is lost. The server still applies the outcomes that it has been sent."""
+        self._cancel(self._tasks.difference(self._endings))
+        await self._await_endings()
+
     def close(self) -> None:
+        self._cancel(self._tasks)
+
+    def _cancel(self, tasks: set[asyncio.Task[None]]) -> None:
         for txn in self._calls:
             self._stop_calls(txn)
-        for task in self._tasks:
+        for task in tasks:
             task.cancel()
 
     def _take(self, notice: Any) -> None:
@@ -100,13 +112,13 @@ class Session:
                 self._locks._bequeath(id_from_wire(notice.txn), id_from_wire(notice.heir))
                 self._end(id_from_wire(notice.txn), notice.committed)
             case local.CheckpointWanted():
-                self._spawn(self.server.checkpoint())
+                self._spawn(self._checkpoint())
             case deadlock_pb2.FromDetector() if notice.HasField("check"):
                 self._locks._answer(notice.check)
 
     def _work_for(self, invoke: local.Invoke) -> Work:
         if not invoke.HasField("tag"):
-            return lambda call: self.server.handle(call, invoke.payload)
+            return lambda call: awaited("handle", self.server.handle(call, invoke.payload))
         work = self._visitors.get(invoke.tag)
         return work if callable(work) else _cut_short
 
@@ -118,13 +130,37 @@ class Session:
 
     def _reap(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
+        self._endings.pop(task, None)
         if not task.cancelled() and isinstance(error := task.exception(), Exception):
             self._link.close(error)
 
     def _end(self, txn: TxnId, committed: bool) -> None:
         self._stop_calls(txn)
-        self.server.end(txn, committed)
+        if self._endings:
+            rest = self._end_in_turn(next(reversed(self._endings)), txn, committed)
+        elif inspect.isawaitable(ending := self.server.end(txn, committed)):
+            rest = self._release_after(ending, txn)
+        else:
+            finished("end", ending)
+            return self._locks._release(txn)
+        self._endings[self._spawn(rest)] = None
+
+    async def _end_in_turn(self, previous: asyncio.Task[None], txn: TxnId, committed: bool) -> None:
+        await previous
+        await self._release_after(self.server.end(txn, committed), txn)
+
+    async def _release_after(self, ending: object, txn: TxnId) -> None:
+        finished("end", await ending if inspect.isawaitable(ending) else ending)
         self._locks._release(txn)
+
+    async def _await_endings(self) -> None:
+        """Whoever comes after an outcome must see it applied, with or without a lock."""
+        if self._endings:
+            await asyncio.wait([next(reversed(self._endings))])
+
+    async def _checkpoint(self) -> None:
+        await self._await_endings()
+        await awaited("checkpoint", self.server.checkpoint())
 
     async def _end_after(self, stopped: list[asyncio.Future[Any]], txn: TxnId) -> None:
         """A cancellation takes some turns to reach a handler's own tasks, which go on meanwhile.
@@ -155,6 +191,7 @@ class Session:
         try:
             if not call._has_ended:
                 calls[call] = asyncio.current_task()
+                await self._await_endings()
                 outcome = await work()
         except (Exception, asyncio.CancelledError) as error:
             if not call._has_ended:
@@ -186,18 +223,21 @@ class Session:
         reply = local.Reply(call=number, result=result, offer=offer)
         if self.server._live_bytes is not None:
             reply.live_bytes = self.server._live_bytes
-        if offer == Vote.RECOVERABLE.value and self.server.locks_are_logged(call.id):
+        if offer == Vote.RECOVERABLE.value and self._locks_are_logged(call):
             reply.locks_are_logged = True
         if call._has_waited:
             reply.has_waited = True
         self._link.send(reply)
 
     def _offer(self, call: Call) -> txn_pb2.Vote | None:
-        vote = self.server.offer(call.id)
+        vote = finished("offer", self.server.offer(call.id))
         return None if vote is None else vote.value
 
+    def _locks_are_logged(self, call: Call) -> bool:
+        return finished("locks_are_logged", self.server.locks_are_logged(call.id))
+
     async def _vote(self, call: Call, keep_locks: bool) -> None:
-        outcome = await self._work(call, lambda: self.server.vote(call))
+        outcome = await self._work(call, lambda: awaited("vote", self.server.vote(call)))
         self._voters.pop(call.id, None)
         if call._has_ended:
             return

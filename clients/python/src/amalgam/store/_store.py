@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, TypeVar
 
+from .._callbacks import awaited
 from .._errors import Rejected, Unrecoverable
 from .._id import TxnId
 from .._link import Link, Path
@@ -157,7 +158,7 @@ class _Store(Server):
         return await self.run(call, lambda access: handler(access, request))
 
     async def run(self, call: Call, work: Callable[[Access], Awaitable[T]]) -> T:
-        return await work(Access(self, call))
+        return await awaited("handler", work(Access(self, call)))
 
     def note_write(self, part: Part, key: bytes, value: bytes | None) -> None:
         growth = max(0, self._growth(key, value))

@@ -1,0 +1,35 @@
+"""Checks that a callback is the right kind of function.
+
+Calling an `async def` function or a generator runs none of its code. Unchecked, the transaction
+would commit without that work.
+"""
+
+import inspect
+from collections.abc import Awaitable
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+def finished(name: str, result: T) -> T:
+    """Passes on what a plain function has returned, unless that is work which has yet to run."""
+    if inspect.iscoroutine(result):
+        result.close()
+        raise TypeError(f"`{name}` returned a coroutine, which nothing here would await")
+    if inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise TypeError(f"`{name}` returned a generator, whose code would run too late or never")
+    return result
+
+
+async def awaited(name: str, result: Awaitable[T]) -> T:
+    """Awaits what an `async def` function has returned."""
+    if not inspect.isawaitable(result):
+        kind = type(result).__name__
+        raise TypeError(f"`{name}` must be an `async def` function, but it returned {kind}")
+    return finished(name, await result)
+
+
+def require_plain(name: str, function: object, advice: str = "") -> None:
+    """Refuses the wrong kind of function before it is first called."""
+    if inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function):
+        raise TypeError(f"`{name}` must be a plain `def` function, not `async def`{advice}")

@@ -1,0 +1,35 @@
+"""Finds middleware that lies between `Join` and the endpoint.
+
+Such middleware can end a body cleanly after the endpoint has failed halfway, as Starlette's
+`@app.middleware("http")` does. `Join` would take that for a success. ASGI does not show what is
+inside an application, so these checks know Starlette and FastAPI, and import neither.
+"""
+
+import inspect
+from typing import Any
+
+_ADVICE = "`Join` must be the innermost middleware, so add it before any other"
+
+
+def misplacement(join: type, outer: object, inner: object) -> str | None:
+    """Says what is wrong, for a `Join` that was added to `outer`, or wrapped around `inner`."""
+    around, within = _middleware_of(outer), _middleware_of(inner)
+    if join in around:
+        within = around[around.index(join) :] + within
+    others = [getattr(it, "__name__", repr(it)) for it in within if it is not join]
+    return f"{_ADVICE}. Inside it: {', '.join(others)}" if others else None
+
+
+def misplacement_of_sender() -> str | None:
+    """The same for the middleware of a mount or a route, which shows only as it sends."""
+    frame = inspect.currentframe()
+    while frame:
+        if frame.f_globals.get("__name__") == "starlette.middleware.base":
+            return f"{_ADVICE}. Inside it: a BaseHTTPMiddleware of a mounted application or route"
+        frame = frame.f_back
+    return None
+
+
+def _middleware_of(app: object) -> list[Any]:
+    """Outermost first."""
+    return [it.cls for it in getattr(app, "user_middleware", ())]
