@@ -2,6 +2,8 @@
 
 New. Fixed.
 
+A successor now [has the log marked before it serves](postgres-predecessor-without-a-mark.md), which replaced the fix below.
+
 Found by its fixer, by reading. It is the part of [a move that left no mark](postgres-predecessor-without-a-mark.md) that can be mended.
 
 ## How it showed

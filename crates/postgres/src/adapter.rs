@@ -12,7 +12,7 @@ use std::{
 use amalgam::{
     Bytes, Caller, Result, TxnId, Vote,
     locks::Blockers,
-    server::{Log, Server, Visit},
+    server::{Server, Visit},
 };
 use futures::future::BoxFuture;
 
@@ -25,7 +25,6 @@ use crate::{
     names::Names,
     part::Part,
     pool::Pool,
-    predecessors,
     promises::Promises,
     reasons::Place,
     watch::Watch,
@@ -116,17 +115,16 @@ pub struct Postgres {
     adapter: Arc<Adapter>,
     handler: Handler,
     serials: AtomicU64,
-    _tasks: [Task; 3],
+    _tasks: [Task; 2],
 }
 
 impl Postgres {
-    pub(crate) fn new(adapter: Adapter, log: Log, handler: Handler) -> Self {
+    pub(crate) fn new(adapter: Adapter, handler: Handler) -> Self {
         let adapter = Arc::new(adapter);
-        let (swept, watched, heir) = (adapter.clone(), adapter.clone(), adapter.clone());
+        let (swept, watched) = (adapter.clone(), adapter.clone());
         let _tasks = [
             Task::spawn(async move { janitor::run(&swept).await }),
             Task::spawn(async move { watched.watch.run(&watched).await }),
-            Task::spawn(async move { predecessors::tell(&heir, &log).await }),
         ];
         Self { adapter, handler, serials: AtomicU64::new(0), _tasks }
     }

@@ -1,4 +1,4 @@
-//! Shows that a database has every commit that the service knows of.
+//! Shows that a database has every commit that the service knows of, and no other.
 //!
 //! A transaction that is no longer prepared may have committed. But it may also be unknown to a
 //! database that has come back on an old disk. So each adds a row to a table of ours as it votes,
@@ -7,23 +7,35 @@
 //! The row has a *floor*: all promises below that number in the log had been kept when it was
 //! written. PostgreSQL's own log has one order, so a database with that row has those commits too,
 //! and they can be forgotten. Thus the last commits stand for all earlier ones.
+//!
+//! A row's name has the *position* at which the log ended when it was written. If no floor is above that, its
+//! commit has not been forgotten. So a log that lacks it has gone back, and the database is ahead.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use amalgam::{Lsn, TxnId};
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Row, error::SqlState};
 
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
-    names::txn_of,
-    promises::Promise,
+    names::{position_of, txn_of},
+    promises::{Keeper, Promise},
     reasons::describe,
     succession::{self, HEIR},
 };
 
 const TABLE: &str =
     "CREATE TABLE public.amalgam_commits (gid text PRIMARY KEY, floor bigint NOT NULL)";
+/// Earlier versions put no position in a name. Some would take the database over and tell nobody, so they must not
+/// commit here. This takes the table's owner, and a moment at which no vote is prepared.
+const SHUT_OUT_EARLIER_VERSIONS: &str = "
+    SET LOCAL lock_timeout = '100ms';
+    ALTER TABLE public.amalgam_commits ADD CONSTRAINT needs_a_later_amalgam
+        CHECK (gid !~ '^(heir:)?amalgam:[0-9a-f]+:[0-9]+:[0-9]+:') NOT VALID";
+const LETS_IN_EARLIER_VERSIONS: &str = "
+    SELECT FROM pg_class t WHERE oid = 'public.amalgam_commits'::regclass AND pg_has_role(relowner, 'USAGE')
+       AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = t.oid AND conname = 'needs_a_later_amalgam')";
 /// The table may belong to one of the service's roles, or to one that has power over it anyway.
 const OWNER: &str = "
     SELECT relowner::regrole::text AS owner,
@@ -46,7 +58,10 @@ const DELETE: &str = "
 /// What a database has under our names.
 pub struct History {
     pub prepared: HashMap<String, Entry>,
-    committed: HashSet<String>,
+    /// Each with its floor.
+    committed: HashMap<String, Lsn>,
+    /// What later runs have committed, and what they have prepared.
+    later: [Vec<String>; 2],
     /// That of the last commit.
     pub floor: Lsn,
     /// The signature of the last service that has taken it over, if any has.
@@ -94,6 +109,17 @@ pub async fn make_table(client: &Client) -> Result<(), Trouble> {
     })
 }
 
+/// Does nothing if it cannot. The next start tries again.
+pub async fn shut_out_earlier_versions(connection: &Connection) -> Result<(), Trouble> {
+    if promptly(connection.query(LETS_IN_EARLIER_VERSIONS, &[])).await?.is_empty() {
+        return Ok(());
+    }
+    match connection.script(SHUT_OUT_EARLIER_VERSIONS).await {
+        Err(trouble) if trouble.is(&SqlState::LOCK_NOT_AVAILABLE) => Ok(()),
+        other => other,
+    }
+}
+
 /// The statement that gives a transaction its row.
 pub fn row(gid: &str, floor: Lsn) -> String {
     format!("INSERT INTO public.amalgam_commits VALUES ('{gid}', {floor})")
@@ -107,7 +133,15 @@ impl History {
             Ok::<(Vec<_>, Vec<_>), Trouble>(rows.partition(|row| adapter.names.is_ours(row.get(0))))
         };
         // In this order, so that one which commits meanwhile is not missed.
-        let ((prepared, _), (committed, others)) = (read(PREPARED).await?, read(COMMITTED).await?);
+        let (prepared, mut others_prepared) = read(PREPARED).await?;
+        let (committed, others) = read(COMMITTED).await?;
+        let later = |rows: &[Row]| {
+            let gids = rows.iter().map(|row| row.get::<_, &str>(0));
+            gids.filter(|gid| adapter.names.has_our_identity(gid)).map(str::to_owned).collect()
+        };
+        // A stranger can prepare under any name.
+        others_prepared.retain(|row| row.get(2));
+        let later = [later(&others), later(&others_prepared)];
         let mut others = others.iter().map(|row| row.get::<_, &str>(0));
         let prepared = prepared
             .iter()
@@ -115,7 +149,11 @@ impl History {
         Ok(Self {
             prepared: prepared.collect(),
             floor: committed.iter().map(|row| row.get::<_, i64>(1) as Lsn).max().unwrap_or(0),
-            committed: committed.iter().map(|row| row.get(0)).collect(),
+            committed: committed
+                .iter()
+                .map(|row| (row.get(0), row.get::<_, i64>(1) as Lsn))
+                .collect(),
+            later,
             heir: others.find_map(|gid| gid.strip_prefix(HEIR)).map(str::to_owned),
         })
     }
@@ -136,7 +174,7 @@ impl History {
         let is_ours = self.prepared.get(gid).is_some_and(|entry| entry.is_in_reach);
         if !is_ours && promise.lsn < self.floor {
             Found::Superseded
-        } else if self.committed.contains(gid) || !is_prepared && !promise.has_row {
+        } else if self.committed.contains_key(gid) || !is_prepared && !promise.has_row {
             Found::Committed
         } else if is_prepared {
             Found::Prepared
@@ -160,9 +198,41 @@ impl History {
         )))
     }
 
+    /// Fails if the database has work of this service that its log lacks. The other halves of those commits may
+    /// have gone with the log, so no read is served.
+    pub fn check_log(&self, adapter: &Adapter, voted: &[(String, Promise)]) -> Result<(), Trouble> {
+        self.unlogged(adapter, voted)
+            .chain(&self.later[0])
+            .next()
+            .map_or(Ok(()), |gid| Err(ahead(gid)))
+    }
+
+    /// For a run that has just begun, and so has had no successor. Nobody would ever finish what one has prepared.
+    pub fn check_is_latest_run(&self) -> Result<(), Trouble> {
+        self.later[1].first().map_or(Ok(()), |gid| Err(ahead(gid)))
+    }
+
+    /// The commits that should be among `voted`, and are not. Once this run has voted, its own rows may be newer
+    /// than that list. Before then, they can be those of a lost run with the same number.
+    fn unlogged(
+        &self,
+        adapter: &Adapter,
+        voted: &[(String, Promise)],
+    ) -> impl Iterator<Item = &String> {
+        let has_voted = adapter.promises.made() > 0;
+        let rows = self.committed.iter().filter(move |&(gid, &floor)| {
+            let is_signature = txn_of(gid).is_some_and(|txn| txn.term == 0);
+            position_of(gid).unwrap_or(floor) >= self.floor
+                && !is_signature
+                && (!has_voted || adapter.names.is_inherited(gid))
+                && voted.iter().all(|(known, _)| known != gid)
+        });
+        rows.map(|(gid, _)| gid)
+    }
+
     /// Deletes the rows of the commits that have been forgotten.
     pub async fn tidy(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
-        let old = self.committed.iter().filter(|gid| !adapter.promises.contains(gid));
+        let old = self.committed.keys().filter(|gid| !adapter.promises.contains(gid));
         let old = Vec::from_iter(old);
         if !old.is_empty() {
             promptly(connection.query(DELETE, &[&old, &(self.floor as i64)])).await?;
@@ -178,6 +248,15 @@ impl History {
     }
 }
 
+fn ahead(gid: &str) -> Trouble {
+    Trouble::Unfit(format!(
+        "the database is ahead of this service's log, which lacks {gid}. The cluster may have been \
+         restored from a backup, or another run of the service may have taken this one's place. Restore \
+         the database to the time of that backup too. Or keep it as it is, although other servers may \
+         lack their halves of its last commits: `amalgam retire` the service, and start it again"
+    ))
+}
+
 /// For a new connection, which may lead to an old disk or a promoted standby. Returns once every
 /// promise is either committed there, or undecided and holding its locks.
 pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
@@ -186,12 +265,16 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
         let history = History::read(adapter, connection).await?;
         history.check(adapter, &voted)?;
         history.check_heir(adapter)?;
+        history.check_log(adapter, &voted)?;
         let mut is_sure = true;
         for (gid, promise) in &voted {
             match history.find(gid, promise) {
                 Found::Prepared if promise.is_committed() => adapter.promises.reopen(gid),
                 // It may just have been rolled back. Its outcome will tell.
                 Found::Missing => {}
+                // If it aborts, the database is ahead.
+                Found::Committed
+                    if matches!(promise.keeper, Keeper::Inherited(_)) && promise.has_row => {}
                 _ => continue,
             }
             is_sure = false;
@@ -213,6 +296,8 @@ pub async fn write_off(adapter: &Adapter, named: TxnId) -> Result<(), Trouble> {
             tracing::error!(gid, "giving up a commit that the database has lost");
             adapter.promises.forget(gid);
         }
+        // The lost commits stood for the database's last ones, which the log must now know again.
+        history.unlogged(adapter, &voted).for_each(|gid| adapter.promises.note_commit(gid));
     }
     Ok(())
 }

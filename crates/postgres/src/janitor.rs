@@ -76,11 +76,13 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
     let history = History::read(adapter, connection).await?;
     history.check(adapter, &voted)?;
     history.check_heir(adapter)?;
+    history.check_log(adapter, &voted)?;
 
     for (gid, promise) in voted.iter().filter(|(_, promise)| promise.keeper != Keeper::Part) {
         match history.find(gid, promise) {
             Found::Superseded => promises.forget(gid),
-            Found::Committed if promise.is_committed() || promise.has_row => kept(gid)?,
+            // One in doubt stays open: a log that was restored may yet abort it.
+            Found::Committed if promise.is_committed() => kept(gid)?,
             Found::Prepared if promise.is_committed() => {
                 promises.reopen(gid);
                 match finish(connection, gid, &history.prepared[gid], true).await? {

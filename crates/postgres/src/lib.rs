@@ -6,10 +6,10 @@
 //! | module | |
 //! | --- | --- |
 //! | `sql`, `part` | run a part's statements, prepare it and finish it |
-//! | `locking`, `keyed`, `scans`, `tables` | lock what a statement reads: the row that a key finds, or else the table |
+//! | `locking`, `keyed`, `scans`, `outsiders`, `tables` | lock what a statement reads: the row that a key finds, or else the table |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
-//! | `history`, `rivals`, `succession`, `predecessors` | refuse a database that lacks a commit, or that another service has or had |
+//! | `history`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
@@ -21,9 +21,9 @@ mod janitor;
 mod keyed;
 mod locking;
 mod names;
+mod outsiders;
 mod part;
 mod pool;
-mod predecessors;
 mod promises;
 mod reasons;
 mod recovery;
@@ -101,6 +101,7 @@ impl Database {
     /// Lets this service, such as `billing@3`, be the first of a database that shows no service's name. This
     /// is your word that it has not been restored to before an earlier one came. It is needed at the first
     /// start, and is of no use on any other host, so do not derive it from the host that happens to run it.
+    /// A service that last ran under a version without this method needs it once too.
     ///
     /// There is no gain to measure. It is off because a new database looks like one that was
     /// restored to before its service came. See
@@ -112,7 +113,7 @@ impl Database {
     /// Accepts a database that another service has had, as when the service moves to another host. This is
     /// your word that the other has stopped for good, and that the database has all its commits. `tenure`
     /// is what the refusal named, so this excuses no later change of hands. The other's host is told, so the
-    /// start waits until that is up or has been removed.
+    /// start waits until that is up or has been removed. A service in another cluster must [`release`] it first.
     ///
     /// There is no gain to measure. It is off because two services on one database give stale
     /// reads, and a successor cannot tell an old disk. See
@@ -167,10 +168,25 @@ where
     let handler: Handler = Arc::new(move |txn, request| Box::pin(handler(txn, request)));
     let (database, handler) = (&database, &handler);
     let recover = |start: server::Start| async move {
-        let log = start.log.clone();
-        Ok(Postgres::new(recovery::recover(start, name, database).await?, log, handler.clone()))
+        Ok(Postgres::new(recovery::recover(start, name, database).await?, handler.clone()))
     };
     door.serve(socket, name, Style::TwoPhase, recover).await
+}
+
+/// Gives the database up for good, so that a service in another cluster can take it over. Call this in place of
+/// [`serve`], once that has stopped with nothing prepared. It checks that the database has all the service's
+/// commits. The service never starts again, whatever becomes of the database.
+pub async fn release(socket: impl AsRef<Path>, name: &str, database: Database) -> Result<()> {
+    let (database, done) = (&database, &tokio::sync::Notify::new());
+    let release = |start: server::Start| async move {
+        recovery::release(start, name, database).await?;
+        done.notify_one();
+        std::future::pending::<Result<Postgres>>().await
+    };
+    tokio::select! {
+        Err(error) = server::serve(socket, name, Style::TwoPhase, release) => Err(error),
+        () = done.notified() => Ok(()),
+    }
 }
 
 /// Locks a mutex whose holders do not panic.

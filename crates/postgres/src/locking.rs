@@ -23,7 +23,7 @@ use crate::{
     adapter::Adapter,
     connection::{Connection, Parameters, Trouble},
     keyed::{Key, Shape, Verb},
-    lock,
+    lock, outsiders,
     part::Part,
     reasons::reason,
     scans::{self, Cursors, Scans},
@@ -397,6 +397,7 @@ impl Locking<'_> {
         query: Query<'_>,
         may_move_cursor: bool,
     ) -> Result<Trial, Trouble> {
+        self.command(outsiders::NO_WORKERS).await?;
         let before = Scans::look(self.connection).await?;
         let done = match query.run(self.connection).await {
             Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
@@ -404,6 +405,9 @@ impl Locking<'_> {
             Err(trouble) => self.command("ROLLBACK TO amalgam").await.and(Err(trouble)),
             done => done,
         };
+        if done.is_ok() {
+            outsiders::check(self.connection, query.text).await?;
+        }
         let after = Scans::look(self.connection).await?;
         if may_move_cursor
             && let Some(table) = after.locked_too_late(&before, &lock(&self.part.rows.cursors))

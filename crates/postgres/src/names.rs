@@ -22,9 +22,15 @@ impl Names {
         format!("amalgam:{}:{}", self.identity, self.run)
     }
 
-    /// A name for a prepared transaction, which never recurs and needs no quoting.
-    pub fn gid(&self, serial: u64, txn: TxnId) -> String {
-        format!("{}:{serial}:{}:{txn}", self.application(), self.place)
+    /// A name for a prepared transaction, which never recurs and needs no quoting. `position` is where the
+    /// log ends now. The part's `serial` tells two parts of one transaction apart.
+    pub fn gid(&self, position: Lsn, serial: u64, txn: TxnId) -> String {
+        format!("{}:{position}-{}:{}:{txn}", self.application(), serial % 1000, self.place)
+    }
+
+    /// The name of the row with which this run signs the database.
+    pub fn signature(&self, host: HostId) -> String {
+        self.gid(self.run, 0, TxnId::none_at(host))
     }
 
     /// Whether this run or an earlier one gave the name. A run that was replaced while it stood
@@ -66,6 +72,16 @@ pub fn txn_of(gid: &str) -> Option<TxnId> {
     gid.rsplit(':').next()?.parse().ok()
 }
 
+/// Where the log ended when one of our gids was given. Earlier versions did not say.
+pub fn position_of(gid: &str) -> Option<Lsn> {
+    gid.split(':').nth(3)?.split_once('-')?.0.parse().ok()
+}
+
+/// The identity in any service's gid.
+pub fn identity_of(gid: &str) -> &str {
+    gid.split(':').nth(1).unwrap_or_default()
+}
+
 /// The identity and the run in any service's gid.
 pub fn tenure_of(gid: &str) -> String {
     Vec::from_iter(gid.split(':').skip(1).take(2)).join(":")
@@ -89,8 +105,9 @@ mod tests {
     #[test]
     fn a_run_claims_its_own_and_earlier_names_alone() {
         let names = |identity: &str, run| Names::new(identity.into(), run, 3, "bill'ing");
-        let gid = names("ab", 7).gid(0, "1.2.3".parse().unwrap());
-        assert_eq!(gid, "amalgam:ab:7:0:bill-ing@3:1.2.3");
+        let gid = names("ab", 7).gid(9, 0, "1.2.3".parse().unwrap());
+        assert_eq!(gid, "amalgam:ab:7:9-0:bill-ing@3:1.2.3");
+        assert_eq!(position_of(&gid), Some(9));
         let claims = |names: Names| (names.is_ours(&gid), names.is_inherited(&gid));
         assert_eq!(claims(names("ab", 7)), (true, false));
         assert_eq!(claims(names("ab", 70)), (true, true));
@@ -103,7 +120,7 @@ mod tests {
     fn the_longest_gid_fits() {
         let names = Names::new("f".repeat(32), Lsn::MAX, HostId::MAX, &"é".repeat(64));
         let txn = TxnId { birth: HostId::MAX, term: u64::MAX, sequence: u64::MAX };
-        assert!(names.gid(u64::MAX, txn).len() < 200);
+        assert!(names.gid(Lsn::MAX, 999, txn).len() < 200);
         assert!(names.application().len() < 64);
     }
 }

@@ -352,8 +352,8 @@ impl Part {
 
     /// Its gid, and the floor for its row.
     fn reserve(&self, adapter: &Adapter) -> (String, Lsn) {
-        let gid = adapter.names.gid(self.serial, self.txn.id());
-        let floor = adapter.promises.reserve(&gid);
+        let name = |position| adapter.names.gid(position, self.serial, self.txn.id());
+        let (gid, floor) = adapter.promises.reserve(name);
         lock(&self.state).gid = Some(gid.clone());
         (gid, floor)
     }

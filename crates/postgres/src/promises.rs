@@ -6,10 +6,7 @@
 //! long PostgreSQL was away, and long after the birth host has forgotten. In a database that has all
 //! the commits listed here, one of ours that is not listed was aborted or never voted for.
 
-use std::{
-    collections::{HashMap, HashSet},
-    num::NonZeroU64,
-};
+use std::collections::HashMap;
 
 use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
 use tokio::sync::{Notify, watch};
@@ -20,8 +17,6 @@ use crate::{connection::Trouble, names::txn_of};
 const HAS_ROW: &str = " row";
 /// Begins a checkpoint's copy of a record, and is followed by that record's number and a space.
 const COPY: &str = "committed ";
-/// Is followed by the subject of a former service whose log has been marked (see `predecessors`).
-pub const TOLD: &str = "told ";
 
 pub struct Promises {
     log: Log,
@@ -35,8 +30,8 @@ pub struct Promises {
 /// All by gid.
 #[derive(Default)]
 struct State {
-    /// About to be prepared.
-    reserved: HashSet<String>,
+    /// About to be prepared, with the position in its name.
+    reserved: HashMap<String, Lsn>,
     /// Voted for, and not known to be finished.
     open: HashMap<String, Promise>,
     /// Committed in PostgreSQL.
@@ -44,8 +39,6 @@ struct State {
     is_away: bool,
     /// How many this run has made.
     made: u64,
-    /// The former services that need no further mark. Checkpoints keep these too.
-    told: HashSet<NonZeroU64>,
 }
 
 #[derive(Clone)]
@@ -100,21 +93,26 @@ impl State {
 }
 
 impl Promises {
-    pub fn new(
-        log: Log,
-        header: String,
-        open: HashMap<String, Promise>,
-        told: HashSet<NonZeroU64>,
-    ) -> Self {
-        let state = watch::Sender::new(State { open, told, ..State::default() });
+    pub fn new(log: Log, header: String, open: HashMap<String, Promise>) -> Self {
+        let state = watch::Sender::new(State { open, ..State::default() });
         Self { log, header, state, chores: Notify::new() }
     }
 
-    /// Keeps the janitor off a gid that is about to be prepared. Returns the floor for its row.
-    pub fn reserve(&self, gid: &str) -> Lsn {
-        self.state.send_modify(|state| _ = state.reserved.insert(gid.to_owned()));
-        let next = self.log.next();
-        next.min(self.state.borrow().oldest())
+    /// Names a transaction that is about to be prepared, and keeps the janitor off it. Returns its gid, and the
+    /// floor for its row. No floor is above the position of one that has yet to vote, so `history` can tell
+    /// a vote that the log has lost from one that it has forgotten.
+    pub fn reserve(&self, name: impl FnOnce(Lsn) -> String) -> (String, Lsn) {
+        let mut reservation = Default::default();
+        self.state.send_if_modified(|state| {
+            let position = self.log.next();
+            let gid = name(position);
+            let floor =
+                state.reserved.values().copied().fold(state.oldest().min(position), Lsn::min);
+            state.reserved.insert(gid.clone(), position);
+            reservation = (gid, floor);
+            false
+        });
+        reservation
     }
 
     /// Writes the record of a transaction that PostgreSQL has prepared.
@@ -137,19 +135,6 @@ impl Promises {
                 Promise { lsn, keeper: Keeper::Janitor, has_row: true, may_change_catalog: false };
             state.kept.insert(gid.to_owned(), promise);
         });
-    }
-
-    /// It does no harm if this is lost, but for a second mark.
-    pub fn note_told(&self, subject: NonZeroU64) {
-        self.state.send_modify(|state| {
-            if state.told.insert(subject) {
-                self.log.write(None, format!("{TOLD}{subject}")).expect("a number is short");
-            }
-        });
-    }
-
-    pub fn has_told(&self, subject: NonZeroU64) -> bool {
-        self.state.borrow().told.contains(&subject)
     }
 
     pub fn made(&self) -> u64 {
@@ -213,7 +198,7 @@ impl Promises {
 
     pub fn contains(&self, gid: &str) -> bool {
         let State { reserved, open, kept, .. } = &*self.state.borrow();
-        reserved.contains(gid) || open.contains_key(gid) || kept.contains_key(gid)
+        reserved.contains_key(gid) || open.contains_key(gid) || kept.contains_key(gid)
     }
 
     /// Whether it has forgotten no promise. A machine that is set back with its memory can force no new
@@ -258,9 +243,6 @@ impl Promises {
         for (gid, Promise { lsn, has_row, .. }) in state.kept.iter().filter(|it| it.1.lsn < tail) {
             self.log
                 .write(None, format!("{COPY}{lsn} {gid}{}", if *has_row { HAS_ROW } else { "" }))?;
-        }
-        for subject in &state.told {
-            self.log.write(None, format!("{TOLD}{subject}"))?;
         }
         self.log.write(None, self.header.clone())?;
         self.log.move_tail(tail);

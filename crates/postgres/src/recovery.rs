@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Error, Reason, Result, server::Start};
+use amalgam::{Error, HostId, Lsn, Reason, Result, server::Start};
 use tokio::time::Instant;
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     janitor::{self, Janitor},
     names::{self, Names},
     pool::Pool,
-    promises::{Promise, Promises, TOLD},
+    promises::{Promise, Promises},
     reasons::{Place, reason},
     succession::{self, Warrant},
     watch::Watch,
@@ -27,27 +27,106 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// The sessions of a service that has just stopped take a moment to end.
 const RIVAL_PATIENCE: Duration = Duration::from_secs(2);
 /// A header is this, the identity in our names, a space, and the origin of the database.
-const HEADER: &str = "postgres ";
+const HEADER: &str = "postgres/2 ";
+/// The same from a version that may have been followed without a mark.
+const EARLIER_HEADER: &str = "postgres ";
+/// In a log of that format, a former service that needs no further mark. Only versions with marks wrote this.
+const TOLD: &str = "told ";
 /// The operator has given a word for every successor's mark before this record.
 const RESUMED: &str = "resumed";
+/// The service has given its database up for good.
+const RELEASED: &str = "released";
+
+/// What a service's log says.
+#[derive(Default)]
+struct Logged {
+    /// Its identity, and the origin of its database.
+    known: Option<(String, String)>,
+    is_of_this_format: bool,
+    promises: HashMap<String, Promise>,
+    told: HashSet<u64>,
+    /// A successor's mark for which no word has been given yet, and that one's host.
+    mark: Option<(Lsn, HostId)>,
+    is_released: bool,
+}
+
+impl Logged {
+    async fn read(Start { log, in_doubt, .. }: &Start) -> Result<Self> {
+        let (mut logged, mut resumed) = (Self::default(), 0);
+        let mut records = log.scan(log.tail());
+        while let Some(record) = records.next().await? {
+            let text = String::from_utf8_lossy(&record.data);
+            let header = text.strip_prefix(HEADER).or_else(|| text.strip_prefix(EARLIER_HEADER));
+            if let Some((identity, origin)) = header.and_then(|rest| rest.split_once(' ')) {
+                logged.known = Some((identity.to_owned(), origin.to_owned()));
+                logged.is_of_this_format = text.starts_with(HEADER);
+            } else if text == RESUMED {
+                resumed = record.lsn;
+            } else if text == RELEASED {
+                logged.is_released = true;
+            } else if let Some(Ok(subject)) = text.strip_prefix(TOLD).map(str::parse) {
+                logged.told.insert(subject);
+            } else if !record.aborted {
+                logged.promises.extend(Promise::read(&record, in_doubt));
+            }
+        }
+        let late_marks = records.late_marks().iter().map(|&(lsn, host, _)| (lsn, host));
+        logged.mark = late_marks.chain(records.last_mark()).max().filter(|it| it.0 > resumed);
+        Ok(logged)
+    }
+
+    /// A service may have been followed without a mark, unless it ran under a version that left marks. Its log
+    /// shows that, or its program does, since `adopted_by` came with them.
+    fn check_format(&self, place: &str, database: &Database) -> Result<()> {
+        let is_named =
+            database.adopter.as_ref().is_some_and(|it| it.split('+').next() == Some(place));
+        if self.known.is_none() || self.is_of_this_format || !self.told.is_empty() || is_named {
+            return Ok(());
+        }
+        Err(Error::Unrecoverable(format!(
+            "this service last ran under a version in which another could take its database over \
+             without telling it. If one did, `amalgam retire` this service. If no other has had the \
+             database since, say Database::adopted_by({place:?})"
+        )))
+    }
+}
 
 pub async fn recover(start: Start, service: &str, database: &Database) -> Result<Adapter> {
-    let Start { host, log, in_doubt, waits, .. } = start;
-    let (mut known, mut promises, mut resumed) = (None, HashMap::new(), 0);
-    let mut told = HashSet::new();
-    let mut records = log.scan(log.tail());
-    while let Some(record) = records.next().await? {
-        let text = String::from_utf8_lossy(&record.data);
-        if let Some(header) = text.strip_prefix(HEADER).and_then(|rest| rest.split_once(' ')) {
-            known = Some((header.0.to_owned(), header.1.to_owned()));
-        } else if text == RESUMED {
-            resumed = record.lsn;
-        } else if let Some(Ok(subject)) = text.strip_prefix(TOLD).map(str::parse) {
-            told.insert(subject);
-        } else if !record.aborted {
-            promises.extend(Promise::read(&record, &in_doubt));
-        }
+    let logged = Logged::read(&start).await?;
+    if logged.is_released {
+        return Err(Error::Unrecoverable(format!(
+            "{service:?} has released its database for good. To use the name again, `amalgam retire` it"
+        )));
     }
+    resume(start, logged, service, database).await
+}
+
+/// The log comes first, so the database never says that a service is gone which may yet start.
+pub async fn release(start: Start, service: &str, database: &Database) -> Result<()> {
+    let (logged, log) = (Logged::read(&start).await?, start.log.clone());
+    if logged.known.is_none() {
+        return Err(Error::Unrecoverable(format!("{service:?} has had no database on this host")));
+    }
+    let adapter = resume(start, logged, service, database).await?;
+    if !adapter.promises.is_caught_up() {
+        let why = "the service has a transaction in doubt. Run it until that has ended";
+        return Err(Error::Unrecoverable(why.into()));
+    }
+    log.write(None, RELEASED)?;
+    log.force().await?;
+    let gone = succession::gone(adapter.names.identity());
+    persist(|| async { adapter.control.connection().await?.script(&gone).await }).await
+}
+
+async fn resume(
+    start: Start,
+    logged: Logged,
+    service: &str,
+    database: &Database,
+) -> Result<Adapter> {
+    let Start { host, log, waits, .. } = start;
+    logged.check_format(&names::place(host, service), database)?;
+    let Logged { known, promises, told, mark, .. } = logged;
     if known.is_none() && log.next() > log.tail() {
         return Err(Error::Unrecoverable(format!("{service:?} has another kind of server's log")));
     }
@@ -58,11 +137,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         (place, _) => place,
     };
     let (vouched, adopter) = (database.predecessor.as_deref(), database.adopter.as_deref());
-    let mark = records.last_mark().filter(|&(lsn, _)| lsn > resumed);
-    let late_marks =
-        Vec::from_iter(records.late_marks().iter().copied().filter(|it| it.0 > resumed));
-    let is_marked = mark.is_some() || !late_marks.is_empty();
-    let warrant = Warrant { vouched, adopter, own_name, mark, late_marks };
+    let warrant = Warrant { vouched, adopter, own_name, mark, told };
     let (identity, origin) = known.unzip();
     let mut address = Address {
         config: database.config.clone(),
@@ -87,7 +162,7 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         place: Place { host, service: service.to_owned() },
         locks_reads: database.locks_reads,
         names,
-        promises: Promises::new(log.clone(), header, promises, told),
+        promises: Promises::new(log.clone(), header, promises),
         pool: Pool::new(address.clone(), database.connections),
         control: Control::new(address.clone()),
         janitor: Janitor::new(Control::new(address)),
@@ -99,15 +174,20 @@ pub async fn recover(start: Start, service: &str, database: &Database) -> Result
         persist(|| history::write_off(&adapter, lost)).await?;
     }
     persist(|| succession::sign(&adapter, &log, &warrant)).await?;
-    if is_marked {
+    if mark.is_some() {
         log.write(None, RESUMED)?;
-    }
-    // Only now, or the tail would pass a mark that has had no word.
-    if database.lost.is_some() {
-        adapter.promises.checkpoint()?;
     }
     log.force().await?;
     persist(|| janitor::sweep(&adapter)).await?;
+    // Only now, or the tail would pass a mark that has had no word, or be held back by a commit that is still open.
+    if database.lost.is_some() {
+        adapter.promises.checkpoint()?;
+        log.force().await?;
+    }
+    persist(|| async {
+        history::shut_out_earlier_versions(&*adapter.control.connection().await?).await
+    })
+    .await?;
     Ok(adapter)
 }
 

@@ -8,40 +8,47 @@
 //! it logs its signature like a commit, so that the database cannot go back to before the operator's word.
 //!
 //! All that is lost if the database goes back to before the move. So the heir first has its predecessor's log
-//! *marked*. A service that finds a mark needs a word too, whatever its database shows. Earlier versions left
-//! none, which `predecessors` makes up for.
+//! *marked*. A service that finds a mark needs a word too, whatever its database shows. A log in another cluster
+//! cannot be marked, so that service must *release* the database by itself. Either way a row then says that it is
+//! *gone*, and no service starts while the database shows another that is not.
 //!
 //! A database with no row may be new, or may have gone back to before its first service. Nothing in it tells
 //! which, so a newcomer needs a word for that too. The word names the newcomer, and so is of no use to the
 //! next one that is started with the same settings.
 
-use std::{num::NonZeroU64, ops::RangeInclusive, time::Duration};
+use std::{collections::HashSet, time::Duration};
 
-use amalgam::{Error, HostId, Lsn, Predecessor, TxnId, server::Log};
+use amalgam::{Error, HostId, Lsn, Predecessor, server::Log};
 use tokio::time::timeout;
 
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
     history::{self, History},
-    names::{home_of, place_of, tenure_of},
-    predecessors,
+    names::{home_of, identity_of, place_of, tenure_of},
 };
 
 /// Followed by the heir's signature. There is at most one such row.
 pub const HEIR: &str = "heir:";
 
-/// Ends a word that is for a predecessor whose log is not in this cluster.
-const ELSEWHERE: &str = ":elsewhere";
-pub const MARK_PATIENCE: Duration = Duration::from_secs(5);
+/// Followed by the identity of a service that will not start again by itself.
+const GONE: &str = "gone:";
+const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Another service's row as the heir, or else the latest row. Earlier versions took over and left no heir.
 /// All rows are of one age once a dump has been loaded. Then the heir counts, or else any other service.
 const LAST: &str = "
-    SELECT gid FROM public.amalgam_commits
+    SELECT gid FROM public.amalgam_commits WHERE gid NOT LIKE 'gone:%'
     ORDER BY gid LIKE 'heir:%' AND split_part(gid, ':', 3) <> $1 DESC, age(xmin)::bigint & 4294967295,
              gid LIKE 'heir:%' DESC, split_part(gid, ':', 2) = $1
     LIMIT 1";
+
+/// The last row of each other service that is not gone.
+const FORMERS: &str = "
+    SELECT DISTINCT ON (split_part(gid, ':', 2)) gid, floor FROM public.amalgam_commits
+    WHERE gid ~ '^amalgam:[0-9a-f]{32}:' AND split_part(gid, ':', 2) <> $1
+      AND 'gone:' || split_part(gid, ':', 2) NOT IN (SELECT gid FROM public.amalgam_commits)
+    ORDER BY split_part(gid, ':', 2), floor DESC";
 
 /// The operator's words.
 pub struct Warrant<'a> {
@@ -53,8 +60,8 @@ pub struct Warrant<'a> {
     pub own_name: String,
     /// A successor's mark for which no word has been given yet, and that one's host.
     pub mark: Option<(Lsn, HostId)>,
-    /// The same for those that were left late, which may be meant for another service.
-    pub late_marks: Vec<(Lsn, HostId, NonZeroU64)>,
+    /// The former services that an earlier version has dealt with, each by its [`subject`].
+    pub told: HashSet<u64>,
 }
 
 impl Warrant<'_> {
@@ -66,10 +73,9 @@ impl Warrant<'_> {
         is_newcomer: bool,
     ) -> Result<Option<String>, Trouble> {
         let rows = promptly(connection.query(LAST, &[&identity])).await?;
-        let tenure = self.vouched.map(|it| it.trim_end_matches(ELSEWHERE));
         match rows.first().map(|row| row.get::<_, &str>(0).trim_start_matches(HEIR)) {
-            Some(name) if name.split(':').nth(1) == Some(identity) => Ok(None),
-            Some(name) if tenure == Some(&tenure_of(name)) => Ok(Some(name.to_owned())),
+            Some(name) if identity_of(name) == identity => Ok(None),
+            Some(name) if self.vouched == Some(&tenure_of(name)) => Ok(Some(name.to_owned())),
             Some(name) => Err(refusal(name)),
             None if !is_newcomer || self.adopter == Some(&self.own_name) => Ok(None),
             None => Err(Trouble::Unfit(format!(
@@ -82,11 +88,9 @@ impl Warrant<'_> {
         }
     }
 
-    /// For a database that shows no sign of a successor. `floors` are from that of its last commit on.
-    fn check_mark(&self, identity: &str, floors: RangeInclusive<Lsn>) -> Result<(), Trouble> {
-        let is_meant = |subject| predecessors::is_meant(subject, identity, floors.clone());
-        let late = self.late_marks.iter().filter(|it| is_meant(it.2)).map(|it| (it.0, it.1));
-        let Some((lsn, host)) = late.chain(self.mark).max() else { return Ok(()) };
+    /// For a database that shows no sign of a successor.
+    fn check_mark(&self, identity: &str) -> Result<(), Trouble> {
+        let Some((lsn, host)) = self.mark else { return Ok(()) };
         let word = format!("{identity}:followed:{lsn}");
         if self.vouched == Some(&word) {
             return Ok(());
@@ -98,40 +102,47 @@ impl Warrant<'_> {
              served this database, or you give its commits up, say Database::taken_over_from({word:?})"
         )))
     }
+}
 
-    /// Has the log of the service that gave this name marked.
-    async fn follow(&self, log: &Log, name: &str) -> Result<(), Trouble> {
-        let place = place_of(name);
-        let answer = match home_of(name) {
-            Some((service, host)) => timeout(MARK_PATIENCE, log.follow(host, service)).await,
-            None => Ok(Ok(Predecessor::Unknown)),
-        };
-        let advice = format!(
-            "If the one that had this database was in another cluster, retire its name there, since \
-             nothing else keeps it from coming back. Then say Database::taken_over_from({:?})",
-            tenure_of(name) + ELSEWHERE
-        );
-        match answer {
-            Ok(Ok(Predecessor::Told)) => Ok(()),
-            Ok(Ok(Predecessor::Running | Predecessor::Unknown))
-                if self.vouched.is_some_and(|it| it.ends_with(ELSEWHERE)) =>
-            {
-                Ok(())
-            }
-            Ok(Ok(Predecessor::Running)) => Err(Trouble::Taken(format!(
-                "{place} is running, and must be stopped before it can be followed. {advice}"
-            ))),
-            Ok(Ok(Predecessor::Unknown)) => {
-                Err(Trouble::Unfit(format!("this cluster has had no {place}. {advice}")))
-            }
-            Ok(Err(Error::Refused(why))) => Err(Trouble::Unfit(format!(
-                "this service may not follow {place}: {why}. Name its user there until it has moved"
-            ))),
-            _ => Err(Trouble::Away(
-                "the host of the database's last service does not answer. Bring it back, or remove it",
-            )),
+/// How a log of the earlier format names a former service, from that one's last row.
+fn subject(gid: &str, floor: Lsn) -> u64 {
+    let drawn = identity_of(gid).get(16..).and_then(|it| u64::from_str_radix(it, 16).ok());
+    (1 << 63 | drawn.unwrap_or(0) & u64::MAX >> 2).wrapping_add(floor)
+}
+
+/// Has the log of the service that gave this name marked.
+async fn follow(log: &Log, name: &str) -> Result<(), Trouble> {
+    let place = place_of(name);
+    let answer = match home_of(name) {
+        Some((service, host)) => timeout(MARK_PATIENCE, log.follow(host, service)).await,
+        None => Ok(Ok(Predecessor::Unknown)),
+    };
+    let advice = format!(
+        "If the one that had this database is in another cluster, run amalgam_postgres::release in its \
+         place there. If it can never reach this database, because that cluster is destroyed or this \
+         is a copy, run `{}`",
+        gone(identity_of(name))
+    );
+    match answer {
+        Ok(Ok(Predecessor::Told)) => Ok(()),
+        Ok(Ok(Predecessor::Running)) => Err(Trouble::Taken(format!(
+            "{place} is running, and must be stopped before it can be followed. {advice}"
+        ))),
+        Ok(Ok(Predecessor::Unknown)) => {
+            Err(Trouble::Unfit(format!("this cluster has had no {place}. {advice}")))
         }
+        Ok(Err(Error::Refused(why))) => Err(Trouble::Unfit(format!(
+            "this service may not follow {place}: {why}. Name its user there until it has moved"
+        ))),
+        _ => Err(Trouble::Away(
+            "the host of the database's last service does not answer. Bring it back, or remove it",
+        )),
     }
+}
+
+/// The statement that says that this service is gone.
+pub fn gone(identity: &str) -> String {
+    history::row(&format!("{GONE}{identity}"), 0) + " ON CONFLICT DO NOTHING"
 }
 
 /// Takes the database, if it is this service's or may become so.
@@ -148,25 +159,28 @@ pub async fn sign(adapter: &Adapter, log: &Log, warrant: &Warrant<'_>) -> Result
         true => None,
         false => warrant.check(&connection, names.identity(), is_newcomer).await?,
     };
-    match &predecessor {
-        Some(name) => {
-            warrant.follow(log, name).await?;
-            // It needs no late mark. Nor may it get one if the word says that it is not here.
-            let formers = predecessors::list(adapter).await?;
-            let its =
-                formers.iter().filter(|it| it.gid.split(':').nth(1) == name.split(':').nth(1));
-            its.for_each(|it| promises.note_told(it.subject));
+    if predecessor.is_none() {
+        warrant.check_mark(names.identity())?;
+    }
+    history.check_log(adapter, &voted)?;
+    history.check_is_latest_run()?;
+    let own = names.identity();
+    let mut script = format!("DELETE FROM public.amalgam_commits WHERE gid = '{GONE}{own}'; ");
+    for former in promptly(connection.query(FORMERS, &[&own])).await? {
+        let (gid, floor) = (former.get(0), former.get::<_, i64>(1) as Lsn);
+        if predecessor.is_some() || !warrant.told.contains(&subject(gid, floor)) {
+            follow(log, gid).await?;
         }
-        None => warrant.check_mark(names.identity(), history.floor..=log.next())?,
+        script += &format!("{}; ", gone(identity_of(gid)));
     }
 
     let is_heir = predecessor.is_some() || history.heir.is_some();
     let is_logged = voted.iter().any(|(_, promise)| promise.is_committed() && promise.has_row);
     if predecessor.is_none() && history.has_rows() && (is_logged || !is_heir) {
-        return Ok(());
+        return connection.script(&script).await;
     }
-    let signature = names.gid(u64::MAX, TxnId::none_at(adapter.place.host));
-    let mut script = format!("{} ON CONFLICT DO NOTHING", history::row(&signature, 0));
+    let signature = names.signature(adapter.place.host);
+    script += &format!("{} ON CONFLICT DO NOTHING", history::row(&signature, 0));
     if predecessor.is_some() {
         let heir = history::row(&format!("{HEIR}{signature}"), 0);
         script += &format!("; DELETE FROM public.amalgam_commits WHERE gid LIKE '{HEIR}%'; {heir}");

@@ -207,7 +207,7 @@ async fn a_commit_that_is_finished_at_a_former_primary_is_not_missed() {
 }
 
 /// Runs a shell command on the first bank's data, which is in `$0`, while its server is down.
-async fn tamper(fleet: &Fleet, line: &str) {
+pub async fn tamper(fleet: &Fleet, line: &str) {
     let home = fleet.session(1, "postgres").await.query_one("SHOW data_directory", &[]).await;
     let home: String = home.unwrap().get(0);
     fleet.databases.kill(index(1));
@@ -215,10 +215,10 @@ async fn tamper(fleet: &Fleet, line: &str) {
     fleet.databases.revive(index(1)).unwrap();
 }
 
-const COPY: &str = "cp -a $0 $0.other";
-const SWAP: &str = "mv $0 $0.swap && mv $0.other $0 && mv $0.swap $0.other";
+pub const COPY: &str = "cp -a $0 $0.other";
+pub const SWAP: &str = "mv $0 $0.swap && mv $0.other $0 && mv $0.swap $0.other";
 
-async fn bump_both(fleet: &Fleet) -> TxnId {
+pub async fn bump_both(fleet: &Fleet) -> TxnId {
     let write = |txn: Caller| async move {
         for bank in BANKS {
             sql(&txn, bank, &bump(0)).await?;
@@ -398,15 +398,17 @@ async fn a_move_waits_until_the_former_host_has_been_told() {
 
 /// The database names a host without such a service, no host at all, and one whose service is another.
 #[tokio::test]
-async fn a_predecessor_whose_log_cannot_be_marked_takes_a_word_of_its_own() {
+async fn a_predecessor_whose_log_cannot_be_marked_must_be_shown_to_be_gone() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
-    for place in ["db@0", "db@9", "db@2"] {
-        let stranger = STRANGER.replace("db@3", place);
+    for (letter, place) in [("'a'", "db@0"), ("'b'", "db@9"), ("'c'", "db@2")] {
+        let stranger = STRANGER.replace("db@3", place).replace("'a'", letter);
         fleet.bypass(1).await.batch_execute(&stranger).await.unwrap();
-        let why = fleet.refusal(1, fleet.take_over(1).await).await;
+        let vouched = fleet.take_over(1).await;
+        let why = fleet.refusal(1, vouched.clone()).await;
         assert!(why.contains(place) && why.contains("another cluster"), "{why}");
-        let service = fleet.serve_at(1, fleet.database(1).taken_over_from(tenure(&why)));
+        fleet.bypass(1).await.batch_execute(why.split('`').nth(1).unwrap()).await.unwrap();
+        let service = fleet.serve_at(1, vouched);
         assert_eq!(fleet.read(1, 0).await, 0);
         service.abort();
         fleet.wait_for_servers(1, 1).await;
@@ -464,9 +466,9 @@ async fn a_service_that_was_followed_by_another_does_not_just_come_back() {
     assert_eq!(fleet.peek(1, &get(0)).await, ["7"]);
 }
 
-/// The row that a commit of another service leaves. Earlier versions took a database over with no more than that.
-const STRANGER: &str = "INSERT INTO amalgam_commits
-    VALUES ('amalgam:' || repeat('a', 32) || ':0:0:db@3:0.1.1', 0)";
+/// The row that a commit of another service leaves.
+pub const STRANGER: &str = "INSERT INTO amalgam_commits
+    VALUES ('amalgam:' || repeat('a', 32) || ':0:0-0:db@3:0.1.1', 0)";
 
 /// The other service may have made commits that the database has lost since.
 #[tokio::test]
@@ -478,124 +480,6 @@ async fn nor_does_one_that_was_followed_under_an_earlier_version() {
     fleet.bypass(1).await.batch_execute(STRANGER).await.unwrap();
     let why = fleet.refusal(1, fleet.database(1)).await;
     assert!(why.contains("served by db@3"), "{why}");
-}
-
-/// The successor has left its rows and no mark, and has committed. Then the database goes back to before that.
-// Known issue: journal/bugs/postgres-predecessor-without-a-mark.md
-#[tokio::test]
-#[should_panic(expected = "it answered from before the commit")]
-async fn nor_if_its_database_has_since_gone_back_to_before_that() {
-    let mut fleet = Fleet::start(2).await;
-    fleet.stop_service(1).await;
-    tamper(&fleet, COPY).await;
-    fleet.bypass(1).await.batch_execute(&format!("{STRANGER}; {}", bump(0))).await.unwrap();
-    tamper(&fleet, SWAP).await;
-    tokio::select! {
-        _refused = fleet.serve(1, fleet.database(1)) => {}
-        read = fleet.read(1, 0) => assert_eq!(read, 1, "it answered from before the commit"),
-    }
-}
-
-/// The first bank's database passes to host 3 as under an earlier version, which left no mark and no heir, and the
-/// successor commits there. The disk from before the move is kept as the copy.
-async fn move_without_a_mark() -> Fleet {
-    let mut fleet = Fleet::start(2).await;
-    bump_both(&fleet).await;
-    fleet.settle().await;
-    fleet.stop_service(1).await;
-    tamper(&fleet, COPY).await;
-    let hide = "CREATE TABLE hidden AS TABLE amalgam_commits; DELETE FROM amalgam_commits";
-    fleet.bypass(1).await.batch_execute(hide).await.unwrap();
-    let successor = fleet.serve_at(3, fleet.database(1).adopted_by("db@3"));
-    fleet.wait_for_servers(3, 2).await;
-    fleet.hosts[0].transact(|txn| async move { sql(&txn, 3, &bump(0)).await }).await.unwrap();
-    eventually(async || fleet.prepared(1).await.is_empty()).await;
-    successor.abort();
-    fleet.wait_for_servers(3, 1).await;
-    // The first service's rows come back as the older ones.
-    let renew = "WITH own AS (DELETE FROM amalgam_commits WHERE gid LIKE '%@3:%' RETURNING *)
-                 INSERT INTO amalgam_commits TABLE own";
-    for step in ["INSERT INTO amalgam_commits TABLE hidden", renew] {
-        fleet.bypass(1).await.batch_execute(step).await.unwrap();
-    }
-    fleet
-}
-
-/// That successor's first run under this version. It must serve before `then`, and is stopped once host 1 has
-/// been told.
-async fn upgrade_the_successor(fleet: &Fleet, then: impl AsyncFnOnce()) {
-    let directory = tempdir().unwrap();
-    let wire = Tripwire::new(directory.path().join("3"), fleet.cluster.socket(3));
-    let told = wire.hold("Followed");
-    let service = amalgam_postgres::serve(&wire.socket, "db", fleet.database(1), obey);
-    let script = async {
-        let serve = async {
-            fleet.wait_for_servers(3, 2).await;
-            assert_eq!(fleet.read(3, 0).await, 2);
-            then().await;
-        };
-        tokio::join!(async { told.await.deliver() }, serve);
-    };
-    tokio::select! {
-        Err(error) = service => panic!("{error}"),
-        () = script => {}
-    }
-    fleet.wait_for_servers(3, 1).await;
-}
-
-/// The former host is down at first, which must not hold the successor up.
-#[tokio::test]
-async fn but_it_stays_out_once_its_successor_has_run_under_this_version() {
-    let fleet = move_without_a_mark().await;
-    let down = fleet.cluster.apply(Fault::KillManager, &[1]).unwrap();
-    upgrade_the_successor(&fleet, async || fleet.cluster.heal(down).unwrap()).await;
-    tamper(&fleet, SWAP).await;
-    let why = tokio::select! {
-        why = fleet.refusal(1, fleet.database(1)) => why,
-        read = fleet.read(1, 0) => panic!("it answered {read}, from before the commit"),
-    };
-    assert!(why.contains("a service on host 3"), "{why}");
-    for database in [fleet.database(1).taken_over_from(tenure(&why)), fleet.database(1)] {
-        let service = fleet.serve_at(1, database);
-        assert_eq!(fleet.read(1, 0).await, 1);
-        service.abort();
-        fleet.wait_for_servers(1, 1).await;
-    }
-}
-
-/// It has the second bank's database, and is stopped just when the mark comes.
-#[tokio::test]
-async fn a_late_mark_does_not_stop_a_service_that_was_given_the_retired_name() {
-    let mut fleet = move_without_a_mark().await;
-    fleet.retire_stopped(1).await;
-    fleet.stop_service(2).await;
-    fleet.bypass(2).await.batch_execute("DELETE FROM amalgam_commits").await.unwrap();
-    let why = fleet.refusal(1, fleet.database(2)).await;
-    let namesake = fleet.serve_at(1, fleet.database(2).adopted_by(tenure(&why)));
-    assert_eq!(fleet.read(1, 0).await, 1);
-    upgrade_the_successor(&fleet, async || namesake.abort()).await;
-    tokio::select! {
-        why = fleet.refusal(1, fleet.database(2)) => panic!("{why}"),
-        read = fleet.read(1, 0) => assert_eq!(read, 1),
-    }
-}
-
-/// The supposed successor has only a copy of the database, and the first service has gone on with the original.
-#[tokio::test]
-async fn nor_one_that_has_committed_since_its_database_was_copied() {
-    let mut fleet = move_without_a_mark().await;
-    tamper(&fleet, SWAP).await;
-    fleet.start_service(1);
-    bump_both(&fleet).await;
-    fleet.settle().await;
-    fleet.stop_service(1).await;
-    tamper(&fleet, SWAP).await;
-    upgrade_the_successor(&fleet, async || {}).await;
-    tamper(&fleet, SWAP).await;
-    tokio::select! {
-        why = fleet.refusal(1, fleet.database(1)) => panic!("{why}"),
-        read = fleet.read(1, 0) => assert_eq!(read, 2),
-    }
 }
 
 /// As after a dump has been loaded, one transaction has written all rows, the first service's first.
@@ -627,22 +511,6 @@ async fn an_heir_needs_no_second_word_for_a_database_that_was_loaded_from_a_dump
     tokio::select! {
         why = fleet.refusal(3, fleet.database(1)) => panic!("{why}"),
         () = fleet.wait_for_servers(3, 2) => {}
-    }
-}
-
-#[tokio::test]
-async fn one_that_took_over_under_an_earlier_version_needs_no_word() {
-    let mut fleet = Fleet::start(2).await;
-    fleet.bypass(1).await.batch_execute(STRANGER).await.unwrap();
-    // Its only commit is still prepared at the first start, and finished at the second.
-    let end = fleet.wire(1).hold("End");
-    bump_both(&fleet).await;
-    let mut end = Some(end.await);
-    for _ in 0..2 {
-        fleet.stop_service(1).await;
-        drop(end.take());
-        fleet.start_service(1);
-        assert_eq!(fleet.read(1, 0).await, 1);
     }
 }
 
@@ -721,7 +589,7 @@ async fn cancel_the_wait_for_a_standby(lines: &str) {
 }
 
 /// Writes the records of the adapter's first version: a call is the gid to vote for.
-struct FirstVersion(Log);
+pub struct FirstVersion(pub Log);
 
 impl Server for FirstVersion {
     async fn handle(&self, txn: Caller, gid: Bytes) -> Result<Bytes> {
@@ -738,7 +606,7 @@ impl Server for FirstVersion {
 async fn the_commits_of_the_first_version_are_finished_and_not_missed() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(1).await;
-    fleet.bypass(1).await.batch_execute("DELETE FROM amalgam_commits").await.unwrap();
+    fleet.bypass(1).await.batch_execute("DROP TABLE amalgam_commits").await.unwrap();
     let origin = "SELECT system_identifier || '/postgres' FROM pg_control_system()";
     let (identity, origin) = ("a".repeat(32), fleet.peek(1, origin).await.remove(0));
     let header = format!("postgres {identity} {origin}");
@@ -773,7 +641,8 @@ async fn the_commits_of_the_first_version_are_finished_and_not_missed() {
     }
     first.abort();
     servers(1).await;
-    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", fleet.database(1), obey));
+    let database = fleet.database(1).adopted_by("db@3");
+    tokio::spawn(amalgam_postgres::serve(fleet.cluster.socket(3), "db", database, obey));
     servers(2).await;
     for (cell, count) in (0..).zip([1, 1, 0, 1]) {
         assert_eq!(fleet.read(3, cell).await, count);

@@ -101,7 +101,7 @@ impl Fleet {
     }
 
     /// As a user without privileges.
-    fn address(&self, bank: HostId) -> String {
+    pub fn address(&self, bank: HostId) -> String {
         self.databases.address(index(bank)) + " user=clerk dbname=postgres"
     }
 

@@ -22,7 +22,7 @@ const HIDDEN: &str = "
     CREATE TABLE low PARTITION OF pieces FOR VALUES FROM (0) TO (100)";
 
 /// Whether a session can run the statement without waiting for a lock. It leaves nothing changed.
-async fn is_free(fleet: &Fleet, statement: &str) -> bool {
+pub async fn is_free(fleet: &Fleet, statement: &str) -> bool {
     let probe = format!("BEGIN; SET LOCAL lock_timeout = 1; {statement}; ROLLBACK");
     match fleet.bypass(1).await.batch_execute(&probe).await {
         Err(error) if error.code().is_some_and(|it| it.code() == "55P03") => false,

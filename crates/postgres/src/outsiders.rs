@@ -1,0 +1,56 @@
+//! Keeps a statement from reading in another process, whose locks and counts the adapter cannot see.
+//!
+//! Parallel workers are such processes, so a locking statement gets none. Code can still ask for
+//! them again, or open a second session with `dblink`. A statement that may run such code is vetoed.
+
+use amalgam::Reason;
+
+use crate::connection::{Connection, Trouble};
+
+/// The first setting is checked whenever a worker would start, also for an index build or a plan that was
+/// made earlier. The second only keeps the planner from counting on workers.
+pub const NO_WORKERS: &str =
+    "SET LOCAL max_parallel_workers = 0; SET LOCAL max_parallel_workers_per_gather = 0";
+
+/// Finds a function that reads in another process, and that the statement in `$1` may have run. `users` has those
+/// functions, and all that depends on one or names it. The statement uses a function or a view by naming it, and a
+/// trigger, default, check or policy by locking its table. It could use an operator, a cast or a domain anywhere.
+const CULPRIT: &str = r"
+    WITH RECURSIVE code AS MATERIALIZED (
+        SELECT oid, proname, probin, lower(concat(prosrc, ' ', proconfig,
+                   CASE WHEN prosqlbody IS NOT NULL THEN pg_get_function_sqlbody(oid) END)) AS text
+        FROM pg_proc WHERE oid >= 16384),
+    users (class, id, name, culprit) AS (
+        SELECT 'pg_proc'::regclass::oid, oid, proname, proname FROM code
+        WHERE probin ~ 'dblink|pg_background' OR strpos(text, 'max_parallel_workers') > 0
+          AND text ~ '\mmax_parallel_workers\M(?!=0)'
+        UNION SELECT next.*, culprit FROM users, LATERAL (
+            SELECT 'pg_proc'::regclass::oid, oid, proname FROM code WHERE strpos(text, lower(name)) > 0
+               AND regexp_split_to_array(' ' || text, '\W+') @> regexp_split_to_array(lower(name), '\W+')
+            UNION ALL SELECT coalesce(v.tableoid, classid), coalesce(v.oid, objid), coalesce(v.relname, p.proname)
+            FROM pg_depend LEFT JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid)
+            LEFT JOIN pg_rewrite r ON (r.tableoid, r.oid) = (classid, objid)
+            LEFT JOIN pg_class v ON v.oid = ev_class
+            WHERE (refclassid, refobjid, deptype) = (class, id, 'n')) AS next)
+    SELECT culprit::text FROM users WHERE CASE
+        WHEN name IS NOT NULL THEN regexp_split_to_array(' ' || lower($1), '\W+') @> regexp_split_to_array(lower(name), '\W+')
+        WHEN class IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass) THEN true
+        ELSE EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'a') AND (
+            refclassid = 'pg_type'::regclass OR refobjid IN (
+                SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
+                   AND (mode <> 'AccessShareLock' AND mode !~ '^(Row)?ShareLock' OR class = 'pg_policy'::regclass))))
+        END
+    UNION ALL SELECT 'the statement' WHERE $1 ~* '\mmax_parallel_workers\M'
+        OR current_setting('max_parallel_workers') <> '0' OR NOT current_setting('track_counts')::bool
+    LIMIT 1";
+
+/// Fails if the statement that has just run, with this text, may have read in another process.
+pub async fn check(connection: &Connection, text: &str) -> Result<(), Trouble> {
+    let Some(row) = connection.query(CULPRIT, &[&text]).await?.pop() else { return Ok(()) };
+    let why = format!(
+        "{} sets max_parallel_workers or track_counts, or opens another session, so what it reads \
+         cannot be locked. Change that, or use Sql::unlocked",
+        row.get::<_, &str>(0)
+    );
+    Err(Trouble::Refused(Reason::Vetoed, why))
+}
