@@ -71,7 +71,7 @@ def play(binary, scenario, seed, directory):
     if not trace.header.keys() & {"fleet_changes", "settings"}:
         return trace.lines(), replay(binary, trace.lines(), directory, *options)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
-    subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts)], check=True, capture_output=True)
+    subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts), "--replicas", str(min(4, hosts))], check=True, capture_output=True)
     for config in fleet.glob("host-*/amalgam.toml"):
         config.write_text(config.read_text() + trace.header.get("settings", "") + twins.settings(scenario))
     if "settings" in trace.header:

@@ -35,6 +35,8 @@ const SERVERS_NAMED_MAX: usize = 16;
 pub struct Steward {
     config: HostConfig,
     first_authority: Der,
+    /// See [`Answer::settings`].
+    settings: Option<String>,
     quarantine: Quarantine,
     /// When to look at the certificate's expiry, and to let go of the log's cached pages.
     look_at: Time,
@@ -52,7 +54,9 @@ pub struct Parts<'a> {
 impl Steward {
     pub fn new(config: HostConfig, first_authority: Der) -> Self {
         let quarantine = Quarantine::new(config.host);
-        Self { config, first_authority, quarantine, look_at: Time(0), retry: None }
+        let settings = config.settings.with_defaults(config.host, config.cluster.placement());
+        let settings = toml::to_string(&settings).ok();
+        Self { config, first_authority, settings, quarantine, look_at: Time(0), retry: None }
     }
 
     pub fn wake_at(&self) -> Time {
@@ -77,7 +81,8 @@ impl Steward {
         let serial_min = self.config.cluster.hosts[self.config.host as usize].serial_min;
         ensure!(
             links.credentials.facts.serial >= serial_min,
-            "this host has been replaced by a newer copy: its certificate is void"
+            "this host has been replaced by a newer copy: its certificate is void. If it was only \
+             shut out, `amalgam fleet replace` gives it a new directory"
         );
         Ok(())
     }
@@ -171,6 +176,7 @@ impl Steward {
             owes_force: Some(host.replicas().owes_force()),
             kept_bytes: Some(wreck::bytes(&self.config.log)),
             unproven_peers,
+            settings: self.settings.clone(),
             open: status.open,
             standing: status.standing,
             transactions: status.transactions,
@@ -202,17 +208,15 @@ impl Steward {
                 }
             }
             Some(Action::Refounded(it)) => host.assure_refounded(now, it.group, it.epoch),
+            Some(Action::ReadConfig(_)) => return Ok(Some(fs::read_to_string(&self.config.path)?)),
+            Some(Action::SoundOut(it)) => ensure_no_majority(host, now, it.group)?,
             Some(Action::Refound(it)) => {
                 let state = host.replicas().state(it.group);
                 ensure!(
                     it.with_gaps() || !state.is_some_and(|state| state.lacks_records),
                     "its replica has come to lack records; try again"
                 );
-                ensure!(
-                    !host.sound_out(now, it.group),
-                    "it is asking whether the group still works. If it keeps saying so, the log has \
-                     a majority that this machine does not reach"
-                );
+                ensure_no_majority(host, now, it.group)?;
                 return host.refound(now, it.group, it.members).map(Some).map_err(Error::msg);
             }
         }
@@ -234,6 +238,15 @@ impl Steward {
         links.renew(new);
         Ok(())
     }
+}
+
+fn ensure_no_majority(host: &mut Host, now: Time, group: HostId) -> Result<()> {
+    ensure!(
+        !host.sound_out(now, group),
+        "it is asking whether the group still works. If it keeps saying so, the log has a majority \
+         that this machine does not reach"
+    );
+    Ok(())
 }
 
 fn troubles(host: &Host, status: &Status) -> Vec<String> {

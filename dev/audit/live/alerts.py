@@ -17,7 +17,7 @@ from amalgam._wire import txn_pb2 as words
 from record import SECOND
 from traffic import Trace, add, read, strangers
 
-from . import isolation
+from . import harms, isolation
 from .by_the_book import steps_of
 from .cluster import Machine
 from .floods import ending
@@ -54,7 +54,8 @@ def watched(seed, hosts, script, own_disk=None, **header):
     def new_machine(cluster, host):
         machine = Machine(cluster, host)
         config = machine.directory / "amalgam.toml"
-        config.write_text(f'metrics = "127.0.0.1:{9000 + host}"\n{config.read_text()}')
+        rest = re.sub(r"^metrics = .*\n", "", config.read_text(), flags=re.M)
+        config.write_text(f'metrics = "127.0.0.1:{9000 + host}"\n{rest}')
         if host == own_disk:
             isolation.own_disk(machine.directory / "log", 150)
         return machine
@@ -271,7 +272,8 @@ def alerts_tell_of_lost_commits(seed):
         await outage.begin([ward, *others], reboots=False)
         outage.start([behind])
         await asyncio.sleep(3)
-        await cluster.amalgam("fleet", "--dir", cluster.root / "fleet", "--timeout", 10, "refound", ward, "--accept-data-loss")
+        await cluster.amalgam("fleet", "--dir", cluster.root / "fleet", "--timeout", 10, "refound", ward, "--accept-data-loss", *harms.off([ward, *others]))
+        await harms.readmit(cluster)
         async with supervised(cluster):
             outage.start([ward, *others])
             await watch(cluster, "after the last resort", "CommitsMayBeLost")

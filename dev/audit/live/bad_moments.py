@@ -121,12 +121,12 @@ def a_survivor_restarts_while_its_log_is_reopened(seed):
                 group = await members(cluster, ward)
                 outage = await lose_power(cluster, group[2:])
                 await asyncio.sleep(2)
-                reopening = asyncio.create_task(cluster.order("reopen", ward, "--no-disk-was-restored"))
+                reopening = asyncio.create_task(cluster.order("reopen", ward, "--no-disk-was-restored", *harms.off(group[2:])))
                 await asyncio.sleep(cluster.random.uniform(0, 1.2))
                 await outage.begin([survivor := cluster.random.choice(group[:2])], reboots)
                 outage.start([survivor])
                 await reopening
-                await cluster.order("reopen", ward, "--no-disk-was-restored")
+                await cluster.order("reopen", ward, "--no-disk-was-restored", *harms.off(group[2:]))
                 await outage.end(may_vouch=True)
             await asyncio.sleep(3)
 

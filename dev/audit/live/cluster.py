@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 from collections import defaultdict
 from pathlib import Path
 
@@ -29,8 +30,10 @@ class Machine:
         self.directory = cluster.root / f"{host}-{len(cluster.every_machine)}"
         self.socket, self.parts = str(self.directory / "socket"), [DAEMON, *range(len(cluster.services))]
         shutil.move(cluster.root / f"fleet/host-{host}", self.directory)
-        with open(self.directory / "amalgam.toml", "a") as config:
-            config.write(cluster.header.get("settings", ""))
+        config = tomllib.loads((self.directory / "amalgam.toml").read_text())
+        if not config["settings"] and "access" not in config:  # `add` and `replace` carry them over.
+            with open(self.directory / "amalgam.toml", "a") as file:
+                file.write(cluster.header.get("settings", ""))
         cluster.every_machine.append(self)
         self.memory = isolation.Memory(cluster.root, self.directory.name, len(cluster.every_machine))
 
@@ -83,6 +86,7 @@ class Cluster:
         self.tower_cells, self.sql_cells = (self.binary.with_name(f"audit-{kind}-cells") for kind in ("tower", "sql"))
         self.rust_owners, self.new_machine = None, Machine
         self.is_supervised = False  # Then a process may stop by itself.
+        self.shut_out = set()  # By `reopen` or `refound`, and not readmitted since.
         self.resting = False  # Then what falls due is left out.
 
     def now(self):
@@ -105,7 +109,10 @@ class Cluster:
 
     async def amalgam(self, *words):
         command = [self.binary, *map(str, words)]
-        return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        for hosts in re.findall(r"^shutting out hosts (.*)", done.stderr, re.M):
+            self.shut_out.update(map(int, hosts.split(", ")))
+        return done
 
     async def order(self, *words):
         """One run of `amalgam fleet`, which may fail."""

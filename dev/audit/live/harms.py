@@ -62,12 +62,30 @@ class Outage:
 
     async def end(self, may_vouch=False):
         """With all hosts up and at most two bad disks in a group, an operator may truly say that the others are not old."""
-        self.start(fault["hosts"][0] for fault in self.faults)
+        hosts = [fault["hosts"][0] for fault in self.faults]
+        self.start(host for host in hosts if host not in self.cluster.shut_out)
+        await readmit(self.cluster)
+        self.start(hosts)
         if may_vouch and "waits for an operator" in (await self.cluster.order("show", "--wait")).stdout:
             await self.cluster.fleet("vouch", "--no-disk-was-restored")
         await self.cluster.settle()
         for fault in self.faults:
             self.cluster.end(fault)
+
+
+def off(hosts):
+    """The operator's word that the machines of these hosts are off."""
+    return "--machines-off", ",".join(map(str, hosts))
+
+
+async def readmit(cluster):
+    """Gives each host that was shut out the certificate of a new directory. It keeps its log."""
+    while cluster.shut_out:
+        host = cluster.shut_out.pop()
+        await cluster.fleet("replace", host, "--old-machine-is-off")
+        for name in ("host.key", "host.pem"):
+            (cluster.root / f"fleet/host-{host}" / name).replace(cluster.machines[host].directory / name)
+        shutil.rmtree(cluster.root / f"fleet/host-{host}")
 
 
 async def lose_power(cluster, hosts, reboots=True):

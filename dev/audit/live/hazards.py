@@ -99,7 +99,7 @@ def restored_to_before_a_reopening(seed):
             await asyncio.sleep(2)
             copy, outage = await harms.back_up_all(cluster, ward), await lose_power(cluster, missing)
             await asyncio.sleep(2)
-            await cluster.fleet("reopen", "--no-disk-was-restored")
+            await cluster.fleet("reopen", "--no-disk-was-restored", *harms.off(missing))
             await asyncio.sleep(3)
             await outage.begin([host for host in trace.hosts if host not in missing])
             harms.restore(cluster.machines[ward], copy)
@@ -194,7 +194,7 @@ def a_host_returns_while_its_log_is_reopened(seed, calm=3):
                 outage = await lose_power(cluster, missing)
                 await asyncio.sleep(2)
                 began = cluster.now()
-                reopening = asyncio.create_task(cluster.order("reopen", ward, "--no-disk-was-restored"))
+                reopening = asyncio.create_task(cluster.order("reopen", ward, "--no-disk-was-restored", *harms.off(missing)))
                 await asyncio.sleep(cluster.random.uniform(0, 0.2))
                 outage.start(missing[:1])
                 await reopening
@@ -479,8 +479,8 @@ def another_clusters_files(seed):
                 await (await lose_power(other, trace.hosts)).end()
             shutil.copytree(other.machines[1].directory / "log", other.root / "backup-log")
             await other.fleet("move", 0, "--from", (await members(other, 0))[1])
-            await lose_power(other, (await members(other, 0))[2:])
-            await other.fleet("reopen", 0, "--no-disk-was-restored")
+            await lose_power(other, missing := (await members(other, 0))[2:])
+            await other.fleet("reopen", 0, "--no-disk-was-restored", *harms.off(missing))
         finally:
             await other.close()
 

@@ -238,7 +238,8 @@ impl<'a> Status<'a> {
                 out,
                 "If the missing hosts stay down, `amalgam fleet reopen` gives the groups of {groups} \
                  a majority again. That loses nothing unless a survivor was restored from a backup or \
-                 reverted to a snapshot, so it may ask for your word (--no-disk-was-restored)."
+                 reverted to a snapshot, so it may ask for your word (--no-disk-was-restored). The \
+                 missing machines must be off (--machines-off), and are shut out."
             )?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! `amalgam init`
 
 use std::{
+    collections::BTreeSet,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
     process::ExitCode,
@@ -8,7 +9,7 @@ use std::{
 
 use amalgam_daemon::{
     Settings,
-    setup::{self, Layout, Site},
+    setup::{self, Layout, REPLICAS_DEFAULT, Site},
 };
 use anyhow::{Context, Result, ensure};
 
@@ -32,7 +33,7 @@ pub struct Args {
     /// The numbers of hosts that are too flaky to guard the logs of others
     #[arg(long, value_delimiter = ',')]
     edge: Vec<usize>,
-    /// Copies of each host's log [default: 4, or as many as there are hosts]
+    /// Copies of each host's log [default: 4, which takes four failure domains]
     #[arg(long)]
     replicas: Option<u32>,
 }
@@ -45,6 +46,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     for host in args.edge {
         sites.get_mut(host).with_context(|| format!("there is no host {host}"))?.edge = true;
+    }
+    if args.replicas.is_none() {
+        ensure_room_for_default(&sites)?;
     }
     let layout = Layout(args.dir);
     let cluster = setup::init(&layout, &sites, args.replicas, &Settings::default())?;
@@ -60,6 +64,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     println!("Start each host like this: amalgam daemon {}", layout.config(0).display());
     Ok(ExitCode::SUCCESS)
+}
+
+/// Fewer replicas than the default give up a promise, so the user must ask for them.
+fn ensure_room_for_default(sites: &[Site]) -> Result<()> {
+    let guards = sites.iter().filter(|site| !site.edge);
+    let room = BTreeSet::from_iter(guards.map(|site| &site.failure_domain)).len() as u32;
+    let more = match REPLICAS_DEFAULT.saturating_sub(room) {
+        1 => "a fourth machine".into(),
+        lacking => format!("{lacking} more machines"),
+    };
+    ensure!(
+        room == 0 || room >= REPLICAS_DEFAULT,
+        "cannot place {REPLICAS_DEFAULT} replicas of each log: each needs a failure domain of its \
+         own that is not at the edge, and there is room for {room}. Either add {more}, which may be \
+         small and only guard, with no service. Or say --replicas {room}: {}",
+        setup::what_replicas_buy(room)
+    );
+    Ok(())
 }
 
 /// Says what so many replicas survive.

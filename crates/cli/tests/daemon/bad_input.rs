@@ -116,7 +116,9 @@ fn a_second_daemon_on_a_directory_is_refused_and_leaves_the_first_alone() {
 #[test]
 fn a_wrong_config_is_refused_with_its_line() {
     let directory = tempfile::tempdir().unwrap();
-    assert!(amalgam(directory.path(), &["init", "--hosts", "2", "--dir", "."]).0);
+    assert!(
+        amalgam(directory.path(), &["init", "--hosts", "2", "--replicas", "2", "--dir", "."]).0
+    );
     let cases = [
         ("amalgam.toml", "socket = \"socket\"", "sockett = 1", "line 5: unknown field `sockett`"),
         ("amalgam.toml", "\"host-0\"", "\"host-9\"", "line 2: the cluster file has no host"),

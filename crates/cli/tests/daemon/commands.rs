@@ -121,6 +121,29 @@ fn init_keeps_replicas_off_each_others_machines_or_says_why_it_cannot() {
 }
 
 #[test]
+fn init_makes_fewer_than_four_replicas_only_when_it_is_asked_to() {
+    let three = "reverted to a snapshot with its memory can lose a commit";
+    for (sites, room, machines, risk) in [
+        ("--hosts 3", 3, "a fourth machine", three),
+        ("--machines 127.0.0.2,127.0.0.3,127.0.0.4", 3, "a fourth machine", three),
+        ("--hosts 4 --edge 3", 3, "a fourth machine", three),
+        ("--hosts 2", 2, "2 more machines", "commits only while its guardian is up"),
+        ("--hosts 1", 1, "3 more machines", "not a lost disk"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let init = |args: String| amalgam(directory.path(), &Vec::from_iter(args.split(' ')));
+        let (succeeded, said) = init(format!("init {sites} --dir fleet"));
+        assert!(!succeeded && !directory.path().join("fleet").exists(), "{sites}: {said}");
+        for part in [machines, "only guard", &format!("--replicas {room}"), risk] {
+            assert_says(&said, part);
+        }
+        let (succeeded, said) = init(format!("init {sites} --dir fleet --replicas {room}"));
+        assert!(succeeded, "{sites}: {said}");
+        assert_says(said, risk);
+    }
+}
+
+#[test]
 fn two_owners_can_each_run_a_share_of_one_cluster() {
     let directory = tempfile::tempdir().unwrap();
     assert!(amalgam(directory.path(), &["init", "--hosts", "4", "--dir", "."]).0);
@@ -141,6 +164,7 @@ fn two_owners_can_each_run_a_share_of_one_cluster() {
 fn init_overwrites_no_key_of_an_authority() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("authority.key"), "the only copy").unwrap();
-    let (_, said) = amalgam(directory.path(), &["init", "--hosts", "1", "--dir", "."]);
+    let (_, said) =
+        amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]);
     assert_says(said, "may be the only key of another cluster");
 }

@@ -42,6 +42,25 @@ pub fn gives_up(directory: &Path, args: &str, why: &str) {
     assert_says(said, why);
 }
 
+/// The operator's word that these machines are off.
+pub fn off(hosts: &[HostId]) -> String {
+    format!("--machines-off {}", Vec::from_iter(hosts.iter().map(HostId::to_string)).join(","))
+}
+
+/// Gives stopped hosts that were shut out new directories, with empty logs or with their old ones.
+pub fn readmit(cluster: &Fixture, hosts: &[HostId], keep_logs: bool) {
+    for &host in hosts {
+        let (log, kept) = (cluster.layout().log(host), cluster.directory().join("kept-log"));
+        fs::rename(&log, &kept).unwrap();
+        fleet(cluster.directory(), &format!("replace {host} --old-machine-is-off"));
+        if keep_logs {
+            fs::remove_dir_all(&log).and_then(|()| fs::rename(&kept, &log)).unwrap();
+        } else {
+            fs::remove_dir_all(&kept).unwrap();
+        }
+    }
+}
+
 pub fn free_address() -> String {
     setup::loopback_sites(1).unwrap()[0].address.to_string()
 }
@@ -215,6 +234,17 @@ fn a_host_is_drained_and_removed_and_others_answer_for_it() {
 }
 
 #[test]
+fn no_removal_leaves_a_log_with_three_replicas() {
+    let cluster = Fixture::plain(5);
+    let directory = cluster.directory();
+    let report = fleet(directory, "remove 4 --yes");
+    assert!((0..4).all(|ward| members(&report, ward).len() == 4));
+    refused(directory, "remove 3 --yes", "add a host first");
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(directory, "remove 3 --dead --yes --accept-data-loss", "add a host first");
+}
+
+#[test]
 fn a_host_that_was_removed_for_dead_is_told_so_if_it_returns() {
     let cluster = Fixture::plain(5);
     let dead = cluster.apply(Fault::Kill, &[2]).unwrap();
@@ -357,7 +387,7 @@ fn the_last_resort_is_only_for_a_lost_majority_and_says_what_it_costs() {
     refused(directory, &format!("remove {} --dead --yes", lost[0]), "has no majority");
     refused(directory, "refound 0", "Nothing was changed");
 
-    let report = fleet(directory, "refound 0 --accept-data-loss");
+    let report = fleet(directory, &format!("refound 0 --accept-data-loss {}", off(&lost)));
     assert_says(&report["message"], "may lack committed updates");
     let log = |host| fs::read_to_string(cluster.layout().host(host).join("daemon.out")).unwrap();
     assert!((0..6).any(|host| log(host).contains("founded anew")));
@@ -397,8 +427,8 @@ fn files_of_another_cluster_or_a_later_build_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let run = |args: &str| amalgam(directory.path(), &args.split(' ').collect::<Vec<_>>()).1;
     let path = |file: &str| directory.path().join(file);
-    run("init --hosts 1 --dir a");
-    run("init --hosts 1 --dir b");
+    run("init --hosts 1 --replicas 1 --dir a");
+    run("init --hosts 1 --replicas 1 --dir b");
     fs::remove_dir_all(path("a/host-0/log")).unwrap();
     fs::rename(path("b/host-0/log"), path("a/host-0/log")).unwrap();
     assert_says(run("daemon a/host-0/amalgam.toml"), "belongs to the cluster");

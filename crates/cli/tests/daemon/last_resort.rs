@@ -16,14 +16,18 @@ use anyhow::{Context, bail, ensure};
 
 use crate::{
     fixture::*,
-    fleet::{another_operator, fleet, gives_up, members, refused},
+    fleet::{another_operator, fleet, gives_up, members, off, readmit, refused},
 };
 
 const PIECES: usize = 128;
 
 /// Host 0 holds 32 MB.
 fn cluster_with_papers() -> Fixture {
-    let cluster = Fixture::start(5, |spec| {
+    cluster_of(5)
+}
+
+fn cluster_of(hosts: u32) -> Fixture {
+    let cluster = Fixture::start(hosts, |spec| {
         Spec { rigged: true, ..spec }.service("files", ["freight", "files"])
     });
     let request = format!("append papers {}", "x".repeat(256 << 10));
@@ -84,7 +88,7 @@ fn a_replica_that_votes_while_it_fetches_counts_against_the_last_resort() {
 
 #[test]
 fn the_last_resort_does_not_choose_by_itself_among_replicas_that_all_lack_records() {
-    let cluster = cluster_with_papers();
+    let cluster = cluster_of(6);
     let _slow = rebuild_slowly(&cluster, &[2, 3]);
     let _dead = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
     refused(cluster.directory(), "refound 0 --accept-data-loss", "may hold the last copies");
@@ -112,6 +116,7 @@ fn the_last_resort_looks_again_and_finds_members_that_were_only_starting() {
     cluster.heal(down).unwrap();
     fleet(cluster.directory(), "show --wait");
     cluster.deposit(0, &[0]);
+    operator.take_as_off(&starting).unwrap();
     let refusal = operator.refound(0, None).err().expect("it has founded a sound group anew");
     assert_says(format!("{refusal:#}"), "has a majority, so nothing need be lost");
 }
@@ -124,41 +129,46 @@ fn the_last_resort_is_refused_if_only_the_operator_misses_half_of_the_group() {
     let operator = another_operator(&cluster);
     let file = operator.path().join("cluster.toml");
     let mut map = fs::read_to_string(&file).unwrap();
-    for &host in &members(&report, 0)[..2] {
+    let missed = &members(&report, 0)[..2];
+    for &host in missed {
         let address = &report["hosts"][host as usize]["address"];
         map = map.replace(&address.to_string(), &format!("\"127.0.0.1:{}\"", host + 1));
     }
     fs::write(&file, map).unwrap();
-    refused(operator.path(), "refound 0 --accept-data-loss", "whether the group still works");
-    assert_eq!(fleet(cluster.directory(), "show --wait")["groups"][0]["epoch"], 0);
+    for command in ["refound 0 --accept-data-loss", "reopen 0 --no-disk-was-restored"] {
+        let command = format!("{command} {}", off(missed));
+        refused(operator.path(), &command, "whether the group still works");
+    }
+    let report = fleet(cluster.directory(), "show --wait");
+    assert_eq!([&report["groups"][0]["epoch"], &report["changes"]], [0, 0]);
 }
 
-/// No host that takes part in the second has heard of the first.
+/// Any two majorities of the fleet share a host, so the second must hear of the first.
 #[test]
-fn the_later_of_two_last_resorts_has_the_later_epoch() {
+fn no_second_last_resort_is_taken_among_hosts_that_have_not_heard_of_the_first() {
     let cluster = Fixture::plain(8);
     let directory = cluster.directory();
     cluster.deposit(0, &[0]);
     let group = members(&fleet(directory, "show --wait"), 0);
-    let spares = Vec::from_iter((0..8).filter(|host| !group.contains(host)));
-    let (first, second) = ([group[3], spares[0], spares[1]], [group[2], spares[2], spares[3]]);
-    let refound = |hosts: [HostId; 3]| {
-        hosts.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
-        fleet(directory, "refound 0 --accept-data-loss");
-        let operator = Fleet::open(cluster.layout().clone(), LIMIT, |_| ()).unwrap();
-        operator.survey().groups[0].epoch
-    };
+    let (unaware, rest) = (another_operator(&cluster), [group[3], 4, 5, 6, 7]);
     let _lost = cluster.apply(Fault::Kill, &group[..2]).unwrap();
-    let away = cluster.apply(Fault::Kill, &second).unwrap();
-    let earlier = refound(first);
-    let _away = cluster.apply(Fault::Kill, &first).unwrap();
+    let away = cluster.apply(Fault::Kill, &[group[2]]).unwrap();
+    let first = fleet(directory, &format!("refound 0 --accept-data-loss {}", off(&group[..3])));
+    let stopped = cluster.apply(Fault::Kill, &rest).unwrap();
     cluster.heal(away).unwrap();
-    assert!(refound(second) > earlier);
+    eventually(|| cluster.status(group[2]));
+    let second = format!("refound 0 --accept-data-loss {}", off(&[group[0], group[1], group[3]]));
+    refused(unaware.path(), &second, "only 1 of 8 do");
+
+    cluster.heal(stopped).unwrap();
+    rest.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
+    let operator = Fleet::open(cluster.layout().clone(), LIMIT, |_| ()).unwrap();
+    assert_eq!(first["groups"][0]["epoch"], operator.survey().groups[0].epoch);
 }
 
 #[test]
 fn what_the_last_resort_has_lost_is_kept_through_restarts_until_it_is_discarded() {
-    let cluster = Fixture::plain(7);
+    let cluster = Fixture::plain(8);
     let directory = cluster.directory();
     let group = members(&fleet(directory, "show --wait"), 0);
     let (keeper, laggard) = (group[1], group[3]);
@@ -167,7 +177,9 @@ fn what_the_last_resort_has_lost_is_kept_through_restarts_until_it_is_discarded(
     let lost = cluster.apply(Fault::Kill, &group[..3]).unwrap();
     cluster.heal(away).unwrap();
     eventually(|| cluster.status(laggard));
-    fleet(directory, &format!("refound 0 --from {laggard} --accept-data-loss"));
+    let word = off(&group[..3]);
+    fleet(directory, &format!("refound 0 --from {laggard} --accept-data-loss {word}"));
+    readmit(&cluster, &group[..3], true);
     cluster.heal(lost).unwrap();
 
     let keeps =

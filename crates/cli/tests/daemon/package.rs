@@ -28,7 +28,9 @@ fn install(directory: &Path) -> (bool, String) {
 
 fn one_host() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    assert!(amalgam(directory.path(), &["init", "--hosts", "1", "--dir", "."]).0);
+    assert!(
+        amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0
+    );
     directory
 }
 

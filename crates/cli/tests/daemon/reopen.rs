@@ -9,7 +9,7 @@ use anyhow::ensure;
 
 use crate::{
     fixture::*,
-    fleet::{fleet, members, refused},
+    fleet::{fleet, members, readmit, refused},
 };
 
 const ALL: [HostId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
@@ -24,6 +24,14 @@ fn await_status(cluster: &Fixture, part: &str) -> String {
         ensure!(said.contains(part), "{said}");
         Ok(said)
     })
+}
+
+/// Hosts 2 and 3 are shut out, and hosts 0 and 1 are named as the survivors of log 0.
+pub fn begin_to_reopen(cluster: &Fixture) {
+    let args = "fleet reopen 0 --no-disk-was-restored --machines-off 2,3 --dir . --timeout 0";
+    let (_, said) = amalgam(cluster.directory(), &Vec::from_iter(args.split(' ')));
+    assert_says(&said, "gave up waiting");
+    assert_says(said, "Shut out: hosts 2");
 }
 
 #[test]
@@ -42,7 +50,7 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
     assert_says(said, "--no-disk-was-restored).");
     refused(directory, "show", "has no majority; see `amalgam fleet reopen`");
     refused(directory, "reopen", "say --no-disk-was-restored");
-    let report = fleet(directory, "reopen --no-disk-was-restored");
+    let report = fleet(directory, "reopen --no-disk-was-restored --machines-off 2,3");
     assert!(members(&report, 0).iter().all(|host| ![2, 3].contains(host)));
     assert_eq!(members(&report, 2)[..3], [2, 0, 1]);
     for &txn in &commits {
@@ -51,6 +59,7 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
     cluster.deposit(0, &[0, 1, 5]);
     assert_eq!([0, 1, 5].map(|host| cluster.balance(host)), [2, 22, 22]);
 
+    readmit(&cluster, &[2, 3], false);
     cluster.heal(stay_down).unwrap();
     fleet(directory, "show --wait");
     assert_eq!([2, 3].map(|host| cluster.balance(host)), [21, 1]);
@@ -63,10 +72,13 @@ fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
     cluster.deposit(0, &ALL);
     assert_says(&fleet(directory, "reopen")["message"], "Every log has a majority");
     let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
-    fleet(directory, "reopen 0 1");
+    fleet(directory, "reopen 0 1 --machines-off 2,3");
     cluster.deposit(0, &[0, 1]);
 
+    let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
     cluster.heal(paused).unwrap();
+    readmit(&cluster, &[2, 3], true);
+    cluster.heal(dead).unwrap();
     let report = fleet(directory, "show --wait");
     assert_eq!(report["hosts"][2]["guards"].to_string(), "[3]");
     cluster.deposit(2, &ALL);
@@ -82,10 +94,13 @@ fn survivors_that_may_have_been_set_back_need_the_word() {
     fleet(directory, "show --wait");
     let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
     refused(directory, "reopen 0", "reverted to a snapshot");
-    fleet(directory, "reopen 0 1 --no-disk-was-restored");
+    fleet(directory, "reopen 0 1 --no-disk-was-restored --machines-off 2,3");
     cluster.deposit(0, &[0, 1]);
 
+    let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
     cluster.heal(paused).unwrap();
+    readmit(&cluster, &[2, 3], true);
+    cluster.heal(dead).unwrap();
     fleet(directory, "show --wait");
     cluster.deposit(2, &ALL);
     assert_eq!(ALL.map(|host| cluster.balance(host)), [3, 3, 2, 2, 2, 2, 2, 2]);
@@ -99,6 +114,7 @@ fn the_word_covers_no_survivor_that_reboots_after_the_command_has_begun() {
     fleet(cluster.directory(), "show --wait");
     let _dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
     let mut operator = Fleet::open(cluster.layout().clone(), LIMIT, |_| {}).unwrap();
+    operator.take_as_off(&[2, 3]).unwrap();
     operator.reopen(1, true).unwrap();
     cluster.heal(cluster.apply(Fault::PowerLoss, &[0]).unwrap()).unwrap();
     await_status(&cluster, "host 0 is at the gate");
@@ -107,7 +123,7 @@ fn the_word_covers_no_survivor_that_reboots_after_the_command_has_begun() {
         assert_says(operator.reopen(0, true).unwrap_err().to_string(), "host 0 has started again");
     }
 
-    fleet(cluster.directory(), "reopen 0 --no-disk-was-restored");
+    fleet(cluster.directory(), "reopen 0 --no-disk-was-restored --machines-off 2,3");
     cluster.deposit(0, &[0, 1]);
 }
 
@@ -120,7 +136,11 @@ fn it_refuses_if_a_survivor_has_lost_its_disk() {
     cluster.heal(cluster.apply(Fault::Wipe, &[1]).unwrap()).unwrap();
     let said = await_status(&cluster, "host 1 is at the gate");
     assert!(!said.contains("reopen"), "{said}");
-    refused(directory, "reopen --no-disk-was-restored", "takes 2 sound replicas");
+    refused(
+        directory,
+        "reopen --no-disk-was-restored --machines-off 2,3",
+        "takes 2 sound replicas",
+    );
 
     cluster.heal(dead).unwrap();
     assert_eq!(fleet(directory, "show --wait")["changes"], 0);
@@ -133,16 +153,17 @@ fn the_other_half_is_never_reopened_once_one_half_has_begun() {
     let directory = cluster.directory();
     cluster.deposit(0, &ALL);
     let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
-    let (_, said) = amalgam(
-        directory,
-        &["fleet", "reopen", "0", "--no-disk-was-restored", "--dir", ".", "--timeout", "0"],
-    );
-    assert_says(said, "gave up waiting");
+    begin_to_reopen(&cluster);
+    readmit(&cluster, &[2, 3], true);
 
     let others = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
     cluster.heal(dead).unwrap();
     await_status(&cluster, "`amalgam fleet reopen`");
-    refused(directory, "reopen 0 --no-disk-was-restored", "was being reopened from hosts 0, 1");
+    refused(
+        directory,
+        "reopen 0 --no-disk-was-restored --machines-off 0,1",
+        "was being reopened from hosts 0, 1",
+    );
 
     cluster.heal(others).unwrap();
     assert_eq!(members(&fleet(directory, "show --wait"), 0), [0, 1, 2, 3]);
@@ -157,11 +178,15 @@ fn it_leaves_a_group_alone_once_a_missing_host_has_returned() {
     let (away, during) = (Mutex::new(cluster.apply(Fault::Kill, &[2]).ok()), cluster.clone());
     let narrate = move |news: &str| {
         if let Some(away) = away.lock().unwrap().take_if(|_| news.contains("are agreeing")) {
+            readmit(&during, &[2], true);
             during.heal(away).unwrap();
+            eventually(|| during.status(2));
+            fleet(during.directory(), "vouch --old-machines-are-off --no-disk-was-restored");
             during.deposit(0, &[0]);
         }
     };
     let mut operator = Fleet::open(cluster.layout().clone(), LIMIT, narrate).unwrap();
+    operator.take_as_off(&[2, 3]).unwrap();
     operator.reopen(0, true).unwrap();
     operator.wait_for_majorities(&[0]).unwrap();
     assert_eq!(

@@ -46,17 +46,19 @@ fn half_of_a_group_is_not_sealed_while_most_of_the_fleet_is_out_of_reach() {
 }
 
 #[test]
-fn nor_if_its_other_half_was_being_reopened() {
+fn half_of_a_group_is_not_sealed_if_its_other_half_was_being_reopened() {
     let cluster = Fixture::plain(8);
     let directory = cluster.directory();
     fleet(directory, "show --wait");
-    let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
-    let reopen = ["fleet", "reopen", "0", "--no-disk-was-restored", "--dir", ".", "--timeout", "0"];
-    assert_says(amalgam(directory, &reopen).1, "gave up waiting");
+    let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
+    crate::reopen::begin_to_reopen(&cluster);
+    readmit(&cluster, &[2, 3], true);
+    cluster.heal(dead).unwrap();
+    fleet(directory, "show --wait");
     let _survivors = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
-    cluster.heal(paused).unwrap();
     refused(directory, "rotate", "Missed: 0, 1");
-    assert_eq!([0, 1].map(|group| is_sealed(directory, group)), [false, true]);
+    let map = Cluster::load(&directory.join("cluster.toml")).unwrap().placement();
+    assert_eq!([0, 1].map(|group| map.seal_of(group) == map.shut_outs()), [false, true]);
 }
 
 /// The one host that it shares with another such majority may have been restored since.

@@ -23,7 +23,8 @@ const START_SECONDS: u64 = 10;
 
 /// Makes a cluster in `c`, and returns a start time for it.
 fn init(directory: &Path, hosts: u16) -> u64 {
-    succeeded(amalgam(directory, &format!("init --dir c --hosts {hosts}")).output().unwrap());
+    let init = format!("init --dir c --hosts {hosts} --replicas {}", hosts.min(4));
+    succeeded(amalgam(directory, &init).output().unwrap());
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_SECONDS
 }
 

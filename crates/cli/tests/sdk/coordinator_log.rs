@@ -186,7 +186,8 @@ async fn or_until_an_operator_reopens_that_group_as_status_suggests() {
     let parts = ["waits for the groups of host 0", "`amalgam fleet reopen` gives the groups of"];
     assert_eq!(stage.status_says(&parts).await, 1);
 
-    let mut reopen = amalgam(&["fleet", "reopen", "--dir"]);
+    let off = format!("{BIRTH},{}", guardians(&stage.fleet, BIRTH)[0]);
+    let mut reopen = amalgam(&["fleet", "reopen", "--machines-off", &off, "--dir"]);
     let output = reopen.arg(stage.fleet.cluster.directory()).output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(stage.call_nearby("logged", "get key").await, "second");

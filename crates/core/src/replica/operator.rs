@@ -8,7 +8,7 @@ use amalgam_wire::{
     replica::{Position, ReopeningOrder, ReplicaState, Roster},
 };
 
-use super::{OWN, Replicas, Standing, WARD, directory::is_sensible, find, group::Group};
+use super::{OWN, Replicas, Standing, Turn, WARD, directory::is_sensible, find, group::Group};
 use crate::{Outbox, Placement, State, Time};
 
 /// What an operator sees of one replica.
@@ -42,6 +42,15 @@ pub struct Report {
     pub leads: bool,
     /// It is giving the seat of the first host to the second.
     pub moving: Option<(HostId, HostId)>,
+}
+
+/// An idle leader does not know whether it still has a majority. This makes it find out.
+fn still_leads(group: &mut Group, turn: &mut Turn) -> bool {
+    let leads = group.open_term().is_some() && group.standing() == Standing::Open;
+    if leads {
+        group.doubt(turn);
+    }
+    leads
 }
 
 impl Replicas {
@@ -170,8 +179,8 @@ impl Replicas {
     /// Whether this host is in a group that may still work, and is finding that out. The operator may be
     /// the only one who misses the other members.
     pub fn sound_out(&mut self, now: Time, group: HostId, out: &mut Outbox) -> bool {
-        find(&mut self.groups, group)
-            .is_some_and(|it| it.sound_out(&mut self.shared.turn(now, out)))
+        let turn = &mut self.shared.turn(now, out);
+        find(&mut self.groups, group).is_some_and(|it| it.sound_out(turn) || still_leads(it, turn))
     }
 
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,
@@ -199,9 +208,7 @@ impl Replicas {
                     .into(),
             );
         }
-        if group.open_term().is_some() && group.standing() == Standing::Open {
-            // An idle leader does not know. This makes it find out.
-            group.doubt(&mut self.shared.turn(now, out));
+        if still_leads(group, &mut self.shared.turn(now, out)) {
             return Err("this host leads the group, and has not found its majority gone yet".into());
         }
         if (group.store.awaits_index() || self.put_off.is_some()) && !planted!("last-resort-unread")

@@ -84,6 +84,11 @@ pub(crate) struct TlsFiles {
 }
 
 impl HostConfig {
+    /// Fails unless this is the text of a config. The files that it names need not be here.
+    pub(crate) fn check_text(text: &str) -> Result<()> {
+        Ok(toml::from_str::<ConfigFile>(text).map(drop)?)
+    }
+
     /// Reads a config and the cluster file that it names. Paths count from the config's directory.
     pub fn load(path: &Path) -> Result<Self> {
         let document = Document::read(path)?;

@@ -73,6 +73,25 @@ impl Settings {
             ..default
         }
     }
+
+    /// The same settings, with the value that is in effect for each that is not set.
+    pub(crate) fn with_defaults(&self, host: HostId, placement: Placement) -> Self {
+        let core = self.core_config(0, host, placement);
+        Self {
+            segment_bytes: Some(core.segment_bytes),
+            force_pace_us: Some(core.force_pace.as_micros() as u64),
+            checkpoint_bytes: Some(core.checkpoint_bytes),
+            patience_ms: Some(core.patience.as_millis() as u64),
+            transactions_max: Some(core.transactions_max),
+            outcome_retention_s: Some(core.outcome_retention.as_secs()),
+            grace_s: Some(core.grace.as_secs()),
+            coordinator_log: Some(core.coordinator_log),
+            trust_idle_s: Some(core.trust_idle.as_secs()),
+            machines_never_freeze: Some(core.machines_never_freeze),
+            machines_are_never_set_back: Some(core.machines_are_never_set_back),
+            disks_are_never_restored: Some(core.disks_are_never_restored),
+        }
+    }
 }
 
 /// Checks a range while parsing, when the line is still known.

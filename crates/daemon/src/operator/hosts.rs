@@ -1,6 +1,10 @@
 //! Hosts come and go.
 
-use std::{fs, net::SocketAddr, path::PathBuf};
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use amalgam_core::Host;
 use amalgam_wire::{
@@ -11,8 +15,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, GroupView, list};
 use crate::{
-    Files, HostConfig, Settings,
-    setup::{self, Site, VALID_DAYS_DEFAULT},
+    Files, HostConfig,
+    setup::{self, Options, Site, VALID_DAYS_DEFAULT},
 };
 
 /// A new directory would either never open, or found anew a log that may have commits.
@@ -24,10 +28,22 @@ fn without_a_trace(host: HostId) -> String {
     )
 }
 
+/// What [`Fleet::add`] or [`Fleet::replace`] has made.
+pub struct NewDirectory {
+    /// Whose it is.
+    pub host: HostId,
+    /// In words: where its config comes from, and what that lacks.
+    pub config: String,
+    /// Where the host's old directory is now, if that was here.
+    pub aside: Option<PathBuf>,
+}
+
 impl Fleet {
     /// Puts a new host into the map, and makes its directory. It has yet to be started. If an
-    /// earlier try got as far as the map, this one completes it.
-    pub fn add(&mut self, site: &Site) -> Result<HostId> {
+    /// earlier try got as far as the map, this one completes it. It takes its options from `config`, or
+    /// else from the hosts that run.
+    pub fn add(&mut self, site: &Site, config: Option<&Path>) -> Result<NewDirectory> {
+        let inherited = self.first_options(site.address, config)?;
         let is_unfinished = |&host: &HostId| {
             let it = &self.cluster.hosts[host as usize];
             (it.address, &it.failure_domain, it.edge)
@@ -41,7 +57,7 @@ impl Fleet {
                 (self.narrate)(&format!(
                     "host {host} has never run; its earlier directory is void"
                 ));
-                let serial = self.revoke(host, site.address)?;
+                let serial = self.revoke(&[(host, site.address)])?;
                 // Its guardians refuse the earlier directory now, so this cannot change any more.
                 ensure!(self.has_left_no_trace(host), "host {host} has just started; replace it");
                 ensure!(self.has_surely_never_started(host), without_a_trace(host));
@@ -49,13 +65,13 @@ impl Fleet {
             }
             None => self.enrol(site).map(|admit| (admit.host, admit.serial))?,
         };
-        let settings = self.settings(host);
-        unfinished.map(|host| self.put_aside(host)).transpose()?;
-        self.equip(host, serial, &settings)?;
+        let aside = unfinished.map(|host| self.put_aside(host)).transpose()?.flatten();
+        self.equip(host, serial, &inherited.options)?;
+        let settings = HostConfig::load(&self.layout.config(host))?.settings;
         let name = crate::certificate::fingerprint(&self.first_authority);
         let config = settings.core_config(name, host, self.cluster.placement());
         Host::join(&config, &mut Files::open(&self.layout.log(host))?)?;
-        Ok(host)
+        Ok(NewDirectory { host, config: inherited.account, aside })
     }
 
     fn enrol(&mut self, site: &Site) -> Result<Admit> {
@@ -92,8 +108,8 @@ impl Fleet {
         self.restate(host, State::Active)
     }
 
-    /// Shuts the host's machine out, and makes the directory of a new one with an empty log. If the
-    /// old directory was here, it says where that is now.
+    /// Shuts the host's machine out, and makes the directory of a new one with an empty log. It takes
+    /// its options from `config`, or else from what is known of the old one's.
     ///
     /// The old machine may only be cut off, and could go on with the members that lack the decree. So
     /// all must have it, unless the operator knows that the machine is off for good.
@@ -102,7 +118,8 @@ impl Fleet {
         host: HostId,
         address: Option<SocketAddr>,
         is_off: bool,
-    ) -> Result<Option<PathBuf>> {
+        config: Option<&Path>,
+    ) -> Result<NewDirectory> {
         let address = address.or(self.cluster.hosts.get(host as usize).map(|it| it.address));
         let address = address.with_context(|| format!("there is no host {host}"))?;
         let await_members = |fleet: &mut Self| {
@@ -122,11 +139,12 @@ impl Fleet {
         self.check_replacement(host, address, is_off)?;
         await_members(self)?;
         self.check_replacement(host, address, is_off)?;
-        let settings = self.settings(host);
-        let serial = self.revoke(host, address)?;
+        let inherited = self.inherit(host, address, config)?;
+        let serial = self.revoke(&[(host, address)])?;
         await_members(self)?;
         let aside = self.put_aside(host)?;
-        self.equip(host, serial, &settings).map(|()| aside)
+        self.equip(host, serial, &inherited.options)?;
+        Ok(NewDirectory { host, config: inherited.account, aside })
     }
 
     fn check_replacement(&self, host: HostId, address: SocketAddr, is_off: bool) -> Result<()> {
@@ -150,13 +168,19 @@ impl Fleet {
         self.cluster.hosts.get(host as usize).is_some_and(|it| !it.guardians.is_empty())
     }
 
-    /// Voids the host's certificates, and returns the serial number for its next.
-    fn revoke(&mut self, host: HostId, address: SocketAddr) -> Result<u64> {
+    /// Voids the certificates of these hosts, and returns the serial number for their next.
+    pub(super) fn revoke(&mut self, hosts: &[(HostId, SocketAddr)]) -> Result<u64> {
         let serial = self.next_number();
-        let revocation = Revocation { host, serial, address: Some(address.to_string()) };
-        self.decree(Revoke { hosts: vec![revocation] })?;
-        let is_ours = self.cluster.hosts[host as usize].serial_min == serial;
-        ensure!(is_ours, "another operator has replaced host {host} at the same time");
+        let revocation = |&(host, address): &(HostId, SocketAddr)| Revocation {
+            host,
+            serial,
+            address: Some(address.to_string()),
+        };
+        self.decree(Revoke { hosts: hosts.iter().map(revocation).collect() })?;
+        for &(host, _) in hosts {
+            let is_ours = self.cluster.hosts[host as usize].serial_min == serial;
+            ensure!(is_ours, "another operator has replaced host {host} at the same time");
+        }
         self.seal()?;
         Ok(serial)
     }
@@ -201,18 +225,11 @@ impl Fleet {
         Ok(())
     }
 
-    fn equip(&self, host: HostId, serial: u64, settings: &Settings) -> Result<()> {
+    fn equip(&self, host: HostId, serial: u64, options: &Options) -> Result<()> {
         let pass = self.authority.issue(host, serial, VALID_DAYS_DEFAULT)?;
-        setup::equip(&self.layout, host, pass, settings)
+        setup::equip(&self.layout, host, pass, options)
             .with_context(|| format!("cannot make {}", self.layout.host(host).display()))?;
         self.cluster.save(&self.layout.host(host).join("cluster.toml"))
-    }
-
-    /// Its own if its directory is here, or else those of any host whose is.
-    fn settings(&self, host: HostId) -> Settings {
-        let mut hosts = [host].into_iter().chain(self.cluster.present());
-        let config = hosts.find_map(|host| HostConfig::load(&self.layout.config(host)).ok());
-        config.map(|config| config.settings).unwrap_or_default()
     }
 
     fn ensure_free(&self, address: SocketAddr, except: Option<HostId>) -> Result<()> {

@@ -7,6 +7,7 @@
 mod assurance;
 mod certificates;
 mod checkup;
+mod configs;
 mod groups;
 mod hosts;
 mod line;
@@ -15,10 +16,12 @@ mod refounding;
 mod removal;
 mod reopening;
 mod sealing;
+mod shutting_out;
 mod survey;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     thread,
     time::{Duration, Instant},
 };
@@ -29,6 +32,8 @@ use amalgam_wire::{
     replica::Roster,
 };
 use anyhow::{Context, Result, bail, ensure};
+pub use configs::Difference;
+pub use hosts::NewDirectory;
 use line::Reply;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 pub use refounding::Refounding;
@@ -61,6 +66,10 @@ pub struct Fleet {
     given_up: BTreeSet<HostId>,
     /// The run of each host when the first log was to be reopened. The operator's word covers no later one.
     runs_vouched_for: Option<BTreeMap<HostId, Option<u64>>>,
+    /// The hosts whose machines are off, on the operator's word.
+    said_to_be_off: BTreeSet<HostId>,
+    /// Those of them whose certificates it has made void.
+    shut_out: BTreeSet<HostId>,
     /// See [`Order::is_mending`].
     is_mending: bool,
     deadline: Instant,
@@ -88,6 +97,8 @@ impl Fleet {
             findings: Vec::new(),
             given_up: BTreeSet::new(),
             runs_vouched_for: None,
+            said_to_be_off: BTreeSet::new(),
+            shut_out: BTreeSet::new(),
             is_mending: false,
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),
@@ -230,6 +241,10 @@ impl Fleet {
     /// The hosts of the cluster, other than this one, that have not answered.
     fn silent_besides(&self, host: HostId) -> Vec<HostId> {
         self.cluster.present().filter(|&it| it != host && self.reply(it).is_none()).collect()
+    }
+
+    fn address(&self, host: HostId) -> SocketAddr {
+        self.cluster.hosts[host as usize].address
     }
 
     fn epoch(&self, ward: HostId) -> u64 {

@@ -1,7 +1,7 @@
 //! The last resort. One replica becomes the whole log and the others are void, so the choice must
 //! never fall on one that lacks what another could still give it.
 
-use std::{thread, time::Duration};
+use std::thread;
 
 use amalgam_wire::{
     HostId,
@@ -9,9 +9,7 @@ use amalgam_wire::{
 };
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Fleet, GroupView, list};
-
-const DOUBT_TIME: Duration = Duration::from_secs(3);
+use super::{Fleet, GroupView, list, shutting_out::DOUBT_TIME};
 
 /// What the last resort would do.
 pub struct Refounding {
@@ -21,7 +19,7 @@ pub struct Refounding {
     pub members: Vec<HostId>,
     /// In words, what the survivor lacks, if anything.
     pub gaps: Option<String>,
-    /// The members that do not answer. Whatever only they hold is given up.
+    /// The members that do not answer. They are shut out, and whatever only they hold is given up.
     pub silent: Vec<HostId>,
 }
 
@@ -41,10 +39,10 @@ impl Fleet {
     pub fn plan_refounding(&self, ward: HostId, from: Option<HostId>) -> Result<Refounding> {
         let group = self.group(ward)?;
         let (survivor, replica) = self.choose_survivor(&group, from)?;
+        self.ensure_most_are_left()?;
         // A ward keeps its seat even if it is dead. It can then be replaced or removed as usual.
         let mut members = Vec::from_iter((self.state(ward)? != State::Removed).then_some(ward));
-        let (alive, silent): (Vec<_>, Vec<_>) =
-            group.members.iter().partition(|&&host| self.reply(host).is_some());
+        let alive = group.members.iter().copied().filter(|&host| self.reply(host).is_some());
         for host in [survivor].into_iter().chain(alive) {
             if !members.contains(&host) && members.len() < group.members.len() {
                 members.push(host);
@@ -58,19 +56,27 @@ impl Fleet {
                 )
             })?);
         }
-        Ok(Refounding { survivor, members, gaps: gaps(replica), silent })
+        Ok(Refounding {
+            survivor,
+            members,
+            gaps: gaps(replica),
+            silent: self.silent_members(ward)?,
+        })
     }
 
-    /// For a group whose majority is gone for good. Returns what was done, and what may be lost.
+    /// For a group whose majority is gone for good. The machines of its silent members must have been
+    /// [taken as off](Self::take_as_off). Returns what was done, and what may be lost.
     pub fn refound(&mut self, ward: HostId, from: Option<HostId>) -> Result<(Refounding, String)> {
         let before = self.group(ward)?.epoch;
         self.is_mending = true;
         let attempt = |fleet: &mut Self| {
-            fleet.plan_refounding(ward, from)?;
+            let survivor = fleet.plan_refounding(ward, from)?.survivor;
+            fleet.shut_out_silent_members(ward, survivor)?;
             // A bid for an id that is taken only counts as a change, and the new epoch grows with those.
             // So it is later than that of an earlier try, on a survivor that has been silent since.
             fleet.decree(Bid { host: ward, ballot: fleet.next_number(), admit: None })?;
             let plan = fleet.plan_refounding(ward, from)?;
+            fleet.shut_out_silent_members(ward, plan.survivor)?;
             let (members, with_gaps) = (plan.members.clone(), Some(plan.gaps.is_some()));
             let reply = fleet.order(plan.survivor, Refound { group: ward, members, with_gaps })?;
             anyhow::Ok((plan, reply.answer.remark.unwrap_or_default()))

@@ -22,7 +22,8 @@ impl Fleet {
     }
 
     /// Gives the seats of a group's missing members to other hosts, unless that might lose a commit.
-    /// Those have yet to copy the log when it returns.
+    /// Those have yet to copy the log when it returns. The missing are shut out first, so their machines
+    /// must have been [taken as off](Self::take_as_off).
     pub fn reopen(&mut self, ward: HostId, no_disk_is_old: bool) -> Result<()> {
         self.state(ward)?;
         self.is_mending = true;
@@ -86,6 +87,15 @@ impl Fleet {
             "no host that answers could take a seat; `amalgam fleet replace` gives a missing member \
              a new machine, which loses nothing either",
         )?;
+        self.ensure_most_are_left()?;
+        self.ensure_unrivalled(&reopening.claim(0))?;
+        if let Err(error) = self.shut_out_silent_members(ward, reopening.survivors()[0]) {
+            // The reason may be that a missing host is back.
+            self.given_up.clear();
+            self.canvass()?;
+            ensure!(!self.group(ward)?.has_majority(), Refusal::NotNeeded);
+            return Err(error);
+        }
         let term = self.states(ward).values().map(|state| state.term).max();
         // Only a leader writes anything but a handover, and only a majority elects one. So a missing
         // host is back, and more orders would only depose that leader again.

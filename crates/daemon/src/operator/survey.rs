@@ -9,7 +9,7 @@ use amalgam_wire::{
 };
 use serde::Serialize;
 
-use super::{Fleet, line::Reply, list};
+use super::{Difference, Fleet, line::Reply, list};
 use crate::certificate::{self, WARNING_DAYS};
 
 /// The whole cluster at one moment.
@@ -27,6 +27,8 @@ pub struct Survey {
     pub groups: Vec<GroupView>,
     /// How many guardians `amalgam fleet regroup` would move. At 0 the hosts are in copysets.
     pub misplaced: usize,
+    /// The settings that are not the same on all hosts that answer.
+    pub differences: Vec<Difference>,
     /// In plain words. While there is none, any one host may be stopped.
     pub problems: Vec<String>,
 }
@@ -131,6 +133,7 @@ impl Fleet {
             hosts,
             groups,
             misplaced: self.moves_into_copysets().map_or(0, |moves| moves.len()),
+            differences: self.differences(),
             problems,
         }
     }

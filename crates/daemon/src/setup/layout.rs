@@ -3,6 +3,7 @@
 //! ```text
 //! cluster.toml
 //! authority.pem, authority.key    signs the hosts' certificates; no daemon needs the key
+//! configs/host-0.toml             the config that the host had at the last `amalgam fleet` command
 //! host-0/                         all that this host needs: copy it to its machine
 //!   amalgam.toml, cluster.toml, authority.pem, host.pem, host.key
 //!   log/                          its disk; empty, it is rebuilt from the guardians
@@ -40,6 +41,11 @@ impl Layout {
     /// A host's config.
     pub fn config(&self, host: HostId) -> PathBuf {
         self.host(host).join("amalgam.toml")
+    }
+
+    /// The operator's copy of a host's config.
+    pub(crate) fn config_copy(&self, host: HostId) -> PathBuf {
+        self.0.join("configs").join(host_name(host)).with_extension("toml")
     }
 
     /// A host's log directory.

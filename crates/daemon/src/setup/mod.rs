@@ -2,6 +2,7 @@
 
 mod authority;
 mod layout;
+mod options;
 
 use std::{
     collections::BTreeSet,
@@ -18,6 +19,7 @@ pub(crate) use authority::LINEAGE_MAX;
 pub use authority::VALID_DAYS_DEFAULT;
 pub use layout::Layout;
 pub(crate) use layout::host_name;
+pub use options::Options;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use socket2::{Domain, Socket, Type};
 
@@ -108,12 +110,14 @@ pub fn init(
 pub fn what_replicas_buy(replicas: u32) -> &'static str {
     match replicas {
         0 | 1 => {
-            "commits survive a crash but not a lost disk, and what a dead host began waits for it"
+            "commits survive a crash, but not a lost disk or a machine that is reverted to a \
+             snapshot, and what a dead host began waits for it"
         }
         2 => "commits survive a lost disk, but a host commits only while its guardian is up",
         3 => {
             "commits survive a lost disk and go on past a dead host and a restart, but a machine \
-             that reboots waits for both of its guardians"
+             that reboots waits for both of its guardians, and one that is reverted to a snapshot \
+             with its memory can lose a commit"
         }
         4 | 5 => "commits survive a lost disk, and go on past a dead host and a restart",
         _ => "commits survive a lost disk, and go on past two dead hosts and a restart",
@@ -155,14 +159,14 @@ fn init_host(
     placement: &Placement,
     settings: &Settings,
 ) -> Result<()> {
-    equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, settings)?;
+    equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, &Options::of(settings)?)?;
     let name = certificate::fingerprint(&certificate::read(&layout.authority())?);
     let config = settings.core_config(name, host, placement.clone());
     Ok(Host::init(&config, &mut Files::open(&layout.log(host))?)?)
 }
 
 /// Makes a host's directory, with an empty log.
-pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, settings: &Settings) -> Result<()> {
+pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, options: &Options) -> Result<()> {
     let directory = layout.host(host);
     fs::create_dir(&directory)?;
     for shared in ["cluster.toml", "authority.pem"] {
@@ -170,27 +174,8 @@ pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, settings: &Setti
     }
     write(&directory.join("host.pem"), &pass.chain, PUBLIC)?;
     write(&directory.join("host.key"), &pass.key, SECRET)?;
-    write(&layout.config(host), &config_text(host, settings)?, PUBLIC)?;
+    write(&layout.config(host), &options.config_text(&host_name(host))?, PUBLIC)?;
     Files::open(&layout.log(host))?;
     let cluster = certificate::fingerprint(&certificate::read(&layout.authority())?);
     name::write(&layout.log(host), cluster)
-}
-
-fn config_text(host: HostId, settings: &Settings) -> Result<String> {
-    let (name, settings) = (host_name(host), toml::to_string(settings)?);
-    Ok(format!(
-        r#"# Paths count from the directory of this file.
-host = "{name}"
-cluster = "cluster.toml"
-log = "log"
-socket = "socket"
-
-[tls]
-authority = "authority.pem"
-certificate = "host.pem"
-key = "host.key"
-
-[settings]
-{settings}"#
-    ))
 }

@@ -43,6 +43,9 @@ pub(super) enum Command {
         /// It is too flaky to guard the logs of others
         #[arg(long)]
         edge: bool,
+        /// An amalgam.toml to take its options from [default: what all running hosts share]
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
     },
     /// Let no transaction begin on a host, and move the replicas that it guards. It still takes calls
     Drain { host: HostId },
@@ -74,6 +77,10 @@ pub(super) enum Command {
         /// it must answer, since it could go on with those that do not
         #[arg(long)]
         old_machine_is_off: bool,
+        /// An amalgam.toml to take its options from [default: the last copy of its own, or else what
+        /// all running hosts share]
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
     },
     /// Give the seat of one of a host's guardians to another host
     Move {
@@ -120,6 +127,10 @@ pub(super) enum Command {
         /// cannot tell that itself, and if it was, commits may be lost
         #[arg(long)]
         no_disk_was_restored: bool,
+        /// You know that the machines of these hosts are off, and stay off. It must name every member
+        /// that does not answer. They are shut out, until `replace` gives them new certificates
+        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+        machines_off: Vec<HostId>,
     },
     /// The last resort for a log whose majority is gone for good. Commits may be lost
     Refound {
@@ -128,6 +139,10 @@ pub(super) enum Command {
         /// The host whose replica is to count [default: the longest, if that loses nothing of another]
         #[arg(long)]
         from: Option<HostId>,
+        /// You know that the machines of these hosts are off, and stay off. It must name every member
+        /// that does not answer. They are shut out, until `replace` gives them new certificates
+        #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+        machines_off: Vec<HostId>,
         /// Do it. Otherwise this only says what would happen, and exits 1
         #[arg(long)]
         accept_data_loss: bool,

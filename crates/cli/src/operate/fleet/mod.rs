@@ -7,7 +7,7 @@ use std::{process::ExitCode, time::Duration};
 
 use amalgam_core::replica::reopening::Refusal;
 use amalgam_daemon::{
-    operator::{Fleet, Refounding, Removal, Survey},
+    operator::{Fleet, NewDirectory, Refounding, Removal, Survey},
     setup::{Layout, Site},
 };
 use amalgam_wire::{HostId, fleet::Assurance};
@@ -42,8 +42,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if !shows {
         fleet.ensure_answers()?;
     }
-    let report =
-        Report { result: execute(args.command, &mut fleet, &layout)?, fleet: fleet.survey() };
+    let result = execute(args.command, &mut fleet, &layout);
+    fleet.copy_configs();
+    let shut_out = shut_out_advice(&fleet.shut_out_hosts());
+    let result = result.inspect_err(|_| shut_out.iter().for_each(|it| eprintln!("{it}")))?;
+    let message = Vec::from_iter([result.message].into_iter().chain(shut_out)).join("\n");
+    let report = Report { result: Effect { message, ..result }, fleet: fleet.survey() };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {
@@ -98,11 +102,12 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             fleet.discard(host, on)?;
             done(format!("Host {on} has discarded what it kept of the log of host {host}."))
         }
-        Command::Add { address, failure_domain, edge } => {
+        Command::Add { address, failure_domain, edge, config } => {
             let failure_domain = failure_domain.unwrap_or_else(|| domain_of(&address, fleet));
-            let host = fleet.add(&Site { address: address.socket, failure_domain, edge })?;
+            let site = Site { address: address.socket, failure_domain, edge };
+            let NewDirectory { host, config, .. } = fleet.add(&site, config.as_deref())?;
             let next = "When all new hosts are, `amalgam fleet regroup` gives them their duties.";
-            let message = format!("Added host {host}.\n{} {next}", start(host));
+            let message = format!("Added host {host}.\n{config}\n{} {next}", start(host));
             Effect { host: Some(host), ..done(message) }
         }
         Command::Drain { host } => {
@@ -121,15 +126,17 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Settle { host } => {
             fleet.settle(host).map(|()| done(format!("Host {host} is settled.")))?
         }
-        Command::Replace { host, address, old_machine_is_off } => {
-            let aside = fleet.replace(host, address.map(|it| it.socket), old_machine_is_off)?;
+        Command::Replace { host, address, old_machine_is_off, config } => {
+            let address = address.map(|it| it.socket);
+            let NewDirectory { config, aside, .. } =
+                fleet.replace(host, address, old_machine_is_off, config.as_deref())?;
             let aside = aside.map(|it| format!(" Its directory is kept as {}.", it.display()));
             let data = match fleet.has_guardians(host) {
                 true => "rebuilds its services' data from the guardians",
                 false => "has no guardians, so put the old `log/` in the place of its empty one",
             };
             done(format!(
-                "The old machine of host {host} is shut out.{} The new one {data}.{}\n{}",
+                "The old machine of host {host} is shut out.{} The new one {data}.{}\n{config}\n{}",
                 aside.unwrap_or_default(),
                 unaware(fleet, host),
                 start(host)
@@ -150,10 +157,12 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Vouch { no_disk_was_restored, old_machines_are_off, on } => {
             vouch(fleet, Assurance { no_disk_was_restored, old_machines_are_off }, &on)
         }
-        Command::Reopen { hosts, no_disk_was_restored } => {
+        Command::Reopen { hosts, no_disk_was_restored, machines_off } => {
+            fleet.take_as_off(&machines_off)?;
             reopen(fleet, hosts, no_disk_was_restored)?
         }
-        Command::Refound { host, from, accept_data_loss } => {
+        Command::Refound { host, from, accept_data_loss, machines_off } => {
+            fleet.take_as_off(&machines_off)?;
             refound(fleet, host, from, accept_data_loss)?
         }
     })
@@ -169,6 +178,16 @@ fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Effect {
         message += &format!(" It does not cover hosts {}, which do not answer.", list(&missed));
     }
     done(message)
+}
+
+fn shut_out_advice(hosts: &[HostId]) -> Option<String> {
+    (!hosts.is_empty()).then(|| {
+        format!(
+            "Shut out: {}. Keep those machines off until `amalgam fleet replace` has made each a new \
+             directory, or take the hosts out with `amalgam fleet remove --dead`.",
+            crate::text::hosts(hosts.iter().copied())
+        )
+    })
 }
 
 fn settling_advice(host: HostId) -> String {
@@ -302,14 +321,21 @@ fn refound(fleet: &mut Fleet, host: HostId, from: Option<HostId>, is_sure: bool)
         let gaps = gaps.map(|gaps| {
             format!("That replica {gaps}, which keep only those before their first gap.\n")
         });
-        let silent = (!silent.is_empty())
-            .then(|| format!("Whatever is only on {} is given up.\n", crate::text::hosts(silent)));
+        let ids = Vec::from_iter(silent.iter().map(HostId::to_string)).join(",");
+        let word = if silent.is_empty() { String::new() } else { format!(" --machines-off {ids}") };
+        let silent = (!silent.is_empty()).then(|| {
+            format!(
+                "Whatever is only on {} is given up. Those machines must be off, and stay off, or \
+                 they may go on committing behind a cut. They would be shut out.\n",
+                crate::text::hosts(silent)
+            )
+        });
         return Ok(not_done(format!(
             "This would declare the replica on host {survivor} to be the whole log of host {host}, with \
              the members {}.\n{}{}Whatever only the lost replicas held is lost. Transactions that \
              were told \"committed\" may vanish from host {host}, and stay on the other hosts that \
              took part.\nIf a lost host can come back, or `amalgam fleet replace` can rebuild it, \
-             or `amalgam fleet reopen` is willing, do that instead.\nNothing was changed. To go ahead, say --accept-data-loss.",
+             or `amalgam fleet reopen` is willing, do that instead.\nNothing was changed. To go ahead, say --accept-data-loss{word}.",
             list(&members),
             gaps.unwrap_or_default(),
             silent.unwrap_or_default(),

@@ -2,14 +2,26 @@
 
 use std::io;
 
-use amalgam_daemon::operator::{HostView, Survey};
+use amalgam_daemon::operator::{Difference, HostView, Survey};
 
 use crate::text::{self, list};
 
 pub fn print(survey: &Survey) -> io::Result<()> {
     let headings = "HOST\tADDRESS\tDOMAIN\tSTATE\tGUARDIANS\tGUARDS\tCERTIFICATE";
     let rows = survey.hosts.iter().map(|host| row(host, survey).join("\t") + "\n");
-    text::print(&format!("{headings}\n{}\n", rows.collect::<String>()))
+    text::print(&format!("{headings}\n{}\n", rows.collect::<String>()))?;
+    let differences = String::from_iter(survey.differences.iter().map(difference));
+    text::print(&differences)
+}
+
+fn difference(Difference { setting, values }: &Difference) -> String {
+    let value = |(value, hosts): (&String, &Vec<_>)| {
+        format!("{value} on {}", text::hosts(hosts.iter().copied()))
+    };
+    format!(
+        "The setting {setting} differs: {}.\n",
+        Vec::from_iter(values.iter().map(value)).join("; ")
+    )
 }
 
 fn row(host: &HostView, survey: &Survey) -> [String; 7] {

@@ -1,0 +1,192 @@
+//! Carries a host's config over to its new directory, and finds settings that differ between hosts.
+//!
+//! A dead machine cannot be asked for its `amalgam.toml`. So each command keeps a copy of every config
+//! that it can get, in the operator's directory. A copy may be out of date, and there may be none. So
+//! the other hosts' configs count too, and the command stops rather than choose between them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use amalgam_wire::{HostId, fleet::ReadConfig};
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use toml::Value;
+
+use super::Fleet;
+use crate::setup::Options;
+
+/// The options for a new directory.
+pub(super) struct Inheritance {
+    pub options: Options,
+    /// In words: where they come from, and what was left out.
+    pub account: String,
+}
+
+/// A setting that the running hosts do not agree on.
+#[derive(Serialize)]
+pub struct Difference {
+    /// Its key in `[settings]`.
+    pub setting: String,
+    /// Each value that is in effect, with the hosts that have it.
+    pub values: BTreeMap<String, Vec<HostId>>,
+}
+
+impl Fleet {
+    /// Keeps a copy of the config of each host that answers, and returns those configs.
+    pub fn copy_configs(&self) -> BTreeMap<HostId, Options> {
+        let replies = self.tell(self.answering().map(|host| (host, Some(ReadConfig {}.into()))));
+        let mut configs = BTreeMap::new();
+        for (host, reply) in replies {
+            let Some(text) = reply.ok().and_then(|it| it.answer.remark) else { continue };
+            // A file that is being edited must not displace a sound copy.
+            let Ok(options) = Options::parse(&text) else { continue };
+            configs.insert(host, options);
+            let path = self.layout.config_copy(host);
+            if fs::read_to_string(&path).ok().as_ref() != Some(&text) {
+                let directory = path.parent().expect("it is in a directory");
+                let written = fs::create_dir_all(directory).and_then(|()| fs::write(&path, text));
+                if let Err(error) = written {
+                    (self.narrate)(&format!("cannot keep {}: {error}", path.display()));
+                }
+            }
+        }
+        configs
+    }
+
+    /// For a host that moves to `address`. It fails if the host's config is in doubt.
+    pub(super) fn inherit(
+        &self,
+        host: HostId,
+        address: SocketAddr,
+        given: Option<&Path>,
+    ) -> Result<Inheritance> {
+        let (own, old_address) = (self.layout.config(host), self.address(host));
+        let has_run_here = own.with_file_name("machine").exists() && own.exists();
+        if let Some(path) = given.or(has_run_here.then_some(&own)) {
+            return Inheritance::from_file(path, old_address, address);
+        }
+        let others = self.consensus(Some(host), address);
+        let advice = "Nothing was changed. Name the amalgam.toml to take its options from with \
+                      --config; there are copies of the hosts' in";
+        let copies = self.layout.config_copy(host).with_file_name("");
+        let Some(path) = newest([own, self.layout.config_copy(host)]) else {
+            let disputed = others.disputed.iter().filter(|key| !Options::is_address(key));
+            let disputed = Vec::from_iter(disputed.cloned());
+            ensure!(
+                disputed.is_empty(),
+                "the config of host {host} is not at hand, and those of the other hosts differ in \
+                 {}. {advice} {}",
+                disputed.join(", "),
+                copies.display()
+            );
+            return Ok(others.into_inheritance());
+        };
+        let copy = Inheritance::from_file(&path, old_address, address)?;
+        let (has, lacks) = (copy.options.by_key(), others.agreed.by_key());
+        let differs = |(key, value): &(&String, &Value)| match has.get(*key) {
+            Some(own) => own != *value && !Options::is_address(key),
+            None => true,
+        };
+        let outdated = Vec::from_iter(lacks.iter().filter(differs).map(|(key, _)| key.as_str()));
+        ensure!(
+            outdated.is_empty(),
+            "{} may be out of date: all other hosts have something else for {}. {advice} {}",
+            path.display(),
+            outdated.join(", "),
+            copies.display()
+        );
+        Ok(others.name_what_is_missing(copy))
+    }
+
+    /// For a host that is new to the fleet.
+    pub(super) fn first_options(
+        &self,
+        address: SocketAddr,
+        given: Option<&Path>,
+    ) -> Result<Inheritance> {
+        match given {
+            Some(path) => Inheritance::from_file(path, address, address),
+            None => Ok(self.consensus(None, address).into_inheritance()),
+        }
+    }
+
+    /// What the configs of the running hosts would each be at `address`.
+    fn consensus(&self, except: Option<HostId>, address: SocketAddr) -> Consensus {
+        let configs = self.copy_configs().into_iter();
+        let configs = configs.map(|(host, it)| it.moved(self.address(host), address).by_key());
+        let configs = Vec::from_iter(configs);
+        // Two daemons on one machine cannot share a port.
+        let mut neighbours = self.cluster.present().filter(|&host| Some(host) != except);
+        let is_alone = neighbours.all(|host| self.address(host).ip() != address.ip());
+        let (mut agreed, mut disputed) = (BTreeMap::new(), BTreeSet::new());
+        for (key, value) in configs.iter().flatten() {
+            let is_agreed = configs.iter().all(|other| other.get(key) == Some(value));
+            if is_agreed && (is_alone || key != "metrics") {
+                agreed.insert(key.clone(), value.clone());
+            } else {
+                disputed.insert(key.clone());
+            }
+        }
+        Consensus { agreed: Options::from_keys(agreed), disputed }
+    }
+
+    /// The settings that are not the same on all hosts that answer. A default counts as its value.
+    pub(super) fn differences(&self) -> Vec<Difference> {
+        let mut all = BTreeMap::<String, BTreeMap<String, Vec<HostId>>>::new();
+        for host in self.answering() {
+            let text = self.reply(host).map_or("", |it| it.answer.settings());
+            for (key, value) in text.parse::<toml::Table>().unwrap_or_default() {
+                all.entry(key).or_default().entry(value.to_string()).or_default().push(host);
+            }
+        }
+        all.retain(|_, values| values.len() > 1);
+        all.into_iter().map(|(setting, values)| Difference { setting, values }).collect()
+    }
+}
+
+impl Inheritance {
+    fn from_file(path: &Path, old: SocketAddr, new: SocketAddr) -> Result<Self> {
+        let read = || Options::parse(&fs::read_to_string(path)?);
+        let options = read().with_context(|| format!("cannot use {}", path.display()))?;
+        let mut account = format!("Its config is from {}: {options}.", path.display());
+        if !options.paths.is_empty() {
+            let paths = options.paths.join(", ");
+            account += &format!(" Its files are in its directory, and not at {paths}.");
+        }
+        Ok(Self { options: options.moved(old, new), account })
+    }
+}
+
+struct Consensus {
+    agreed: Options,
+    /// The keys that some host has, and that do not suit every host alike.
+    disputed: BTreeSet<String>,
+}
+
+impl Consensus {
+    fn into_inheritance(self) -> Inheritance {
+        let account = format!("Its config has what all running hosts share: {}.", self.agreed);
+        self.name_what_is_missing(Inheritance { options: self.agreed.clone(), account })
+    }
+
+    fn name_what_is_missing(&self, mut inheritance: Inheritance) -> Inheritance {
+        let has = inheritance.options.by_key();
+        let missing = self.disputed.iter().filter(|key| !has.contains_key(*key));
+        let missing = Vec::from_iter(missing.cloned()).join(", ");
+        if !missing.is_empty() {
+            inheritance.account +=
+                &format!(" It lacks {missing}, which other hosts set, each in its own way.");
+        }
+        inheritance
+    }
+}
+
+/// Of those that exist.
+fn newest(paths: [PathBuf; 2]) -> Option<PathBuf> {
+    let dated = paths.into_iter().filter_map(|it| Some((it.metadata().ok()?.modified().ok()?, it)));
+    dated.max().map(|(_, path)| path)
+}

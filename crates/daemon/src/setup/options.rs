@@ -1,0 +1,117 @@
+//! The part of an `amalgam.toml` that its operator has chosen: all but the host's name and its files.
+
+use std::{collections::BTreeMap, fmt, net::SocketAddr};
+
+use anyhow::Result;
+use toml::{Table, Value};
+
+use crate::{HostConfig, Settings};
+
+/// Keys are kept as they are written, so an option that a later release adds is carried over too.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    table: Table,
+    /// Where the config that they come from had its log and its socket, unless that was the usual place.
+    pub(crate) paths: Vec<String>,
+}
+
+impl Options {
+    /// From the text of a whole config, which must be one that a daemon would accept.
+    pub(crate) fn parse(text: &str) -> Result<Self> {
+        HostConfig::check_text(text)?;
+        let mut table: Table = text.parse()?;
+        table.retain(|key, _| !matches!(key, "host" | "cluster" | "tls"));
+        let unusual = |key: &str| {
+            let path = table.remove(key).filter(|path| path.as_str() != Some(key))?;
+            Some(format!("{key} = {path}"))
+        };
+        let paths = ["log", "socket"].into_iter().filter_map(unusual).collect();
+        Ok(Self { table, paths })
+    }
+
+    /// These settings, and nothing else.
+    pub(crate) fn of(settings: &Settings) -> Result<Self> {
+        let table = Table::from_iter([("settings".into(), Value::try_from(settings)?)]);
+        Ok(Self { table, paths: Vec::new() })
+    }
+
+    /// Each value under its dotted key, such as `access.services.billing`.
+    pub(crate) fn by_key(&self) -> BTreeMap<String, Value> {
+        let (mut keys, mut tables) = (BTreeMap::new(), vec![(String::new(), &self.table)]);
+        while let Some((prefix, table)) = tables.pop() {
+            for (key, value) in table {
+                match value {
+                    Value::Table(inner) => tables.push((format!("{prefix}{key}."), inner)),
+                    _ => drop(keys.insert(format!("{prefix}{key}"), value.clone())),
+                }
+            }
+        }
+        keys
+    }
+
+    /// The reverse of [`Self::by_key`]. Tables nest two deep, and a service's name may have dots.
+    pub(crate) fn from_keys(keys: BTreeMap<String, Value>) -> Self {
+        let mut root = Table::new();
+        for (key, value) in keys {
+            let mut path = Vec::from_iter(key.splitn(3, '.'));
+            let last = path.pop().expect("a split has a part");
+            let table = path.into_iter().fold(&mut root, |table, name| {
+                let inner = table.entry(name).or_insert_with(|| Table::new().into());
+                inner.as_table_mut().expect("no key is both a table and a value")
+            });
+            table.insert(last.into(), value);
+        }
+        Self { table: root, paths: Vec::new() }
+    }
+
+    /// Whether this key's value is an address of the host's own machine.
+    pub(crate) fn is_address(key: &str) -> bool {
+        matches!(key, "listen" | "metrics")
+    }
+
+    /// For a host whose peers reach it at `new`. What named the old address names the new one.
+    pub(crate) fn moved(mut self, old: SocketAddr, new: SocketAddr) -> Self {
+        for (_, value) in self.table.iter_mut().filter(|(key, _)| Self::is_address(key)) {
+            let Some(at) = value.as_str().and_then(|it| it.parse::<SocketAddr>().ok()) else {
+                continue;
+            };
+            let ip = if at.ip() == old.ip() { new.ip() } else { at.ip() };
+            let port = if at.port() == old.port() { new.port() } else { at.port() };
+            *value = SocketAddr::new(ip, port).to_string().into();
+        }
+        self
+    }
+
+    /// The config of a new directory. `[settings]` comes last, so that a script can append to it.
+    pub(super) fn config_text(&self, host: &str) -> Result<String> {
+        let (mut tables, values): (Table, Table) =
+            self.table.clone().into_iter().partition(|(_, value)| value.is_table());
+        let settings = tables.remove("settings").unwrap_or_else(|| Table::new().into());
+        let (settings, gap) =
+            (toml::to_string(&settings)?, if tables.is_empty() { "" } else { "\n" });
+        Ok(format!(
+            r#"# Paths count from the directory of this file.
+host = "{host}"
+cluster = "cluster.toml"
+log = "log"
+socket = "socket"
+{values}
+[tls]
+authority = "authority.pem"
+certificate = "host.pem"
+key = "host.key"
+
+{tables}{gap}[settings]
+{settings}"#
+        ))
+    }
+}
+
+impl fmt::Display for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match Vec::from_iter(self.by_key().into_keys()).join(", ").as_str() {
+            "" => f.write_str("only the defaults, with no [access] and no metrics"),
+            keys => f.write_str(keys),
+        }
+    }
+}
