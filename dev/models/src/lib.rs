@@ -1,4 +1,5 @@
-//! Small models of the protocols whose safety is hardest to see, each explored in full.
+//! Small models of the protocols whose safety is hardest to see. `one_force` plays random seeds, and
+//! the others are explored in full.
 //!
 //! A model states the protocol's rules, and can leave out any one of them. The tests show that the
 //! promises hold with all the rules, and that each omission has a counter-example: so every rule
@@ -14,6 +15,7 @@ mod era;
 mod fence;
 mod gate;
 mod handover;
+mod one_force;
 
 use std::{fmt::Debug, hash::Hash};
 

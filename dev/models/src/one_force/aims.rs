@@ -1,0 +1,206 @@
+//! Scenarios that are aimed at races too narrow for a broad one to find.
+
+use super::{
+    env::{Dice, Odds},
+    faults::Fault::{self, *},
+    message::HostId,
+    scenario::{Hazard, Network, Scenario, Traits},
+    workload::Style,
+};
+
+/// Faults at one host, of which each follows shortly after the one before.
+type Chain = &'static [Fault];
+
+pub fn aim(scenario: &mut Scenario, dice: &mut Dice) {
+    scenario.network = Network { loss: 0, stall: dice.pick(&[0, 0, 0, 40]), ..scenario.network };
+    if !dice.one_in(4) {
+        scenario.hazards.clear();
+    }
+    scenario.hazards.truncate(2);
+    let aim = dice.pick(&[
+        at_orphans,
+        at_nested_orphans,
+        at_rolled_back_readers,
+        at_lost_read_locks,
+        at_write_skew,
+        at_voters_log,
+        at_voters_log,
+        at_failed_elections,
+        at_roots_log,
+    ]);
+    aim(scenario, dice);
+    let hosts = scenario.hosts.len();
+    scenario.hazards.iter_mut().for_each(|hazard| hazard.host %= hosts);
+}
+
+/// Adds one of some chains.
+fn add(scenario: &mut Scenario, host: HostId, odds: Odds, chains: &[Chain], dice: &mut Dice) {
+    let chain = dice.pick(chains);
+    for (index, &fault) in chain.iter().enumerate() {
+        let is_aftershock = index > 0;
+        let odds = if is_aftershock { dice.pick(&[1, 3, 8]) } else { odds };
+        scenario.hazards.push(Hazard { fault, host, odds, is_aftershock });
+    }
+}
+
+/// Host 0 begins slow readers, and host 1 quick writers. So a read lock that is freed too soon shows.
+fn slow_readers(scenario: &mut Scenario, dice: &mut Dice) {
+    (scenario.keys_per_host, scenario.storm_ticks, scenario.lock_timeout) = (1, 200, 40);
+    (scenario.nesting, scenario.depth_max) = (dice.pick(&[0, 0, 1]), dice.pick(&[2, 2, 3]));
+    scenario.hosts = (0..3).map(|_| Traits::draw(dice)).collect();
+    let route = dice.pick::<&[HostId]>(&[&[1, 2], &[1, 2], &[0, 2], &[0, 1, 2]]);
+    for host in &mut scenario.hosts {
+        *host = Traits {
+            style: Style::None,
+            route,
+            abort: 400,
+            sync: 1,
+            restart: 2,
+            has_heavy_redo: false,
+            ..*host
+        };
+        (host.handler_stall, host.owner_stall) = (dice.pick(&[0, 1, 2]), dice.pick(&[0, 1]));
+    }
+    scenario.hosts[0] = Traits { style: Style::SlowReaders, begin: 8, ..scenario.hosts[0] };
+    scenario.hosts[1] =
+        Traits { style: Style::Writers, begin: 10, roots_max: 1, ..scenario.hosts[1] };
+}
+
+/// A reader's root ends it, or is deposed, while its handlers run on.
+fn at_orphans(scenario: &mut Scenario, dice: &mut Dice) {
+    slow_readers(scenario, dice);
+    scenario.hosts[2].misses_ends = !dice.one_in(4);
+    scenario.hosts[0].abort = dice.pick(&[400, 40, 15]);
+    scenario.hosts[0].reelect = dice.pick(&[0, 0, 3]);
+    scenario.hosts[1].quit = dice.pick(&[0, 3]);
+    add(scenario, 0, 40, &[&[], &[Takeover], &[WardRollback], &[SiteRollback]], dice);
+    add(scenario, dice.below(3), 30, &[&[], &[], &[Crash], &[NewTerm], &[WardRollback]], dice);
+}
+
+/// The orphan stalls at host 2, which no writer visits and no news reaches, and then makes a call.
+fn at_nested_orphans(scenario: &mut Scenario, dice: &mut Dice) {
+    at_orphans(scenario, dice);
+    scenario.hazards.clear();
+    (scenario.nesting, scenario.depth_max, scenario.overlap) = (dice.pick(&[1, 2]), 2, 0);
+    scenario
+        .hosts
+        .iter_mut()
+        .for_each(|host| (host.handler_stall, host.owner_stall, host.quit) = (0, 0, 0));
+    scenario.hosts[0] =
+        Traits { route: &[0, 1, 2], abort: 30, patience: 2, roots_max: 1, ..scenario.hosts[0] };
+    scenario.hosts[0].begin = dice.pick(&[8, 80]);
+    scenario.hosts[1] = Traits { route: &[0, 1], begin: dice.pick(&[10, 40]), ..scenario.hosts[1] };
+    scenario.hosts[2] = Traits { handler_stall: 1, misses_ends: true, ..scenario.hosts[2] };
+    add(scenario, 1, 30, &[&[], &[Crash], &[Crash], &[Crash]], dice);
+}
+
+/// A reader aborts, a writer takes its locks, and the reader's hosts are rolled back to the middle of it.
+fn at_rolled_back_readers(scenario: &mut Scenario, dice: &mut Dice) {
+    slow_readers(scenario, dice);
+    scenario.rollback_ticks = &[30, 60];
+    scenario.hosts.iter_mut().for_each(|host| (host.handler_stall, host.owner_stall) = (0, 0));
+    scenario.hosts[0] =
+        Traits { abort: dice.pick(&[30, 15]), begin: 3, roots_max: 1, ..scenario.hosts[0] };
+    scenario.hosts[0].owner_stall = dice.pick(&[0, 0, 2]);
+    add(
+        scenario,
+        0,
+        25,
+        &[&[WardRollback], &[RollbackWithLastHost], &[RollbackWithLastHost]],
+        dice,
+    );
+}
+
+/// A host that holds a reader's locks restarts, or loses them in a gap.
+fn at_lost_read_locks(scenario: &mut Scenario, dice: &mut Dice) {
+    slow_readers(scenario, dice);
+    scenario.nesting = dice.pick(&[0, 1]);
+    scenario.hosts[0].patience = 60;
+    scenario.hosts[1] =
+        Traits { idle_sync: 1000, reelect: 3, handler_stall: 0, proxy: 0, ..scenario.hosts[1] };
+    scenario.hosts[2] =
+        Traits { misses_ends: dice.one_in(2), handler_stall: 1, proxy: 1, ..scenario.hosts[2] };
+    add(
+        scenario,
+        1,
+        60,
+        &[&[Crash], &[GroupLosesPower], &[GroupLosesPower], &[GuardiansLosePower]],
+        dice,
+    );
+}
+
+/// Two transactions each read what the other will write, and then both servers restart.
+fn at_write_skew(scenario: &mut Scenario, dice: &mut Dice) {
+    slow_readers(scenario, dice);
+    (scenario.nesting, scenario.overlap) = (0, 0);
+    let host = Traits { route: &[2, 3], handler_stall: 0, owner_stall: 1, ..scenario.hosts[2] };
+    let birth = Traits { style: Style::ReadThenWrite, begin: 4, roots_max: 1, ..host };
+    scenario.hosts = vec![birth, birth, host, host];
+    for host in [2, 3] {
+        add(scenario, host, 50, &[&[Crash], &[Crash], &[GroupLosesPower], &[NewTerm]], dice);
+    }
+}
+
+/// Host 1 begins quick transactions, and host 0 only serves. Disks sync late, so much is only in memory.
+fn lazy_disks(scenario: &mut Scenario, dice: &mut Dice) {
+    scenario.hosts.truncate(dice.pick(&[2, 2, 2, 3]));
+    (scenario.nesting, scenario.write) = (dice.pick(&[0, 0, 0, 2]), dice.pick(&[1, 1, 2]));
+    for host in &mut scenario.hosts {
+        (host.begin, host.idle_sync, host.handler_stall, host.owner_stall) =
+            (3, dice.pick(&[30, 1000, 1000]), 0, 0);
+        (host.restart, host.reelect) = (dice.pick(&[2, 8]), dice.pick(&[2, 2, 20]));
+    }
+    scenario.hosts[0].style = dice.pick(&[Style::None, Style::None, Style::None, Style::Mixed]);
+    scenario.hosts[1].route = dice.pick::<&[HostId]>(&[&[0], &[0, 2], &[0, 1, 2]]);
+}
+
+fn at_voters_log(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    let chains: [Chain; 12] = [
+        &[GroupLosesPower],
+        &[GuardiansLosePower],
+        &[GroupLosesPower, GuardiansLosePower],
+        &[WardRollback, GuardiansLosePower],
+        &[WardRollback, Reboot],
+        &[WardRollback, Reboot, Reboot],
+        &[WardRollback, Reboot, FailedElection, Crash],
+        &[GuardianRollback, Reboot],
+        &[GuardianRollback, WardLosesPower],
+        &[CutGuardian, WardRollback, NewTerm],
+        &[WardRollback, NewTerm],
+        &[SomeLosePower, FailedElection],
+    ];
+    for _ in 0..dice.pick(&[1, 1, 2]) {
+        add(scenario, 0, dice.pick(&[20, 50]), &chains, dice);
+    }
+    let chains: [Chain; 6] =
+        [&[], &[], &[], &[], &[WardRollback], &[WardRollback, GuardiansLosePower]];
+    add(scenario, 1, 30, &chains, dice);
+}
+
+/// A blank guardian stores the first entry of a term that never opens, and later settles a fork.
+fn at_failed_elections(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    (scenario.third_guardian, scenario.elections_wait, scenario.rollback_ticks) = (0, false, &[20]);
+    scenario.hosts[0] =
+        Traits { reelect: 40, idle_sync: 1000, has_heavy_redo: false, ..scenario.hosts[0] };
+    scenario.hosts[1].sync = 1;
+    add(scenario, 0, 25, &[&[WardRollback, Reboot, FailedElection, Takeover]], dice);
+}
+
+fn at_roots_log(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    scenario.hosts[1].abort = dice.pick(&[100, 20, 8]);
+    scenario.hosts[1].owner_stall = dice.pick(&[0, 0, 3]);
+    let chains: [Chain; 6] = [
+        &[CutAllGuardians, WardRollback],
+        &[WardRollback],
+        &[WardRollback, GuardiansLosePower],
+        &[SiteRollback],
+        &[NewTerm],
+        &[SiteRollback, NewTerm],
+    ];
+    add(scenario, 1, dice.pick(&[15, 40]), &chains, dice);
+    let chains: [Chain; 5] = [&[], &[], &[WardRollback], &[GroupLosesPower], &[NewTerm]];
+    add(scenario, 0, 40, &chains, dice);
+}

@@ -1,0 +1,191 @@
+//! One call in a server: it accesses a key, may call another host, and may access a key again.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use super::{
+    caller::{self, Caller, Parent},
+    env::{Env, Tick, narrate},
+    history::{Access, HandlerView, Value},
+    message::{Ballots, Call, Digest, KEYS_PER_HOST, Lock, Reply, Request, TxnId},
+    news::{Laps, Terms},
+    participant::Branch,
+    rules::Rule,
+    workload,
+    writer::Writer,
+};
+
+/// A host's committed values, and the branches with their locks and changes.
+pub struct Store<'a> {
+    pub values: &'a [Value; KEYS_PER_HOST],
+    pub branches: &'a mut BTreeMap<TxnId, Branch>,
+}
+
+#[derive(Clone)]
+pub struct Handler {
+    pub call: Rc<Call>,
+    next: Step,
+    wakes_at: Tick,
+    awaited: Option<Rc<Call>>,
+    accesses: Vec<Access>,
+    below: Ballots,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    FirstAccess,
+    Call,
+    SecondAccess,
+    Return,
+    Stopped,
+}
+
+#[derive(PartialEq)]
+pub enum Progress {
+    Running,
+    Finished,
+}
+
+impl Handler {
+    pub fn new(call: Rc<Call>, env: &mut Env) -> Self {
+        let wakes_at = workload::wake_time(call.txn, call.callee, env);
+        let is_proxy =
+            call.request.path.is_empty() && env.dice.one_in(env.scenario.hosts[call.callee].proxy);
+        Self {
+            call,
+            next: if is_proxy { Step::Call } else { Step::FirstAccess },
+            wakes_at,
+            awaited: None,
+            accesses: Vec::new(),
+            below: Vec::new(),
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.next == Step::Stopped
+    }
+
+    pub fn awaits(&self, id: Digest) -> bool {
+        self.awaited.as_ref().is_some_and(|call| call.id == id)
+    }
+
+    pub fn into_result(self) -> Option<(Vec<Access>, Ballots)> {
+        (!self.is_stopped()).then_some((self.accesses, self.below))
+    }
+
+    pub fn stop(&mut self, writer: &Writer, env: &mut Env) {
+        if !self.is_stopped() {
+            self.next = Step::Stopped;
+            self.awaited.iter().for_each(|call| caller::cancel(call, writer, env));
+        }
+    }
+
+    pub fn handle_return(&mut self, reply: Option<&Reply>, writer: &Writer, env: &mut Env) {
+        self.awaited = None;
+        let Some(reply) = reply.filter(|_| !self.is_stopped()) else {
+            return self.stop(writer, env);
+        };
+        self.accesses.extend(&reply.accesses);
+        self.below.extend(reply.ballots().cloned());
+        self.wakes_at = workload::wake_time(self.call.txn, self.call.callee, env);
+        self.note_view(env);
+    }
+
+    pub fn step(
+        &mut self,
+        store: Store,
+        caller: &mut Caller,
+        writer: &mut Writer,
+        env: &mut Env,
+    ) -> Progress {
+        let host = env.scenario.hosts[writer.host];
+        match (self.next, &self.awaited) {
+            // A stopped call ends only after its own calls have, or with the news that they may still run.
+            (Step::Stopped, Some(call)) if env.has(Rule::HandlerAwaitsCancels) => {
+                if env.dice.one_in(host.patience) {
+                    caller::give_up(call, writer, env);
+                    return Progress::Finished;
+                }
+            }
+            (Step::Stopped, _) | (Step::Return, None) => return Progress::Finished,
+            (_, Some(_)) if env.dice.one_in(host.abort) => self.stop(writer, env),
+            (_, Some(_)) => {}
+            _ if self.wakes_at > env.now => {}
+            (Step::FirstAccess, None) => {
+                self.access(self.call.request.key, self.call.request.writes, store, writer, env);
+            }
+            (Step::Call, None) => self.call_below(store, caller, writer, env),
+            (Step::SecondAccess, None) => {
+                let key = workload::key_at(writer.host, env);
+                self.access(key, workload::writes(self.call.txn, env), store, writer, env);
+            }
+        }
+        Progress::Running
+    }
+
+    fn seen(&self) -> Vec<Access> {
+        [&self.call.request.seen[..], &self.accesses].concat()
+    }
+
+    fn note_view(&self, env: &mut Env) {
+        env.history
+            .handler_views
+            .push(HandlerView { call: self.call.clone(), accesses: self.seen() });
+    }
+
+    fn call_below(
+        &mut self,
+        store: Store,
+        caller: &mut Caller,
+        writer: &mut Writer,
+        env: &mut Env,
+    ) {
+        let goes_on = self.accesses.is_empty() || env.dice.one_in(4);
+        self.next = if goes_on { Step::SecondAccess } else { Step::Return };
+        let Some(key) = workload::nested_key(&self.call, env) else { return };
+        let txn = self.call.txn;
+        let branch = store.branches.get_mut(&txn).expect("a running handler has a branch");
+        let mut terms = Terms::default();
+        terms.add(txn.birth.into(), txn.term);
+        if env.has(Rule::NestedCallCarriesTerms) {
+            terms = branch.terms;
+        }
+        let laps =
+            if env.has(Rule::NestedCallCarriesLaps) { self.call.laps } else { Laps::default() };
+        let path = [&self.call.request.path[..], &[(self.call.id, self.call.caller)]].concat();
+        let request = Request { key, writes: workload::writes(txn, env), seen: self.seen(), path };
+        let call = caller.call(Parent { txn, terms, laps }, request, writer, env);
+        branch.work.made.push(call.id);
+        self.awaited = Some(call);
+    }
+
+    /// Reads a key under strict two-phase locking, and perhaps writes it. A timeout breaks deadlocks.
+    fn access(&mut self, key: usize, writes: bool, store: Store, writer: &Writer, env: &mut Env) {
+        let txn = self.call.txn;
+        let others = store.branches.iter().filter(|(other, _)| **other != txn);
+        let mut locks = others.flat_map(|(_, branch)| &branch.work.locks);
+        if locks.any(|lock| lock.key == key && (lock.is_exclusive || writes)) {
+            if env.dice.one_in(env.scenario.lock_timeout) {
+                self.stop(writer, env);
+            }
+            return;
+        }
+        let work = &mut store.branches.get_mut(&txn).expect("a running handler has a branch").work;
+        let own_write =
+            work.redo.iter().rfind(|write| write.key == key).and_then(|write| write.wrote);
+        let saw = own_write.unwrap_or(store.values[key % KEYS_PER_HOST]);
+        let wrote = writes.then(|| {
+            Digest::of((self.call.id, key, saw, &self.accesses, writer.term, env.dice.one_in(4)))
+        });
+        let origin = self.call.request.path.first().map_or(self.call.id, |(id, _)| *id);
+        let access = Access { key, saw, wrote, origin };
+        narrate!(env, "host {} runs call {:?} of {txn:?}: {access:?}", writer.host, self.call.id);
+        self.accesses.push(access);
+        work.locks.push(Lock { key, is_exclusive: writes });
+        if writes {
+            work.redo.push(access);
+            env.history.note_write(txn, self.seen());
+        }
+        self.note_view(env);
+        self.next = if self.next == Step::FirstAccess { Step::Call } else { Step::Return };
+    }
+}

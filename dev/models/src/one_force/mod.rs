@@ -1,0 +1,81 @@
+//! A randomized model of the commit with one force, on machines that can be rolled back.
+//!
+//! A virtual machine that returns to a snapshot holds the same bits as one that was paused. So another
+//! machine must see each reply before anybody relies on it, and nothing else needs to wait:
+//!
+//! 1. A call leaves at once. Its root writes a record of it meanwhile.
+//! 2. The return is one entry in the callee's log. It holds a *ballot*, the branch's vote and redo.
+//! 3. The caller uses the return once it is *proved*: three of the callee's four replicas say that
+//!    they have it in memory.
+//! 4. The birth host forces one decision, which names the ballots that commit and holds their redo.
+//! 5. A group that may have lost proved entries has a *gap*. Its ward *fences*: it collects its
+//!    committed redo from every group before it serves again.
+//!
+//! | modules | what they hold |
+//! | --- | --- |
+//! | [`rules`] | every rule in a sentence |
+//! | [`root`], [`participant`], [`handler`], [`caller`], [`news`], [`proofs`], [`fence`], [`host`] | transactions |
+//! | [`log`], [`ledger`], [`writer`], [`replica`], [`group`] | the replicated log |
+//! | [`world`], [`mod@env`], [`scenario`], [`aims`], [`workload`], [`faults`] | one seed's run |
+//! | [`history`], [`judge`] | the promises |
+//!
+//! An election is one step, guardians are machines of their own, and news travels whole. There are no
+//! bad disks, changes of members, volatile servers, tokens or deadlines. [`search`] says how to run
+//! more seeds, and how to print the story of one.
+
+mod aims;
+mod caller;
+mod counterexamples;
+mod env;
+mod faults;
+mod fence;
+mod group;
+mod handler;
+mod history;
+mod host;
+mod judge;
+mod ledger;
+mod log;
+mod message;
+mod news;
+mod participant;
+mod proofs;
+mod replica;
+mod root;
+mod rules;
+mod scenario;
+mod search;
+mod workload;
+mod world;
+mod writer;
+
+use self::{
+    counterexamples::COUNTEREXAMPLES, history::Event, rules::Rules, search::search, world::play,
+};
+
+#[test]
+fn every_promise_holds_with_all_rules() {
+    let findings = search(0..30_000, Rules::default(), 1);
+    assert_eq!(findings.failures, []);
+    for event in
+        [Event::Commit, Event::BallotRestored, Event::RollbackFoundByFence, Event::LaterWorkUndone]
+    {
+        assert!(findings.counts.contains_key(&event), "no seed had a {event:?}");
+    }
+}
+
+#[test]
+fn removing_any_one_rule_breaks_a_promise() {
+    for &rule in rules::ALL {
+        let pinned = COUNTEREXAMPLES.iter().find(|(removed, ..)| *removed == rule);
+        let &(_, seed, expected) =
+            pinned.unwrap_or_else(|| panic!("{rule:?} has no counterexample"));
+        let violation = |rules| play(seed, rules, false).0.err().map(|(violation, _)| violation);
+        assert_eq!(
+            violation(Rules::default().without(rule)),
+            Some(expected),
+            "seed {seed} without {rule:?}"
+        );
+        assert_eq!(violation(Rules::default()), None, "seed {seed} with all rules");
+    }
+}
