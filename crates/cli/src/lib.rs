@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-use self::operate::{admin, daemon, fleet, init};
+use self::operate::{admin, daemon, fleet, init, rescue};
 pub use self::{
     operate::{daemon::Args as DaemonArgs, init::explain_replicas},
     text::count,
@@ -52,6 +52,8 @@ enum Command {
     Init(init::Args),
     /// Change a running cluster: add, drain, remove and replace hosts, and rotate certificates
     Fleet(fleet::Args),
+    /// Found a new cluster from the disks that are left of one that has lost most of its hosts
+    Rescue(rescue::Args),
     /// Run one host's recovery manager
     Daemon(daemon::Args),
     /// Print the completions for a shell
@@ -93,6 +95,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Completions(args) => help::completions(args, lab::list_in(Command::command())),
         Command::Init(args) => init::run(args),
         Command::Fleet(args) => fleet::run(args),
+        Command::Rescue(args) => rescue::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Reload(args) => admin::reload(args),
         Command::Retire(args) => admin::retire(args),

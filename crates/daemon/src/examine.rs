@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use amalgam_core::{
@@ -73,28 +73,28 @@ impl HostConfig {
 }
 
 /// Drops the writes with which recovery settles the end of a log.
-struct ReadOnly<'a> {
-    directory: &'a Path,
+pub(crate) struct ReadOnly {
+    directory: PathBuf,
     /// Recovery reads the last segment twice running, and must not see it grow in between.
     latest: (Option<(u64, u64)>, Vec<u8>),
 }
 
-impl<'a> ReadOnly<'a> {
-    fn new(directory: &'a Path) -> Self {
-        Self { directory, latest: Default::default() }
+impl ReadOnly {
+    pub fn new(directory: &Path) -> Self {
+        Self { directory: directory.into(), latest: Default::default() }
     }
 }
 
-impl Storage for ReadOnly<'_> {
+impl Storage for ReadOnly {
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
-        if fs::exists(self.directory)? { disk::list(self.directory) } else { Ok(Vec::new()) }
+        if fs::exists(&self.directory)? { disk::list(&self.directory) } else { Ok(Vec::new()) }
     }
 
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (place, bytes) = &mut self.latest;
         if place.replace((file, offset)) != Some((file, offset)) || bytes.len() != buffer.len() {
             bytes.resize(buffer.len(), 0);
-            let read = File::open(disk::path(self.directory, file))?.read_exact_at(bytes, offset);
+            let read = File::open(disk::path(&self.directory, file))?.read_exact_at(bytes, offset);
             read.inspect_err(|_| *place = None).map_err(disk::as_loss)?;
         }
         buffer.copy_from_slice(bytes);

@@ -90,7 +90,11 @@ pub fn explain_replicas(replicas: u32) -> String {
 }
 
 /// Names are looked up now, so that no daemon depends on a name server.
-fn machine_sites(machines: &[String], hosts: usize, first_port: u16) -> Result<Vec<Site>> {
+pub(super) fn machine_sites(
+    machines: &[String],
+    hosts: usize,
+    first_port: u16,
+) -> Result<Vec<Site>> {
     let mut sites = Vec::new();
     for (index, machine) in machines.iter().enumerate() {
         let address = (machine.as_str(), 0).to_socket_addrs().ok().and_then(|mut all| all.next());

@@ -4,3 +4,4 @@ pub mod admin;
 pub mod daemon;
 pub mod fleet;
 pub mod init;
+pub mod rescue;

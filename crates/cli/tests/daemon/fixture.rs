@@ -28,7 +28,7 @@ pub const LIMIT: Duration = Duration::from_secs(30);
 
 pub struct Fixture {
     cluster: LocalCluster,
-    _directory: TempDir,
+    _directory: Option<TempDir>,
 }
 
 impl Deref for Fixture {
@@ -60,7 +60,12 @@ impl Fixture {
         let directory = tempfile::tempdir().unwrap();
         let spec = Spec::new(BINARY, directory.path(), hosts);
         let cluster = LocalCluster::start(adjust(spec.service("billing", ["freight", "billing"])));
-        Self { cluster: cluster.unwrap(), _directory: directory }
+        Self { cluster: cluster.unwrap(), _directory: Some(directory) }
+    }
+
+    /// For a cluster in a directory that somebody else keeps.
+    pub fn around(cluster: LocalCluster) -> Self {
+        Self { cluster, _directory: None }
     }
 
     pub fn probe(&self, host: HostId) -> Probe {

@@ -18,6 +18,7 @@ mod oversize;
 mod package;
 mod removal;
 mod reopen;
+mod rescue;
 mod seals;
 mod seeing;
 mod shutting_out;

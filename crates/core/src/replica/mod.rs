@@ -54,6 +54,7 @@ pub use self::{
     event::{Event, Standing, Ticket},
     inspect::Examined,
     operator::Report,
+    store::rescue::{Rescue, Rescued},
 };
 use crate::{
     Config, Fatal, Outbox, Output, Time,

@@ -5,26 +5,22 @@
 //! the other hosts' configs count too, and the command stops rather than choose between them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
 
 use amalgam_wire::{HostId, fleet::ReadConfig};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use toml::Value;
 
 use super::Fleet;
-use crate::setup::Options;
+use crate::setup::{Options, options::Consensus};
 
-/// The options for a new directory.
-pub(super) struct Inheritance {
-    pub options: Options,
-    /// In words: where they come from, and what was left out.
-    pub account: String,
-}
+/// The options for a new directory, and in words where they come from and what they lack.
+type Inheritance = (Options, String);
 
 /// A setting that the running hosts do not agree on.
 #[derive(Serialize)]
@@ -67,7 +63,7 @@ impl Fleet {
         let (own, old_address) = (self.layout.config(host), self.address(host));
         let has_run_here = own.with_file_name("machine").exists() && own.exists();
         if let Some(path) = given.or(has_run_here.then_some(&own)) {
-            return Inheritance::from_file(path, old_address, address);
+            return from_file(path, old_address, address);
         }
         let others = self.consensus(Some(host), address);
         let advice = "Nothing was changed. Name the amalgam.toml to take its options from with \
@@ -83,10 +79,10 @@ impl Fleet {
                 disputed.join(", "),
                 copies.display()
             );
-            return Ok(others.into_inheritance());
+            return Ok(others.into_options());
         };
-        let copy = Inheritance::from_file(&path, old_address, address)?;
-        let (has, lacks) = (copy.options.by_key(), others.agreed.by_key());
+        let (copy, account) = from_file(&path, old_address, address)?;
+        let (has, lacks) = (copy.by_key(), others.agreed.by_key());
         let differs = |(key, value): &(&String, &Value)| match has.get(*key) {
             Some(own) => own != *value && !Options::is_address(key),
             None => true,
@@ -99,7 +95,8 @@ impl Fleet {
             outdated.join(", "),
             copies.display()
         );
-        Ok(others.name_what_is_missing(copy))
+        let missing = others.name_what_is_missing(&copy);
+        Ok((copy, account + &missing))
     }
 
     /// For a host that is new to the fleet.
@@ -109,29 +106,17 @@ impl Fleet {
         given: Option<&Path>,
     ) -> Result<Inheritance> {
         match given {
-            Some(path) => Inheritance::from_file(path, address, address),
-            None => Ok(self.consensus(None, address).into_inheritance()),
+            Some(path) => from_file(path, address, address),
+            None => Ok(self.consensus(None, address).into_options()),
         }
     }
 
     /// What the configs of the running hosts would each be at `address`.
     fn consensus(&self, except: Option<HostId>, address: SocketAddr) -> Consensus {
         let configs = self.copy_configs().into_iter();
-        let configs = configs.map(|(host, it)| it.moved(self.address(host), address).by_key());
-        let configs = Vec::from_iter(configs);
-        // Two daemons on one machine cannot share a port.
-        let mut neighbours = self.cluster.present().filter(|&host| Some(host) != except);
-        let is_alone = neighbours.all(|host| self.address(host).ip() != address.ip());
-        let (mut agreed, mut disputed) = (BTreeMap::new(), BTreeSet::new());
-        for (key, value) in configs.iter().flatten() {
-            let is_agreed = configs.iter().all(|other| other.get(key) == Some(value));
-            if is_agreed && (is_alone || key != "metrics") {
-                agreed.insert(key.clone(), value.clone());
-            } else {
-                disputed.insert(key.clone());
-            }
-        }
-        Consensus { agreed: Options::from_keys(agreed), disputed }
+        let configs = configs.map(|(host, it)| it.moved(self.address(host), address));
+        let neighbours = self.cluster.present().filter(|&host| Some(host) != except);
+        Consensus::of(configs, address, neighbours.map(|host| self.address(host)))
     }
 
     /// The settings that are not the same on all hosts that answer. A default counts as its value.
@@ -148,41 +133,8 @@ impl Fleet {
     }
 }
 
-impl Inheritance {
-    fn from_file(path: &Path, old: SocketAddr, new: SocketAddr) -> Result<Self> {
-        let read = || Options::parse(&fs::read_to_string(path)?);
-        let options = read().with_context(|| format!("cannot use {}", path.display()))?;
-        let mut account = format!("Its config is from {}: {options}.", path.display());
-        if !options.paths.is_empty() {
-            let paths = options.paths.join(", ");
-            account += &format!(" Its files are in its directory, and not at {paths}.");
-        }
-        Ok(Self { options: options.moved(old, new), account })
-    }
-}
-
-struct Consensus {
-    agreed: Options,
-    /// The keys that some host has, and that do not suit every host alike.
-    disputed: BTreeSet<String>,
-}
-
-impl Consensus {
-    fn into_inheritance(self) -> Inheritance {
-        let account = format!("Its config has what all running hosts share: {}.", self.agreed);
-        self.name_what_is_missing(Inheritance { options: self.agreed.clone(), account })
-    }
-
-    fn name_what_is_missing(&self, mut inheritance: Inheritance) -> Inheritance {
-        let has = inheritance.options.by_key();
-        let missing = self.disputed.iter().filter(|key| !has.contains_key(*key));
-        let missing = Vec::from_iter(missing.cloned()).join(", ");
-        if !missing.is_empty() {
-            inheritance.account +=
-                &format!(" It lacks {missing}, which other hosts set, each in its own way.");
-        }
-        inheritance
-    }
+fn from_file(path: &Path, old: SocketAddr, new: SocketAddr) -> Result<Inheritance> {
+    Options::read(path).map(|(options, account)| (options.moved(old, new), account))
 }
 
 /// Of those that exist.

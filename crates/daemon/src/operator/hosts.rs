@@ -43,7 +43,7 @@ impl Fleet {
     /// earlier try got as far as the map, this one completes it. It takes its options from `config`, or
     /// else from the hosts that run.
     pub fn add(&mut self, site: &Site, config: Option<&Path>) -> Result<NewDirectory> {
-        let inherited = self.first_options(site.address, config)?;
+        let (options, config) = self.first_options(site.address, config)?;
         let is_unfinished = |&host: &HostId| {
             let it = &self.cluster.hosts[host as usize];
             (it.address, &it.failure_domain, it.edge)
@@ -66,12 +66,12 @@ impl Fleet {
             None => self.enrol(site).map(|admit| (admit.host, admit.serial))?,
         };
         let aside = unfinished.map(|host| self.put_aside(host)).transpose()?.flatten();
-        self.equip(host, serial, &inherited.options)?;
+        self.equip(host, serial, &options)?;
         let settings = HostConfig::load(&self.layout.config(host))?.settings;
         let name = crate::certificate::fingerprint(&self.first_authority);
-        let config = settings.core_config(name, host, self.cluster.placement());
-        Host::join(&config, &mut Files::open(&self.layout.log(host))?)?;
-        Ok(NewDirectory { host, config: inherited.account, aside })
+        let core = settings.core_config(name, host, self.cluster.placement());
+        Host::join(&core, &mut Files::open(&self.layout.log(host))?)?;
+        Ok(NewDirectory { host, config, aside })
     }
 
     fn enrol(&mut self, site: &Site) -> Result<Admit> {
@@ -139,12 +139,12 @@ impl Fleet {
         self.check_replacement(host, address, is_off)?;
         await_members(self)?;
         self.check_replacement(host, address, is_off)?;
-        let inherited = self.inherit(host, address, config)?;
+        let (options, config) = self.inherit(host, address, config)?;
         let serial = self.revoke(&[(host, address)])?;
         await_members(self)?;
         let aside = self.put_aside(host)?;
-        self.equip(host, serial, &inherited.options)?;
-        Ok(NewDirectory { host, config: inherited.account, aside })
+        self.equip(host, serial, &options)?;
+        Ok(NewDirectory { host, config, aside })
     }
 
     fn check_replacement(&self, host: HostId, address: SocketAddr, is_off: bool) -> Result<()> {

@@ -2,7 +2,8 @@
 
 mod authority;
 mod layout;
-mod options;
+pub(crate) mod options;
+mod rescue;
 
 use std::{
     collections::BTreeSet,
@@ -21,6 +22,7 @@ pub use layout::Layout;
 pub(crate) use layout::host_name;
 pub use options::Options;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+pub use rescue::Remains;
 use socket2::{Domain, Socket, Type};
 
 use crate::{
@@ -81,13 +83,7 @@ pub fn init(
     let key = layout.authority_key();
     ensure!(!key.exists(), "{} may be the only key of another cluster", key.display());
     let cluster = plan(sites, replicas.unwrap_or(REPLICAS_DEFAULT.min(sites.len() as u32)))?;
-    let (authority, certificate) = Authority::found()?;
-    crate::machine::sweep();
-    fs::create_dir_all(directory)
-        .with_context(|| format!("cannot make {}", directory.display()))?;
-    write(&layout.cluster_file(), &cluster.to_toml()?, PUBLIC)?;
-    write(&layout.authority(), &certificate, PUBLIC)?;
-    write(&layout.authority_key(), &authority.key(), SECRET)?;
+    let authority = make_authority(layout, &cluster)?;
 
     let placement = cluster.placement();
     let prepare = |host| {
@@ -104,6 +100,17 @@ pub fn init(
     })?;
     File::open(directory)?.sync_all()?;
     Ok(cluster)
+}
+
+/// Makes the operator's files of a new cluster.
+fn make_authority(layout: &Layout, cluster: &Cluster) -> Result<Authority> {
+    let (authority, certificate) = Authority::found()?;
+    crate::machine::sweep();
+    fs::create_dir_all(&layout.0).with_context(|| format!("cannot make {}", layout.0.display()))?;
+    write(&layout.cluster_file(), &cluster.to_toml()?, PUBLIC)?;
+    write(&layout.authority(), &certificate, PUBLIC)?;
+    write(&layout.authority_key(), &authority.key(), SECRET)?;
+    Ok(authority)
 }
 
 /// What a log with this many replicas survives, in words.

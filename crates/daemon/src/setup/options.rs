@@ -1,8 +1,13 @@
 //! The part of an `amalgam.toml` that its operator has chosen: all but the host's name and its files.
 
-use std::{collections::BTreeMap, fmt, net::SocketAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, fs,
+    net::SocketAddr,
+    path::Path,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use toml::{Table, Value};
 
 use crate::{HostConfig, Settings};
@@ -12,7 +17,7 @@ use crate::{HostConfig, Settings};
 pub struct Options {
     table: Table,
     /// Where the config that they come from had its log and its socket, unless that was the usual place.
-    pub(crate) paths: Vec<String>,
+    paths: Vec<String>,
 }
 
 impl Options {
@@ -27,6 +32,18 @@ impl Options {
         };
         let paths = ["log", "socket"].into_iter().filter_map(unusual).collect();
         Ok(Self { table, paths })
+    }
+
+    /// Those of a config file, and in words what they are.
+    pub(crate) fn read(path: &Path) -> Result<(Self, String)> {
+        let read = || Self::parse(&fs::read_to_string(path)?);
+        let options = read().with_context(|| format!("cannot use {}", path.display()))?;
+        let mut account = format!("Its config is from {}: {options}.", path.display());
+        if !options.paths.is_empty() {
+            let paths = options.paths.join(", ");
+            account += &format!(" Its files are in its directory, and not at {paths}.");
+        }
+        Ok((options, account))
     }
 
     /// These settings, and nothing else.
@@ -50,7 +67,7 @@ impl Options {
     }
 
     /// The reverse of [`Self::by_key`]. Tables nest two deep, and a service's name may have dots.
-    pub(crate) fn from_keys(keys: BTreeMap<String, Value>) -> Self {
+    fn from_keys(keys: BTreeMap<String, Value>) -> Self {
         let mut root = Table::new();
         for (key, value) in keys {
             let mut path = Vec::from_iter(key.splitn(3, '.'));
@@ -104,6 +121,54 @@ key = "host.key"
 {tables}{gap}[settings]
 {settings}"#
         ))
+    }
+}
+
+/// What the configs of other hosts suggest for one whose own is not known.
+pub(crate) struct Consensus {
+    pub agreed: Options,
+    /// The keys that some host has, and that do not suit every host alike.
+    pub disputed: BTreeSet<String>,
+}
+
+impl Consensus {
+    /// Of configs that are [moved](Options::moved) to `address`. The other hosts are at `neighbours`.
+    pub fn of(
+        configs: impl Iterator<Item = Options>,
+        address: SocketAddr,
+        mut neighbours: impl Iterator<Item = SocketAddr>,
+    ) -> Self {
+        let configs = Vec::from_iter(configs.map(|it| it.by_key()));
+        // Two daemons on one machine cannot share a port.
+        let is_alone = neighbours.all(|other| other.ip() != address.ip());
+        let keys = BTreeMap::from_iter(configs.iter().flatten());
+        let (mut agreed, mut disputed) = (BTreeMap::new(), BTreeSet::new());
+        for (key, value) in keys {
+            let is_agreed = configs.iter().all(|other| other.get(key) == Some(value));
+            if is_agreed && (is_alone || key != "metrics") {
+                agreed.insert(key.clone(), value.clone());
+            } else {
+                disputed.insert(key.clone());
+            }
+        }
+        Self { agreed: Options::from_keys(agreed), disputed }
+    }
+
+    /// What is agreed, and in words what that is and what it lacks.
+    pub fn into_options(self) -> (Options, String) {
+        let (agreed, missing) = (&self.agreed, self.name_what_is_missing(&self.agreed));
+        let account = format!("Its config has what the other hosts share: {agreed}.{missing}");
+        (self.agreed, account)
+    }
+
+    /// A sentence with the disputed keys that these options lack, if there are any.
+    pub fn name_what_is_missing(&self, options: &Options) -> String {
+        let has = options.by_key();
+        let missing = self.disputed.iter().filter(|key| !has.contains_key(*key));
+        match Vec::from_iter(missing.cloned()).join(", ").as_str() {
+            "" => String::new(),
+            keys => format!(" It lacks {keys}, which other hosts set, each in its own way."),
+        }
     }
 }
 

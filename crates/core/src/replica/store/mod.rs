@@ -7,6 +7,7 @@ mod gaps;
 pub mod handover;
 mod index;
 mod recovery;
+pub mod rescue;
 mod salvage;
 mod spares;
 #[cfg(test)]

@@ -102,7 +102,7 @@ pub fn is_overgrown<'a>(
 }
 
 /// For the host's own group, and those that began with it as a guardian.
-fn first_promises(config: &Config) -> impl Iterator<Item = Promises> {
+pub(super) fn first_promises(config: &Config) -> impl Iterator<Item = Promises> {
     let map = &config.placement;
     let wards = map.wards(config.host);
     let rosters = [config.host].into_iter().chain(wards).filter_map(|ward| first_roster(map, ward));

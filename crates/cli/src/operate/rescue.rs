@@ -1,0 +1,112 @@
+//! `amalgam rescue`
+
+use std::{path::PathBuf, process::ExitCode};
+
+use amalgam_core::replica::Rescued;
+use amalgam_daemon::setup::{Layout, Remains};
+use amalgam_wire::HostId;
+use anyhow::Result;
+
+use super::init::{explain_replicas, machine_sites};
+use crate::text::{self, count};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directories of the hosts that are left, or copies of them. They are only read
+    #[arg(required = true, value_name = "HOST_DIR")]
+    directories: Vec<PathBuf>,
+    /// Where to put the new cluster. It must not exist
+    #[arg(long, value_name = "DIR")]
+    into: PathBuf,
+    /// Names or IP addresses, as for `init` [default: every host stays where it was]
+    #[arg(long, value_delimiter = ',')]
+    machines: Vec<String>,
+    /// The port of each machine's first host; the others follow it
+    #[arg(long, default_value_t = 7400, requires = "machines")]
+    port: u16,
+    /// Copies of each host's log [default: as before]
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// Has a host-N.toml for hosts whose amalgam.toml is not left, as `configs` in the old operator's
+    /// directory does
+    #[arg(long, value_name = "DIR")]
+    configs: Option<PathBuf>,
+    /// You know that no daemon of the old cluster runs, on any machine, and that none will again
+    #[arg(long)]
+    old_cluster_is_off: bool,
+    /// Do it. Otherwise this only says what would happen, and exits 1
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let remains = Remains::read(&args.directories)?;
+    let mut sites = remains.sites();
+    if !args.machines.is_empty() {
+        let moved = machine_sites(&args.machines, sites.len(), args.port)?;
+        for (site, new) in sites.iter_mut().zip(moved) {
+            (site.address, site.failure_domain) = (new.address, new.failure_domain);
+        }
+    }
+    let replicas = args.replicas.unwrap_or(remains.replicas());
+    let cluster = remains.place(&sites, replicas)?;
+    let logs = remains.logs();
+    logs.iter().for_each(|(host, log)| println!("{}", describe(*host, log.as_ref())));
+    if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(|it| it.is_whole)) {
+        println!(
+            "Transactions that were told \"committed\" may vanish from those hosts, and stay on the \
+             others that took part. Name every directory that is left."
+        );
+    }
+    if !(args.accept_data_loss && args.old_cluster_is_off) {
+        println!(
+            "Every machine of the old cluster must be off, or its daemon stopped for good. One that \
+             runs on behind a cut commits what the new cluster never sees.\nNothing was changed. To \
+             go ahead, say --old-cluster-is-off --accept-data-loss."
+        );
+        return Ok(ExitCode::FAILURE);
+    }
+
+    let addresses = Vec::from_iter(cluster.hosts.iter().map(|it| it.address));
+    let hosts = remains.found(&args.into, cluster, args.configs.as_deref())?;
+    let layout = Layout(args.into);
+    println!(
+        "Made a new cluster of {} in {}.",
+        count(hosts.len() as u32, "host"),
+        layout.0.display()
+    );
+    println!("{}", explain_replicas(replicas));
+    for (host, config) in &hosts {
+        println!("{} is for {}. {config}", layout.host(*host).display(), addresses[*host as usize]);
+    }
+    println!(
+        "Move each directory to its machine, and start `amalgam daemon` on all of them. Keep the new \
+         authority.key safe, and never start an old directory again."
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn describe(host: HostId, log: Option<&Rescued>) -> String {
+    let Some(Rescued { from, index, is_whole, incomplete_servers, passed_over }) = log else {
+        return format!(
+            "The log of host {host} is LOST: no disk has it. Its services begin empty."
+        );
+    };
+    let mut line =
+        format!("The log of host {host} is taken from host {from}, up to entry {index}. ");
+    line += match is_whole {
+        true => "It has every commit, unless a disk is older than its host's last run.",
+        false => "It MAY LACK COMMITS.",
+    };
+    if !passed_over.is_empty() {
+        let hosts = text::hosts(passed_over.iter().copied());
+        line += &format!(" The log on {hosts} is longer, but lacks records.");
+    }
+    if !incomplete_servers.is_empty() {
+        // Any process chooses its own name, and must not reach the operator's terminal with it.
+        let names = incomplete_servers.iter().map(|name| name.escape_debug().to_string());
+        let names = Vec::from_iter(names).join(", ");
+        line += &format!(" These services keep only the records before their first gap: {names}.");
+    }
+    line
+}
