@@ -15,6 +15,7 @@ Until a file is refused, each run counts on the room that the file system says i
 ## The fix
 Tried: taking no entries and fetching nothing while the spares lag, and a start that counts on no new file until it has made one. The test's guardian then outlived 20 restarts, and stayed full at the next.
 Also tried: counting towards the reserve only the files that exist. The guardian still stayed full, and 14 other tests of the replicas failed.
+Entries and saves now wait for the spares, and [spares for the whole reserve](cleaning-in-the-last-file.md#the-fix) left a host full in 3 seeds of 100, in place of 69, but broke other tests.
 Left to try: making the files for a pull or a save before it is written, or asking the kernel for the quota.
 
 ## Tests

@@ -127,7 +127,7 @@ impl Daemon {
         tap: Box<dyn Tap>,
         files_max: u64,
         turn: Turn,
-        stop: Stop,
+        mut stop: Stop,
     ) -> Result<Self> {
         let first_authority = certificate::read(&config.tls.authority)?;
         let name = certificate::fingerprint(&first_authority);
@@ -137,7 +137,9 @@ impl Daemon {
         core.machine = Machine::number(&config)?;
         let (dial_time, transactions_max) =
             (DIAL_TIME_MIN.max(core.patience / 4), core.transactions_max);
-        let mut host = Host::recover(core, &mut storage, clock.now(), clock::unique_seed())
+        let recover =
+            || Host::recover(core.clone(), &mut storage, clock.now(), clock::unique_seed());
+        let mut host = disk::room::wait_for(&config.log, &mut stop, recover)
             .with_context(|| format!("cannot start from {}", config.log.display()))?;
         disk::name::note_start(&config.log, &mut storage, name)?;
         let machine = Machine::recall(&config, &mut host)?;

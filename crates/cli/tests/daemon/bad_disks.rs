@@ -35,6 +35,28 @@ fn a_full_disk_refuses_new_work_and_recovers_when_there_is_room() {
 }
 
 #[test]
+fn starts_that_have_no_room_to_mend_their_logs_wait_for_it_and_lose_nothing() {
+    let (cluster, hosts) = (Fixture::rigged(4), [0, 1, 2, 3]);
+    cluster.deposit(0, &[0]);
+    let full = cluster.apply(Fault::FullDisk, &hosts).unwrap();
+    let off = cluster.apply(Fault::Kill, &hosts).unwrap();
+    for host in hosts {
+        fs::remove_file(cluster.layout().log(host).join("00000001.segment")).unwrap();
+    }
+    cluster.heal(off).unwrap();
+    for host in hosts {
+        eventually(|| {
+            let said = fs::read_to_string(cluster.layout().host(host).join("daemon.out"))?;
+            ensure!(said.contains("waiting for room"), "it does not wait");
+            Ok(())
+        });
+    }
+    cluster.heal(full).unwrap();
+    assert_eq!(cluster.balance(0), 1);
+    assert!(cluster.exits().is_empty());
+}
+
+#[test]
 fn a_failed_fsync_stops_the_daemon_before_it_acknowledges() {
     let cluster = Fixture::rigged(1);
     cluster.deposit(0, &[0]);

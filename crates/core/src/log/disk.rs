@@ -62,13 +62,21 @@ pub struct Force {
 }
 
 impl Force {
+    fn execute(&self, storage: &mut impl Storage) -> io::Result<Done> {
+        let mut files = [self.file].into_iter().chain(self.mirror);
+        files.clone().try_for_each(|file| storage.write(file, self.offset.into(), &self.bytes))?;
+        files.try_for_each(|file| storage.sync(file))?;
+        Ok(self.done())
+    }
+
     fn done(&self) -> Done {
         Done::Forced { offset: self.offset, copies: 1 + u8::from(self.mirror.is_some()) }
     }
 
     /// For a driver that has done the work in its own way.
     pub fn reply(self, result: io::Result<()>) -> DiskReply {
-        DiskReply(result.map(|()| self.done()).map_err(Fatal::from))
+        let result = result.map(|()| self.done()).map_err(Fatal::from);
+        Work::Force(self).reply(result)
     }
 }
 
@@ -83,6 +91,8 @@ pub(super) enum Work {
     Relabel { file: u64, label: Label, is_vacant: bool },
     Remove { file: u64 },
     Measure,
+    // Drivers only execute this as it is. It may be either copy of a force, or both.
+    Retry(Box<Work>),
 }
 
 #[derive(Debug)]
@@ -92,6 +102,8 @@ pub(super) enum Done {
     ReadBack(Frames),
     Labelled { file: u64, label: Label, free_bytes: Option<u64> },
     NoSpace { free_bytes: Option<u64> },
+    // It failed for lack of space, and must be done again.
+    Refused(Box<Work>),
     Removed,
     Measured { free_bytes: Option<u64> },
 }
@@ -107,7 +119,8 @@ impl DiskRequest {
     /// Whether this is anything but a force. Such work may take long, and belongs on a thread that
     /// commits do not wait for.
     pub fn is_background(&self) -> bool {
-        !matches!(self.0, Work::Force(_) | Work::Seal { .. })
+        let work = if let Work::Retry(work) = &self.0 { work } else { &self.0 };
+        !matches!(work, Work::Force(_) | Work::Seal { .. })
     }
 
     /// Whether this is a step of the readback that follows a start.
@@ -131,7 +144,8 @@ impl DiskRequest {
 
     /// Does the work.
     pub fn execute(self, storage: &mut impl Storage) -> DiskReply {
-        DiskReply(self.0.execute(storage))
+        let result = self.0.execute(storage);
+        self.0.reply(result)
     }
 }
 
@@ -142,30 +156,33 @@ impl From<Force> for DiskRequest {
 }
 
 impl Work {
-    fn execute(self, storage: &mut impl Storage) -> Result<Done, Fatal> {
-        Ok(match self {
-            Self::Force(force) => {
-                let mut files = [force.file].into_iter().chain(force.mirror);
-                let offset = force.offset.into();
-                files.clone().try_for_each(|file| storage.write(file, offset, &force.bytes))?;
-                files.try_for_each(|file| storage.sync(file))?;
-                force.done()
-            }
-            Self::Seal { force, label } => {
+    fn reply(self, result: Result<Done, Fatal>) -> DiskReply {
+        DiskReply(match result {
+            Err(Fatal::Disk(error)) if is_full(&error) => Ok(Done::Refused(match self {
+                Self::Retry(work) => work,
+                work => Box::new(work),
+            })),
+            other => other,
+        })
+    }
+
+    fn execute(&self, storage: &mut impl Storage) -> Result<Done, Fatal> {
+        Ok(match *self {
+            Self::Force(ref force) => force.execute(storage)?,
+            Self::Seal { ref force, ref label } => {
                 let next = force.mirror.expect("the next segment's file is the mirror");
-                let done = Self::Force(force).execute(storage)?;
+                let done = force.execute(storage)?;
                 write_durably(storage, next, 0, &label.encode())?;
                 done
             }
-            Self::Read { token, oldest_segment, identity, frames } => {
-                Done::Read { token, oldest_segment, frames: read(storage, identity, &frames)? }
+            Self::Read { token, oldest_segment, identity, ref frames } => {
+                Done::Read { token, oldest_segment, frames: read(storage, identity, frames)? }
             }
-            Self::Readback(read) => Done::ReadBack(read.execute(storage)?),
+            Self::Readback(ref read) => Done::ReadBack(read.execute(storage)?),
             Self::Create { file, label, is_vacant } => {
                 match create(storage, file, label, is_vacant) {
                     Ok(()) => Done::Labelled { file, label, free_bytes: storage.free_bytes() },
                     Err(error) if is_full(&error) => {
-                        remove_if_present(storage, file)?;
                         Done::NoSpace { free_bytes: storage.free_bytes() }
                     }
                     Err(error) => return Err(error.into()),
@@ -175,6 +192,7 @@ impl Work {
                 write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))?;
                 Done::Labelled { file, label, free_bytes: storage.free_bytes() }
             }
+            Self::Retry(ref work) => work.execute(storage)?,
             Self::Measure => Done::Measured { free_bytes: storage.free_bytes() },
             Self::Remove { file } => {
                 remove_if_present(storage, file)?;
@@ -184,7 +202,8 @@ impl Work {
     }
 }
 
-pub(super) fn is_full(error: &io::Error) -> bool {
+/// Whether an operation failed for lack of space or quota, and may succeed later.
+pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
@@ -201,8 +220,22 @@ pub(super) fn create(
     label: Label,
     is_vacant: bool,
 ) -> io::Result<()> {
-    storage.create(file, label.segment_bytes.into())?;
-    write_durably(storage, file, 0, &label.encode_for_spare(is_vacant))
+    create_blank(storage, file, label.segment_bytes)?;
+    let labelled = write_durably(storage, file, 0, &label.encode_for_spare(is_vacant));
+    remove_if_full(storage, file, labelled)
+}
+
+pub(super) fn create_blank(storage: &mut impl Storage, file: u64, len: u32) -> io::Result<()> {
+    let created = storage.create(file, len.into());
+    remove_if_full(storage, file, created)
+}
+
+/// A file that the disk had no room to finish is not left behind.
+fn remove_if_full(storage: &mut impl Storage, file: u64, result: io::Result<()>) -> io::Result<()> {
+    if result.as_ref().is_err_and(is_full) {
+        remove_if_present(storage, file)?;
+    }
+    result
 }
 
 pub(super) fn write_durably(

@@ -45,7 +45,7 @@ impl SharedLog {
             || sent.segment == self.durable.segment
                 && sent.offset.is_multiple_of(self.page_bytes())
                 && !(self.can_seal() && self.wants_mirror(sent.segment));
-        let may_start = has_work && is_apart && !self.awaits_mirror(sent.segment);
+        let may_start = has_work && is_apart && !self.lacks_mirror(sent.segment);
         self.pace.next_at(self.forcing.len()).filter(|_| due && may_start)
     }
 
@@ -58,13 +58,9 @@ impl SharedLog {
         self.is_mirrored && !self.is_plain(segment)
     }
 
+    /// No force starts without its mirror, not even one that would free a file.
     fn lacks_mirror(&self, segment: u64) -> bool {
         self.wants_mirror(segment) && self.segments.mirror_of(segment).is_none()
-    }
-
-    /// It waits unless the disk has refused one. A chore that is under way may be making one, with a vacancy.
-    fn awaits_mirror(&self, segment: u64) -> bool {
-        self.lacks_mirror(segment) && (!self.is_short_of_space() || self.segments.is_busy())
     }
 
     /// Whether the next [`Self::flush`] may start a force.
@@ -85,10 +81,7 @@ impl SharedLog {
 
     fn can_seal(&self) -> bool {
         let Some(next) = self.closed.front().map(|it| it.start.segment + 1) else { return false };
-        // The last file is for the mirror, unless only cleaning in it can win another.
-        let is_cleaning = self.is_cleaning || self.durable_marks.floor < self.marks.floor;
-        self.segments.file(next).is_some()
-            && (!self.lacks_mirror(next) || is_cleaning && !self.awaits_mirror(next))
+        self.segments.file(next).is_some() && !self.lacks_mirror(next)
     }
 
     pub(super) fn start_force(&mut self, now: Time, out: &mut Outbox) {

@@ -23,6 +23,7 @@ pub struct MemoryStorage {
     files: BTreeMap<u64, File>,
     capacity_bytes: Option<u64>,
     hides_capacity: bool,
+    copies_on_write: bool,
     operations: u64,
     bytes_read: u64,
     failing_operation: Option<u64>,
@@ -74,6 +75,18 @@ impl MemoryStorage {
     /// Makes that limit a user's quota, which does not show in the room that the disk says it has.
     pub fn hide_capacity(&mut self) {
         self.hides_capacity = true;
+    }
+
+    /// From now on it needs free space even to overwrite, as btrfs does. While it has none, some writes
+    /// fail half done, and the others fail at their sync.
+    pub fn copy_on_write(&mut self) {
+        self.copies_on_write = true;
+    }
+
+    fn check_room_to_overwrite(&self) -> io::Result<()> {
+        let is_full = self.copies_on_write
+            && self.capacity_bytes.is_some_and(|bytes| bytes <= self.used_bytes());
+        if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     /// The total length of the files.
@@ -191,7 +204,10 @@ impl Storage for MemoryStorage {
     }
 
     fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let result = self.operate();
+        let mut result = self.operate();
+        if self.operations.is_multiple_of(2) {
+            result = result.and(self.check_room_to_overwrite());
+        }
         let file = self.file(file, offset + bytes.len() as u64)?;
         let sectors = pieces(offset, bytes.len()).count();
         let written = if result.is_ok() { sectors } else { sectors / 2 };
@@ -218,7 +234,7 @@ impl Storage for MemoryStorage {
     }
 
     fn sync(&mut self, file: u64) -> io::Result<()> {
-        let result = self.operate();
+        let result = self.operate().and(self.check_room_to_overwrite());
         self.file(file, 0)?.unsynced.retain(|_, sector| {
             sector.abandoned |= result.is_err();
             sector.abandoned

@@ -4,9 +4,10 @@
 //! also written to the *mirror*: the same place in the file of the next segment, which is still a spare.
 //! It counts once both are durable. The mirror gives way as the log comes to that file.
 //!
-//! A force has no mirror if the disk has refused a spare. But from the first that has one, all of that segment do,
-//! and each start makes the two alike. So if the mirror has a frame, it shows whether any has followed.
-//! One that was there before the first force has a *vacancy* until then, which shows that there was none.
+//! Every force has a mirror, and each start makes the two copies alike. So the mirror shows where the segment
+//! ends. Until the first force it holds a *vacancy*, which shows that the segment is empty.
+//!
+//! Format 7 forced without a mirror on a full disk, so a mirror may lack the first frames of its segment.
 
 use super::format::{Header, Identity, Position};
 use crate::Config;

@@ -14,6 +14,7 @@ mod mirror;
 mod pace;
 mod readback;
 mod recovery;
+mod retry;
 mod segments;
 mod slack;
 #[cfg(test)]
@@ -29,7 +30,7 @@ use std::{
 use bytes::Bytes;
 
 pub use self::{
-    disk::{DiskReply, DiskRequest, Force, Storage},
+    disk::{DiskReply, DiskRequest, Force, Storage, is_full},
     memory::MemoryStorage,
     recovery::{ERASE_MARKER, Naming, Start, naming},
 };
@@ -40,7 +41,8 @@ use self::{
     pace::Pace,
     readback::Readback,
     recovery::Found,
-    segments::Segments,
+    retry::Retries,
+    segments::{SPARES_MAX, Segments},
     slack::Slack,
 };
 use crate::{Config, Fatal, Outbox, Output, Time};
@@ -108,7 +110,7 @@ pub struct SharedLog {
     slack: Slack,
     pace: Pace,
     is_mirrored: bool,
-    is_cleaning: bool,
+    retries: Retries,
     marks: Marks,
     /// The same, as far as the frames that allowed each of them are durable.
     durable_marks: Marks,
@@ -128,6 +130,9 @@ pub struct SharedLog {
 impl SharedLog {
     /// Shows each frame from `start` on to `visit`, in order, and makes what it found durable.
     /// Damage may turn up after some frames were shown. A log keeps the segment size it began with.
+    ///
+    /// If the disk has no room to mend the log or to mirror its end, this fails with an error for which
+    /// [`is_full`] holds. Nothing is lost then, and the caller tries again later.
     pub fn recover(
         config: &Config,
         storage: &mut impl Storage,
@@ -191,7 +196,7 @@ impl SharedLog {
             slack: Slack::default(),
             pace: Pace::new(config.force_pace),
             is_mirrored: mirror::is_wanted(config),
-            is_cleaning: false,
+            retries: Retries::default(),
             marks: found.marks,
             durable_marks: found.marks,
             pending_marks: VecDeque::new(),
@@ -392,9 +397,9 @@ impl SharedLog {
         bytes + (u128::from(unused) * u128::from(bytes.min(used)) / u128::from(used.max(1))) as u64
     }
 
-    /// The disk has refused more room, so the log is living on its reserve.
+    /// The disk has refused a file, so the log is living on its reserve, or it has refused a write.
     pub fn is_short_of_space(&self) -> bool {
-        self.segments.is_short_of_space()
+        self.segments.is_short_of_space() || self.retries.is_disk_full()
     }
 
     /// Keeps so many bytes for the cleaner. Spares hold them, a segment more and its mirror, as far as
@@ -407,15 +412,13 @@ impl SharedLog {
         self.segments.want_spares(spares, self.head(), self.is_cramped(0));
     }
 
-    /// Says whether the frames so far may have to be durable before any segment can be released.
-    pub fn set_cleaning(&mut self, is_cleaning: bool) {
-        self.is_cleaning = is_cleaning;
-    }
-
     /// The last file does not count, since the segment before it needs a mirror.
     fn room_after(&self, place: Position) -> u64 {
-        let mirror_bytes = if self.is_mirrored { self.segments.segment_bytes() } else { 0 };
-        self.segments.room_after(place).saturating_sub(mirror_bytes.into())
+        self.segments.room_after(place).saturating_sub(self.mirror_bytes())
+    }
+
+    fn mirror_bytes(&self) -> u64 {
+        if self.is_mirrored { self.segments.segment_bytes().into() } else { 0 }
     }
 
     /// Whether so many more bytes would reach into the reserve. Frames reach the disk in order, so
@@ -424,6 +427,17 @@ impl SharedLog {
         self.reserve_bytes > 0
             && !planted!("no-reserve")
             && self.room_after(self.open.end()) < self.reserve_bytes + bytes as u64
+    }
+
+    /// Whether it is cramped, or would be if it got no more files. Room that the disk says it has may be
+    /// gone when the log asks for it, so new work waits until the spares hold the reserve.
+    pub fn lacks_spares_for(&self, bytes: usize) -> bool {
+        // All spares but the mirror, less what may be written while the next one is made.
+        let segment_bytes = u64::from(self.segments.segment_bytes());
+        let held_max = (SPARES_MAX - 1) * segment_bytes - segment_bytes / 2;
+        let needed = (self.reserve_bytes + bytes as u64).min(held_max) + self.mirror_bytes();
+        self.is_cramped(bytes)
+            || self.reserve_bytes > 0 && self.segments.room_in_files_after(self.open.end()) < needed
     }
 
     /// Whether more than so many bytes of the reserve are used.
@@ -456,6 +470,12 @@ impl SharedLog {
 
     /// Takes the disk's answer.
     pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
+        if let Ok(
+            Done::Forced { .. } | Done::Labelled { .. } | Done::NoSpace { .. } | Done::Removed,
+        ) = reply.0
+        {
+            self.retries.note_done();
+        }
         match reply.0 {
             _ if self.stopped => {}
             Ok(Done::Forced { offset, copies }) => self.handle_forced(now, offset, copies, out),
@@ -478,6 +498,10 @@ impl SharedLog {
                 out.count("log_disk_full");
                 self.segments.handle_no_space(now, free_bytes);
             }
+            Ok(Done::Refused(work)) => {
+                out.count("log_disk_full");
+                self.retries.push(now, Work::Retry(work));
+            }
             Err(fatal) => {
                 self.stopped = true;
                 out.push(Output::Stop(fatal));
@@ -497,6 +521,9 @@ impl SharedLog {
             return;
         }
         self.waits_since = self.waits_since.or(Some(now)).filter(|_| self.wanted > self.durable);
+        while let Some(work) = self.retries.pop_due(now) {
+            out.push(Output::Disk(DiskRequest(work)));
+        }
         while self.is_force_due(now) {
             self.start_force(now, out);
         }
@@ -551,7 +578,8 @@ impl SharedLog {
         let waiting = !self.events.is_empty()
             || !self.unsent_reads.is_empty()
             || self.readback.as_ref().is_some_and(Readback::has_work);
-        let times = [waiting.then(Time::default), self.force_at(), self.chore_at()];
+        let times =
+            [waiting.then(Time::default), self.force_at(), self.chore_at(), self.retries.due_at()];
         times.into_iter().flatten().min().filter(|_| !self.stopped)
     }
 }

@@ -86,7 +86,7 @@ pub struct SegmentRead {
 }
 
 impl SegmentRead {
-    pub fn execute(self, storage: &mut impl Storage) -> Result<Frames, Fatal> {
+    pub fn execute(&self, storage: &mut impl Storage) -> Result<Frames, Fatal> {
         let mut buffer = vec![0; self.segment_bytes as usize];
         disk::read_what_is_left(storage, self.file, &mut buffer)?;
         let (buffer, mut frames) = (Bytes::from(buffer), Frames::new());

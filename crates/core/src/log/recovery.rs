@@ -17,13 +17,18 @@
 //!
 //! A start that has met damage first mends what it can from the [`mirror`]. Every start takes from there what a torn tail lacks.
 //!
+//! If the disk has no room to mend a segment or to mirror the last one, the start fails and can be tried again.
+//!
 //! A damaged log can be *salvaged*: recovery then steps over each hole, and over each file that is
 //! missing. If the last segment ends in a hole, the log goes on in the next.
 //!
 //! A log of an earlier version is read as it is. Its spares get keyed labels, and its last plain
 //! segment gets nothing more but a seal.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    io,
+};
 
 use bytes::Bytes;
 
@@ -172,8 +177,9 @@ pub fn recover(
         }
     }
     // The running log would make that file too, but give it only the frames that follow.
-    if is_mirrored && survey.marks.floor + kept.len() as u64 == end.segment + 1 {
-        kept.extend(survey.make_mirror(storage, end, &buffer)?);
+    let has_spare = survey.marks.floor + kept.len() as u64 > end.segment + 1;
+    if is_mirrored && !has_spare && survey.identity.is_keyed(end.segment) {
+        kept.push_back(survey.make_mirror(storage, end, &buffer)?);
     }
     let Survey { identity, segment_bytes, marks, unfit, .. } = survey;
     let mut segments = Segments::new(identity, segment_bytes, marks, kept, storage.free_bytes());
@@ -343,21 +349,13 @@ impl Survey {
             return Ok(());
         }
         let Self { identity, segment_bytes, marks, .. } = *self;
-        match disk::create(
-            storage,
-            segment,
-            Label { identity, segment, segment_bytes, marks },
-            false,
-        ) {
-            Err(error) if disk::is_full(&error) => return damaged("it has no room to go on in"),
-            result => result?,
-        }
+        disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }, false)?;
         self.files.insert(segment, segment);
         Ok(())
     }
 
     /// Makes a segment whole from its mirror, on the disk and in `bytes`. False unless that leaves no
-    /// frame missing, and the disk has room for its file.
+    /// frame missing.
     fn mend(
         &mut self,
         storage: &mut impl Storage,
@@ -387,8 +385,10 @@ impl Survey {
                 }
                 End::Unmirrored(_) => false,
             };
-        if !is_whole || is_unfit && !self.make_anew(storage, segment)? {
+        if !is_whole {
             return Ok(false);
+        } else if is_unfit {
+            self.make_anew(storage, segment)?;
         }
         // The label comes last, so that a start which follows a crash comes here again.
         write_durably(storage, file, 0, &merged)?;
@@ -405,7 +405,7 @@ impl Survey {
 
     /// Replaces a segment's file with one of zeros. On a full disk that takes the room of the old one,
     /// and of a spare if need be. The old one stays if the disk says that this is not enough.
-    fn make_anew(&mut self, storage: &mut impl Storage, segment: u64) -> Result<bool, Fatal> {
+    fn make_anew(&mut self, storage: &mut impl Storage, segment: u64) -> Result<(), Fatal> {
         let file = self.file(segment)?;
         let len = storage.list()?.into_iter().find(|it| it.0 == file).map_or(0, |it| it.1);
         let lacking = u64::from(self.segment_bytes).saturating_sub(len);
@@ -414,12 +414,13 @@ impl Survey {
                 break;
             } else if storage.free_bytes().is_none_or(|it| it >= lacking) {
                 disk::remove_if_present(storage, file)?;
-                if create_if_room(storage, file, self.segment_bytes)? {
-                    return Ok(true);
+                match disk::create_blank(storage, file, self.segment_bytes) {
+                    Err(error) if disk::is_full(&error) => {}
+                    result => return Ok(result?),
                 }
             }
         }
-        Ok(false)
+        Err(io::Error::from(io::ErrorKind::StorageFull).into())
     }
 
     /// Removes the last file, if it comes after this segment's and holds no frame.
@@ -617,35 +618,22 @@ impl Survey {
         Ok(kept.into_iter().map(|(_, file)| file).collect())
     }
 
-    /// Makes the file after the last segment, with the frames of that, unless the disk refuses.
+    /// Makes the file after the last segment, with the frames of that.
     fn make_mirror(
         &self,
         storage: &mut impl Storage,
         end: Position,
         last: &[u8],
-    ) -> Result<Option<u64>, Fatal> {
+    ) -> Result<u64, Fatal> {
         let Self { identity, segment_bytes, marks, .. } = *self;
         let segment = end.segment + 1;
-        if !identity.is_keyed(end.segment) || !create_if_room(storage, segment, segment_bytes)? {
-            return Ok(None);
-        }
+        disk::create_blank(storage, segment, segment_bytes)?;
         // The label comes last, so that a part of the frames never passes for all.
         let frames = &last[LABEL_BYTES as usize..end.offset as usize];
         write_durably(storage, segment, LABEL_BYTES, frames)?;
         let label = Label { identity, segment, segment_bytes, marks };
         write_durably(storage, segment, 0, &label.encode_for_spare(frames.is_empty()))?;
-        Ok(Some(segment))
-    }
-}
-
-/// False, and no file, if the disk is full.
-fn create_if_room(storage: &mut impl Storage, file: u64, len: u32) -> Result<bool, Fatal> {
-    match storage.create(file, len.into()) {
-        Err(error) if disk::is_full(&error) => {
-            disk::remove_if_present(storage, file)?;
-            Ok(false)
-        }
-        result => Ok(result.map(|()| true)?),
+        Ok(segment)
     }
 }
 

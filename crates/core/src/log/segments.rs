@@ -9,6 +9,7 @@ use std::{
 use super::{
     disk::Work,
     format::{Identity, Label, Marks, Position},
+    retry::FULL_DISK_RETRY,
 };
 use crate::Time;
 
@@ -18,7 +19,6 @@ const SPARES_MIN: u64 = 2;
 pub const SPARES_MAX: u64 = 4;
 /// Others may fill or free the disk at any time, so a host that is awake asks this often.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
-const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 
 /// The labelled files: released ones, those in use, and spares.
 #[derive(Debug, Default)]
@@ -107,12 +107,23 @@ impl Segments {
 
     /// How many bytes there are beyond this place, in its files and in those that it could create.
     pub fn room_after(&self, place: Position) -> u64 {
-        let segment_bytes = u64::from(self.segment_bytes);
-        let files = self.files.len() as u64 + u64::from(self.marked.is_some());
-        let allowed = self.quota.map_or(u64::MAX, |quota| quota.saturating_sub(files));
-        let more = allowed.min(self.free_bytes.unwrap_or(u64::MAX) / segment_bytes);
-        let segments = (self.first + files + more).saturating_sub(place.segment);
-        segments.saturating_mul(segment_bytes).saturating_sub(place.offset.into())
+        let allowed = self.quota.map_or(u64::MAX, |quota| quota.saturating_sub(self.file_count()));
+        let more = allowed.min(self.free_bytes.unwrap_or(u64::MAX) / u64::from(self.segment_bytes));
+        self.room_with(more, place)
+    }
+
+    /// The same, in the files that it has.
+    pub fn room_in_files_after(&self, place: Position) -> u64 {
+        self.room_with(0, place)
+    }
+
+    fn room_with(&self, more_files: u64, place: Position) -> u64 {
+        let segments = (self.first + self.file_count() + more_files).saturating_sub(place.segment);
+        segments.saturating_mul(self.segment_bytes.into()).saturating_sub(place.offset.into())
+    }
+
+    fn file_count(&self) -> u64 {
+        self.files.len() as u64 + u64::from(self.marked.is_some())
     }
 
     /// Asks the disk how much room it has, if the last answer is old.

@@ -172,7 +172,6 @@ impl Cleaner {
             self.clean(groups, turn);
             self.plan_save(groups, turn);
         }
-        turn.disk.log.set_cleaning(self.is_busy());
     }
 
     /// Begins a pass over what the readback has left behind, if the log cannot wait for its end.
@@ -260,7 +259,8 @@ impl Cleaner {
     fn trim(&mut self, saved_from: u64, groups: &mut [Group], turn: &mut Turn) -> bool {
         let disk = &turn.disk;
         let is_large = saved_bytes(groups, turn) > SLACK_SEGMENTS * disk.limits.frame_bytes as u64;
-        let has_room = !disk.needs_room() && has_room_to_save(groups, turn);
+        let has_room =
+            !disk.needs_room() && !disk.log.is_cramped(room_to_save(groups, turn) as usize);
         if self.rests_with.is_none() || !is_large || !has_room {
             return false;
         }
@@ -327,12 +327,9 @@ impl Cleaner {
 }
 
 /// The room that one pass may need before it frees any: for a segment of records, for all that it
-/// saves with their frames, and for the last entries that were let in. A short log has nothing to win back.
+/// saves with their frames, and for the last entries that were let in. A new log takes it at once, since
+/// others may fill the disk before the log has anything to clean.
 fn reserve(groups: &[Group], turn: &Turn) -> u64 {
-    let (oldest, newest) = turn.disk.log.segments().into_inner();
-    if newest - oldest < SLACK_SEGMENTS {
-        return 0;
-    }
     turn.disk.limits.frame_bytes as u64 * 3 / 2 + room_to_save(groups, turn)
 }
 
@@ -343,7 +340,7 @@ fn room_to_save(groups: &[Group], turn: &Turn) -> u64 {
 
 /// A save that wins nothing back must leave the reserve to the passes that do.
 fn has_room_to_save(groups: &[Group], turn: &Turn) -> bool {
-    !turn.disk.log.is_cramped(room_to_save(groups, turn) as usize)
+    !turn.disk.log.lacks_spares_for(room_to_save(groups, turn) as usize)
 }
 
 /// It must count all that a pass writes again, or each pass would leave enough to call for the next.

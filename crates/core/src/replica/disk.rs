@@ -158,7 +158,7 @@ impl Disk {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.log.backlog_bytes() > self.limits.backlog_bytes || self.log.is_cramped(0)
+        self.log.backlog_bytes() > self.limits.backlog_bytes || self.log.lacks_spares_for(0)
     }
 
     /// It is further behind than entries and copying alone could make it.

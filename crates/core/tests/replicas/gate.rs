@@ -401,7 +401,12 @@ fn a_pause_does_not_use_up_the_time_in_which_a_rival_can_be_outbid() {
 /// The old copy finds its majority, and is paused. Its successor opens before it can go on.
 #[test]
 fn an_old_copy_does_not_pass_the_gate_again_once_its_successor_has_led() {
-    let mut world = open_where_no_disk_is_restored();
+    (0..40).for_each(assert_old_copy_stops_once_its_successor_has_led);
+}
+
+fn assert_old_copy_stops_once_its_successor_has_led(seed: u64) {
+    let mut world = World::with_setting(seed, Placement::ring(4, 4), true);
+    world.pass(ms(500));
     world.force(5);
     world.haunt(0, 1);
     world.pass_until(ms(1000), |world| world.count("rivals_outbid") == 1).unwrap();
@@ -412,7 +417,11 @@ fn an_old_copy_does_not_pass_the_gate_again_once_its_successor_has_led() {
     world.now.0 -= 100_000;
     world.weather.cuts.extend([(0, 1), (1, 0)]);
     world.start_from(0, MemoryStorage::new());
-    world.reopen().unwrap();
+    // Each message goes to either copy, which can starve the successor. So after a second it gets all.
+    world.pass_until(ms(1000), |world| world.process(0).ward.is_open);
+    world.weather.passes_by = Some(old);
+    world.pass_until(ms(4000), |world| world.process(0).ward.is_open).unwrap();
+    world.weather.passes_by = None;
     world.kill(world.runs[0]);
     world.weather.cuts.clear();
     world.pass(ms(10_000));

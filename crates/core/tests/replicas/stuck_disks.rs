@@ -243,6 +243,25 @@ fn the_word_of_a_last_resort_does_not_spare_a_replacement_on_a_full_disk_from_be
     world.assert_waits(1, &["waits for host 3", "--old-machines-are-off"]);
 }
 
+/// Others fill the disks before the logs have left their first segment.
+#[test]
+fn a_new_log_has_its_reserve_and_goes_on_cleaning_on_a_disk_that_others_fill() {
+    for seed in 0..10 {
+        let mut world = open(seed, 4);
+        for Process { storage, .. } in world.processes.values_mut() {
+            storage.set_capacity(Some(storage.used_bytes()));
+        }
+        for lsn in 0..200 {
+            world.force_record(record("busy", lsn));
+            world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
+        }
+        world.pass(ms(5000));
+        for host in 1..4 {
+            assert_eq!(world.process(host).replicas.ledger(0), world.process(0).replicas.ledger(0));
+        }
+    }
+}
+
 /// The file system says that it has room, and refuses the next file all the same.
 fn assert_outlives_a_quota(restarts: bool) {
     for (seed, small_disks) in (0..30).flat_map(|seed| [(seed, 0..4), (seed, 3..4)]) {

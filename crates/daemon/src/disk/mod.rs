@@ -5,6 +5,7 @@
 mod files;
 pub(crate) mod name;
 mod ring;
+pub(crate) mod room;
 pub(crate) mod wreck;
 
 use std::{

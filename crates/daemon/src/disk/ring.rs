@@ -120,7 +120,8 @@ impl Ring {
         Some(force.reply(match answer.result() {
             errno @ ..0 => Err(io::Error::from_raw_os_error(-errno)),
             written if written as usize == pages.bytes().len() => Ok(()),
-            _ => Err(ErrorKind::WriteZero.into()),
+            // A write ends early if the disk fills meanwhile. If it was another cause, the retry shows it.
+            _ => Err(ErrorKind::StorageFull.into()),
         }))
     }
 }

@@ -134,18 +134,20 @@ fn a_mirror_that_cannot_show_the_end_mends_nothing() {
     }
 }
 
-/// The spare came later, so the mirror has none of them.
+/// As format 7 left a segment whose spare came late: the mirror lacks its first frames.
 #[test]
-fn forces_without_a_mirror_are_not_taken_for_a_torn_tail() {
+fn a_mirror_that_lacks_the_last_forces_does_not_make_their_loss_a_torn_tail() {
     let mut rig = Rig::with(0, config());
-    rig.disk.set_capacity(Some(SEGMENT_BYTES.into()));
     rig.force(PAGE_BYTES as usize - 108);
     let last = rig.force(100);
-    rig.disk.set_capacity(None);
-    rig.now = rig.now + Duration::from_millis(200);
-    rig.settle();
+    clear_mirror(&mut rig.disk, last);
     rig.disk.lose_sector(last.segment, last.offset.into());
     assert_eq!(start(&mut rig.disk).unwrap(), None);
+}
+
+fn clear_mirror(disk: &mut MemoryStorage, of: Location) {
+    let zeros = vec![0; (SEGMENT_BYTES - LABEL_BYTES) as usize];
+    disk.write(of.segment + 1, LABEL_BYTES.into(), &zeros).unwrap();
 }
 
 /// No label names those frames yet, and no header after them vouches for them.
@@ -409,54 +411,153 @@ fn a_start_gives_the_frames_that_it_finds_a_mirror_if_they_have_none() {
     }
 }
 
-/// An earlier build has left it so, or others have filled the disk.
-#[test]
-fn a_log_takes_its_last_file_if_that_lets_it_release_another() {
-    let mut rig = Rig::with(0, config());
-    rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
-    let (first, second) = (rig.force(9000), rig.force(9000));
-    assert_eq!(rig.synced, first);
-    rig.release_below(second.segment);
-    rig.settle();
-    assert_eq!(rig.synced, second);
-}
-
+/// As format 7 left it, if the spare was made while the first force was under way.
 #[test]
 fn a_mirror_that_came_after_the_first_force_does_not_pass_for_that_of_an_empty_segment() {
     let mut rig = Rig::with(0, config());
-    rig.disk.set_capacity(Some(SEGMENT_BYTES.into()));
-    rig.settle();
-    rig.append(100);
-    rig.log.sync();
-    rig.turn();
-    // The spare is made while that force is under way, so its label names no frame.
-    rig.disk.set_capacity(None);
-    rig.now = rig.now + Duration::from_millis(200);
-    rig.turn();
-    rig.execute_latest();
-    rig.execute_oldest();
-    assert_eq!(rig.synced, rig.last_appended());
+    let only = rig.force(100);
+    clear_mirror(&mut rig.disk, only);
     rig.disk.remove(1).unwrap();
     assert_eq!(start(&mut rig.disk).unwrap(), None);
 }
 
-// Known issue: journal/bugs/cleaning-in-the-last-file.md
-#[test]
-#[should_panic(expected = "the log ends in a hole")]
-fn a_log_that_cleans_in_its_last_file_outlives_the_loss_of_that() {
-    let mut rig = Rig::with(0, config());
-    rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
-    rig.log.set_cleaning(true);
-    rig.force(9000);
-    rig.force(9000);
-    outlives_the_loss_of_its_last_file(rig);
+/// Gives the disk room, and lets the log notice.
+fn give_room(rig: &mut Rig) {
+    rig.disk.set_capacity(None);
+    rig.now = rig.now + Duration::from_millis(200);
+    rig.settle();
 }
 
-// Known issue: journal/bugs/cleaning-in-the-last-file.md
 #[test]
-#[should_panic(expected = "the log ends in a hole")]
-fn so_does_one_whose_disk_has_no_room_to_mend_it_whatever_it_gives_up() {
+fn a_force_waits_for_a_mirror_that_the_disk_has_refused() {
+    let mut rig = Rig::with(0, config());
+    rig.disk.set_capacity(Some(SEGMENT_BYTES.into()));
+    let first = rig.force(100);
+    assert!(rig.synced < first && rig.log.is_short_of_space());
+    give_room(&mut rig);
+    assert_eq!(rig.synced, first);
+    rig.disk.remove(1).unwrap();
+    assert!(start(&mut rig.disk).unwrap() == Some(rig.appended));
+}
+
+#[test]
+fn a_log_leaves_its_last_file_to_the_mirror_even_if_writing_there_would_free_another() {
+    let mut rig = Rig::with(0, config());
+    rig.disk.set_capacity(Some(2 * u64::from(SEGMENT_BYTES)));
+    let (first, second) = (rig.force(9000), rig.force(9000));
+    rig.release_below(second.segment);
+    rig.settle();
+    assert_eq!(rig.synced, first);
+    for file in rig.files() {
+        let mut disk = rig.disk.clone();
+        disk.remove(file).unwrap();
+        assert!(start(&mut disk).unwrap().expect("the log ends in a hole").contains_key(&first));
+    }
+    give_room(&mut rig);
+    assert_eq!(rig.synced, second);
+}
+
+fn assert_waits_for_room(disk: &mut MemoryStorage) {
+    for _ in 0..3 {
+        assert!(matches!(start(disk), Err(Fatal::Disk(error)) if is_full(&error)));
+    }
+    disk.set_capacity(None);
+}
+
+#[test]
+fn a_start_without_room_to_mend_fails_and_the_next_one_with_room_loses_nothing() {
+    for (seed, harm) in (0..24).flat_map(|seed| [(seed, HARMS[2]), (seed, HARMS[3])]) {
+        let mut rig = after_forces(seed);
+        harm(&mut rig.disk, rig.synced);
+        rig.disk.set_capacity(Some(0));
+        if seed % 2 == 0 {
+            rig.disk.hide_capacity();
+        }
+        assert_waits_for_room(&mut rig.disk);
+        assert!(start(&mut rig.disk).unwrap() == Some(rig.appended), "{seed}");
+    }
+}
+
+/// The mirror was lost, or format 7 had gone on in its last file.
+#[test]
+fn a_start_without_room_for_a_mirror_fails_and_the_next_one_with_room_makes_it_whole() {
     let mut rig = after_forces(2);
+    rig.disk.remove(rig.synced.segment + 1).unwrap();
     rig.disk.set_capacity(Some(0));
-    outlives_the_loss_of_its_last_file(rig);
+    assert_waits_for_room(&mut rig.disk);
+    rig.restart().unwrap();
+    rig.disk.remove(rig.synced.segment).unwrap();
+    assert!(start(&mut rig.disk).unwrap() == Some(rig.appended));
+}
+
+#[test]
+fn a_salvage_without_room_to_go_on_fails_and_keeps_the_log() {
+    let mut rig = Rig::with(0, config());
+    let (first, last) = (rig.force(PAGE_BYTES as usize - 108), rig.force(100));
+    rig.files().into_iter().skip(1).for_each(|file| rig.disk.remove(file).unwrap());
+    rig.disk.lose_sector(last.segment, last.offset.into());
+    rig.disk.set_capacity(Some(0));
+    assert_waits_for_room(&mut rig.disk);
+    let mut found = Vec::new();
+    SharedLog::recover(&config(), &mut rig.disk, Start::Salvage, |at, _| found.push(at)).unwrap();
+    assert_eq!(found, [first, Location { len: 0, ..last }]);
+}
+
+/// The disk fills and empties at random, also while segments are sealed, labelled and released.
+#[test]
+fn a_copy_on_write_disk_that_fills_stops_nothing_and_loses_nothing() {
+    for seed in 0..100 {
+        let rig = Rig::with(seed, config());
+        let rig = if seed % 3 == 0 { rig } else { rig.with_split_forces() };
+        let mut rig = if seed % 2 == 0 { rig.on_slow_disk() } else { rig };
+        rig.disk.copy_on_write();
+        for round in 0..20 {
+            rig.disk.set_capacity((round % 2 == 1).then_some(0));
+            for _ in 0..rig.rng.random_range(1..60) {
+                rig.now = rig.now + Duration::from_millis(30);
+                rig.random_step();
+            }
+            assert!(rig.stopped.is_none(), "{seed}: {:?}", rig.stopped);
+            if rig.rng.random_bool(0.2) {
+                if rig.rng.random_bool(0.5) {
+                    assert!(rig.disk.free_bytes().is_none() || rig.restart().is_err());
+                }
+                rig.disk.power_loss(seed + round);
+                rig.disk.set_capacity(None);
+                rig.restart().unwrap();
+            }
+        }
+        rig.log.sync();
+        give_room(&mut rig);
+        assert_eq!(rig.log.backlog_bytes(), 0);
+        assert!(rig.reads.is_empty() && !rig.log.is_short_of_space(), "{seed}");
+        rig.disk.power_loss(seed);
+        rig.restart().unwrap();
+    }
+}
+
+/// A driver that got it as a force could not tell a mirror from the first copy.
+#[test]
+fn a_refused_copy_of_a_force_comes_back_as_work_to_execute() {
+    let (mut log, out) = (after_forces(2).log, &mut Outbox::default());
+    let force = Force { file: 2, offset: 100, bytes: vec![7].into(), mirror: None };
+    log.handle_disk(Time(0), force.reply(Err(std::io::ErrorKind::StorageFull.into())), out);
+    log.flush(log.wake_at().unwrap(), out);
+    let Some(Output::Disk(retry)) = out.poll() else { panic!("it is not tried again") };
+    assert!(!retry.is_background() && retry.into_force().is_err());
+}
+
+#[test]
+fn a_force_that_a_copy_on_write_disk_refuses_shows_as_a_shortage_until_it_is_durable() {
+    let mut rig = after_forces(2);
+    rig.disk.copy_on_write();
+    rig.disk.set_capacity(Some(0));
+    let (before, refused) = (rig.synced, rig.force(100));
+    for _ in 0..5 {
+        assert!(rig.synced == before && rig.log.is_short_of_space());
+        rig.now = rig.log.wake_at().unwrap();
+        rig.settle();
+    }
+    give_room(&mut rig);
+    assert!(rig.synced == refused && !rig.log.is_short_of_space());
 }

@@ -168,7 +168,9 @@ impl Rig {
             }
         }
         let forces = self.requests.iter().filter(|request| !request.is_background()).count();
-        assert!(forces <= if self.is_slow { pace::FORCES_MAX } else { 1 });
+        // The copies of a split force are tried again as requests of their own.
+        let copies = if self.splits_forces && self.counter("log_disk_full") > 0 { 2 } else { 1 };
+        assert!(forces <= copies * if self.is_slow { pace::FORCES_MAX } else { 1 });
         assert!(self.log.wake_at().is_none_or(|at| at > self.now), "it would spin");
     }
 
@@ -183,11 +185,6 @@ impl Rig {
         let request = self.requests.pop().unwrap();
         self.log.handle_disk(self.now, request.execute(&mut self.disk), &mut self.out);
         self.turn();
-    }
-
-    pub fn execute_oldest(&mut self) {
-        self.requests.rotate_left(1);
-        self.execute_latest();
     }
 
     fn execute_one(&mut self) {
