@@ -24,5 +24,9 @@ It was 2199023256880, on 096c7a36 with the change. A host stayed closed to the e
 A pass over live records and the entries that followed used up all the files before the floor had moved, and the log then had a backlog that it could not write.
 A debugger showed that the pass was an ordinary one and no trim. So this seems to be an older fault, onto which the change only moved the seed. It is not mended, and has no test.
 
+## What is mended
+The second gap is closed: a trim goes on until the next save fits too. [Taking the reserve at the first start](cleaning-in-the-last-file.md) had moved `the_last_save_does_not_leave_an_idle_log_too_long` onto it, with 67 segments.
+The first gap is still open.
+
 ## Tests
 `nor_does_a_save_that_shared_its_fsync_with_the_last_write` is expected to fail. Its log rests with up to 70 segments. It had 69 with the first gap closed, and 59 with both.

@@ -58,6 +58,8 @@ pub struct Cleaner {
     rests_with: Option<u64>,
     /// The last save was followed by a trim, so the next is not.
     has_trimmed: bool,
+    /// While a trim lasts, the segment in which the save before it began.
+    trims_below: Option<u64>,
     pass: Option<Pass>,
     sweep: Sweep,
     /// None on a host without guardians. It is in no other's majority, and could not mend damage, so
@@ -147,6 +149,7 @@ impl Cleaner {
             next_save: None,
             rests_with: None,
             has_trimmed: false,
+            trims_below: None,
             pass: None,
             sweep: Sweep::default(),
             restart_segments,
@@ -269,7 +272,22 @@ impl Cleaner {
         let two_strides = horizon(&mut self.sweep, groups, turn).map(|it| it + (it - oldest));
         let horizon = two_strides.map(|it| it.min(limit)).filter(|&it| it > oldest);
         self.pass = horizon.map(|horizon| Pass::begin(horizon, groups, turn));
+        self.trims_below = horizon.and(Some(saved_from));
         self.pass.is_some()
+    }
+
+    /// A trim that met live records has won back too little. It goes on until the next save fits too.
+    fn continue_trim(&mut self, groups: &[Group], turn: &Turn) -> Option<u64> {
+        let (disk, saved_from) = (&turn.disk, self.trims_below.take()?);
+        let (oldest, newest) = disk.log.segments().into_inner();
+        let segment_bytes = disk.limits.frame_bytes as u64;
+        let save_segments = saved_bytes(groups, turn).div_ceil(segment_bytes);
+        let allowed = 2 * live_bytes(groups, turn) / segment_bytes + SLACK_SEGMENTS;
+        let excess = (newest - oldest + save_segments).saturating_sub(allowed);
+        let horizon = (oldest + excess).min(saved_from).min(disk.first_hole.unwrap_or(u64::MAX));
+        let horizon = Some(horizon).filter(|&it| it > oldest && !disk.needs_room());
+        self.trims_below = horizon.and(Some(saved_from));
+        horizon
     }
 
     fn clean(&mut self, groups: &mut [Group], turn: &mut Turn) {
@@ -278,7 +296,9 @@ impl Cleaner {
         }
         // A record that no index has yet would pass for garbage.
         if self.pass.is_none() && (!turn.disk.log.is_reading_back() || planted!("cleans-unread")) {
-            self.pass = horizon(&mut self.sweep, groups, turn)
+            self.pass = self
+                .continue_trim(groups, turn)
+                .or_else(|| horizon(&mut self.sweep, groups, turn))
                 .map(|horizon| Pass::begin(horizon, groups, turn));
         }
         if self.wake_at(turn.disk).is_none_or(|due| due > turn.now) {
