@@ -437,7 +437,9 @@ impl SharedLog {
         let held_max = (SPARES_MAX - 1) * segment_bytes - segment_bytes / 2;
         let needed = (self.reserve_bytes + bytes as u64).min(held_max) + self.mirror_bytes();
         self.is_cramped(bytes)
-            || self.reserve_bytes > 0 && self.segments.room_in_files_after(self.open.end()) < needed
+            || self.reserve_bytes > 0
+                && !planted!("no-reserve")
+                && self.segments.room_in_files_after(self.open.end()) < needed
     }
 
     /// Whether more than so many bytes of the reserve are used.
