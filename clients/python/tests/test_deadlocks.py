@@ -11,6 +11,7 @@ from helpers import once_async
 import amalgam
 from amalgam import AsyncHost, AsyncTransaction, TxnId
 from amalgam._link import Link
+from amalgam._runtime import this_process
 from amalgam._wire import deadlock_pb2 as deadlock
 from amalgam._wire import local_pb2 as local
 from amalgam.server import Call, Locks
@@ -85,6 +86,11 @@ class Mirror:
         self.queues: dict[int, dict[int, deadlock.Claim]] = {}
         self.claims_ever: dict[int, deadlock.Claim] = {}
         self.stands = False
+        self.process = this_process()
+
+    @property
+    def loop(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
 
     def send(self, message: deadlock.ToDetector) -> None:
         self.stands = message.checked.stands

@@ -5,7 +5,7 @@ import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, NoReturn, ParamSpec, TypeVar
 
 from ._bodies import complete_async
 from ._callbacks import awaited, finished
@@ -21,6 +21,7 @@ from ._errors import (
 )
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, within_limit
+from ._runtime import ensure_own, running_loop
 from ._token import Response, Token, receipt_of, with_token
 from ._wire import local_pb2 as local
 
@@ -85,6 +86,9 @@ class AsyncCaller:
         self._has_changed = False
         #: What its commit, reply or vote has to turn into.
         self._abort: Aborted | None = None
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
 
     async def call(self, host: int, service: str, request: bytes | str) -> bytes:
         """Calls a server, which thereby joins the transaction. Calls may run in parallel.
@@ -226,7 +230,17 @@ class AsyncCaller:
                 raise abort_from_wire(result.aborted)
         raise Vetoed("a server's answer was empty")
 
+    def _ensure_at_home(self) -> None:
+        """Only the event loop that has its connection would ever hear the answer."""
+        ensure_own(self._link.process)
+        if running_loop() is not self._link.loop:
+            raise Refused(
+                "this transaction belongs to another event loop: "
+                "await it there, or call from a thread with `amalgam.Caller`"
+            )
+
     def _ensure_open(self) -> None:
+        self._ensure_at_home()
         if self._is_over:
             raise Refused(f"the time for work in {self.id} is over")
         if self._abort:

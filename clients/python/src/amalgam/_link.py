@@ -4,21 +4,22 @@ A link never reconnects. Whoever still holds one that has closed reaches nobody,
 work of an old connection out of a new one.
 """
 
+import _thread
 import asyncio
 import itertools
 import logging
 import os
 import random
 import socket
-import threading
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from typing import Any, Self, cast
 
 from google.protobuf.message import Message
 
 from ._errors import Disconnected, Error, Refused
+from ._runtime import running_loop, this_process
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
 
@@ -37,7 +38,7 @@ _FIELDS = {
 
 #: The sockets of all links. The lock keeps a fork from falling between making one and noting it.
 _sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
-_sockets_lock = threading.RLock()
+_sockets_lock = _thread.RLock()  # The one kind that gevent does not patch.
 
 
 def _new_socket() -> socket.socket:
@@ -91,14 +92,15 @@ class Link(asyncio.Protocol):
     """Sends without waiting, and matches answers to questions."""
 
     welcome: local.Welcome
+    _socket: socket.socket
 
     def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
+        self.loop, self.process = running_loop(), this_process()
         self._incoming = bytearray()
         self._outgoing: list[bytes] = []
         self._tags = itertools.count(1)
         # Welcome has no tag, and is filed under 0.
-        self._questions: dict[int, asyncio.Future[Any]] = {0: self._loop.create_future()}
+        self._questions: dict[int, asyncio.Future[Any]] = {0: self.loop.create_future()}
         #: Takes the notices that answer no question.
         self.on_notice: Callable[[Any], None] = lambda _: None
         #: The name that it has asked to serve under.
@@ -106,7 +108,7 @@ class Link(asyncio.Protocol):
         #: Whether its server has kept committed changes in memory only, or was about to.
         self.has_voted_volatile = False
         #: Why it closed.
-        self.closed: asyncio.Future[Exception] = self._loop.create_future()
+        self.closed: asyncio.Future[Exception] = self.loop.create_future()
 
     @classmethod
     async def open(cls, path: str) -> Self:
@@ -114,10 +116,10 @@ class Link(asyncio.Protocol):
         welcomed = link._questions[0]
         try:
             with ExitStack() as unless_connected:
-                own = unless_connected.enter_context(_new_socket())
-                await link._loop.sock_connect(own, path)
+                own = link._socket = unless_connected.enter_context(_new_socket())
+                await link.loop.sock_connect(own, path)
                 unless_connected.pop_all()
-            await link._loop.create_unix_connection(lambda: link, sock=own)
+            await link.loop.create_unix_connection(lambda: link, sock=own)
         except OSError as error:
             raise Disconnected(f"{path}: {error}") from None
         try:
@@ -141,7 +143,7 @@ class Link(asyncio.Protocol):
             raise Refused(f"a request has at most {_FRAME_BYTES_MAX} bytes")
         self.has_voted_volatile |= _is_volatile_vote(request)
         if not self._outgoing:
-            self._loop.call_soon(self._flush)
+            self.loop.call_soon(self._flush)
         self._outgoing += (len(frame).to_bytes(4, "little"), frame)
 
     def ask(self, request: Any) -> asyncio.Future[Any]:
@@ -155,7 +157,7 @@ class Link(asyncio.Protocol):
 
     def expect(self) -> tuple[int, asyncio.Future[Any]]:
         """A new tag, and the future of its answer."""
-        tag, asked = next(self._tags), self._loop.create_future()
+        tag, asked = next(self._tags), self.loop.create_future()
         if self.closed.done():
             asked.set_result(Disconnected(str(self.closed.result())))
         else:
@@ -173,8 +175,11 @@ class Link(asyncio.Protocol):
 
     def close_soon(self) -> None:
         """For any thread, and for the garbage collector."""
-        with suppress(RuntimeError):  # Its loop has closed.
-            self._loop.call_soon_threadsafe(self.close)
+        if self.process is this_process():
+            try:
+                self.loop.call_soon_threadsafe(self.close)
+            except RuntimeError:  # Its loop has closed.
+                self._socket.close()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

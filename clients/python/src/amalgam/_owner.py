@@ -12,6 +12,7 @@ from ._caller import before_commit
 from ._errors import Disconnected, OutcomeUnknown, Refused, abort_from_wire, is_transient
 from ._id import TxnId, id_to_wire
 from ._link import Link, Path, answer, pauses, socket_path
+from ._runtime import running_loop
 from ._transaction import AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
@@ -52,10 +53,24 @@ class Retries:
         return next(self._pauses)
 
 
-class AsyncHost:
-    """This machine's host, for asyncio. It belongs to the event loop that first uses it.
+class _Connection:
+    """A host's link on one event loop."""
 
-    Its one connection carries any number of transactions, and is made whenever it is missing.
+    def __init__(self) -> None:
+        self.link: Link | None = None
+        self.connecting = asyncio.Lock()
+
+    def __del__(self) -> None:
+        """The event loop holds the link, and would keep it for ever."""
+        if self.link:
+            self.link.close_soon()
+
+
+class AsyncHost:
+    """This machine's host, for asyncio.
+
+    It has one connection for each event loop that uses it. That carries any number of
+    transactions, and is made whenever it is missing.
     `socket` defaults to $AMALGAM_SOCKET. `timeout` is the deadline of each try, and `patience` is
     how long to keep trying, or to wait for an outcome. Both are in seconds.
     """
@@ -63,16 +78,14 @@ class AsyncHost:
     def __init__(
         self, socket: Path | None = None, *, timeout: float = 10.0, patience: float = 30.0
     ) -> None:
-        self._current: Link | None = None
-        self._connecting = asyncio.Lock()
+        self._connections: dict[asyncio.AbstractEventLoop, _Connection] = {}
         self.socket = socket_path(socket)
         self.timeout = timeout
         self.patience = patience
 
-    def __del__(self) -> None:
-        """The event loop holds the connection, and would keep it for ever."""
-        if link := getattr(self, "_current", None):
-            link.close_soon()
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy for another process has the settings, and makes connections of its own."""
+        return {**vars(self), "_connections": {}}
 
     # In a simulated fleet at its limit, under an earlier form of the rule, `can_yield` took p99
     # from 1,052 to 112 ms. It is off because an owner that does not retry would lose work that only
@@ -129,6 +142,7 @@ class AsyncHost:
         True if it committed, false if it aborted or changed nothing. Raises `OutcomeUnknown` if
         patience runs out, or the outcome is forgotten.
         """
+        running_loop()
         with suppress(TimeoutError, Refused):
             async with asyncio.timeout(self.patience):
                 for pause in pauses():
@@ -145,9 +159,9 @@ class AsyncHost:
         raise OutcomeUnknown(txn)
 
     async def close(self) -> None:
-        """Drops the connection, which aborts what has not asked to commit."""
-        if self._current:
-            self._current.close()
+        """Drops this event loop's connection, which aborts what has not asked to commit."""
+        if link := self._connection().link:
+            link.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -156,10 +170,20 @@ class AsyncHost:
         await self.close()
 
     async def _link(self) -> Link:
-        async with self._connecting:
-            if self._current is None or self._current.closed.done():
-                self._current = await Link.open(self.socket)
-            return self._current
+        connection = self._connection()
+        async with connection.connecting:
+            if connection.link is None or connection.link.closed.done():
+                connection.link = await Link.open(self.socket)
+            return connection.link
+
+    def _connection(self) -> _Connection:
+        loop = running_loop()
+        if loop not in self._connections:
+            for other in list(self._connections):
+                if other.is_closed():
+                    self._connections.pop(other, None)
+            self._connections[loop] = _Connection()
+        return self._connections[loop]
 
     def _begin(self, age: int | None, can_yield: bool) -> local.Begin:
         return local.Begin(timeout_ms=round(self.timeout * 1000), age=age, can_yield=can_yield)

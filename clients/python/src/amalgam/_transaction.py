@@ -21,6 +21,7 @@ from ._errors import (
 )
 from ._id import id_from_wire, id_to_wire
 from ._link import Link, answer
+from ._runtime import running_loop
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
 
@@ -115,6 +116,7 @@ class AsyncTransaction(AsyncCaller):
 
     async def _give_up(self, request: local.Commit | local.Checkpoint | local.HandOver) -> Any:
         """Makes the owner's last request. It raises a sure abort, and `None` is no answer."""
+        self._ensure_at_home()
         async with before_commit(self._deadline):
             await self._settle()
         if self._ending:
@@ -150,7 +152,7 @@ class AsyncTransaction(AsyncCaller):
 
 
 def deadline_after(timeout: float) -> float:
-    return asyncio.get_running_loop().time() + timeout + _GRACE_S
+    return running_loop().time() + timeout + _GRACE_S
 
 
 async def ask_to_own(link: Link, request: object) -> Any:

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
 from ._innermost import misplacement, misplacement_of_sender
+from ._runtime import running_loop
 from ._token import RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
 
@@ -53,19 +54,14 @@ class Join:
         self._serving: asyncio.Task[Any] | None = None
 
     async def __call__(self, scope: _Message, receive: _Receive, send: _Send) -> None:
-        if self._serving is None and (why := misplacement(type(self), scope.get("app"), self._app)):
-            # A server takes a mere exception to mean that the application has no start-up.
-            if scope["type"] == "lifespan":
-                await receive()
-                await send({"type": "lifespan.startup.failed", "message": why})
-            raise RuntimeError(why)
-        if self._serving is None:
-            self._serving = asyncio.create_task(_keep_open(self._door))
+        if self._serving is None or self._serving.done():
+            await self._start(scope, receive, send)
         if scope["type"] == "lifespan":
             try:
                 return await self._app(scope, receive, send)
             finally:
-                self._serving.cancel()
+                if self._serving:
+                    self._serving.cancel()
                 self._serving = None
         name = TOKEN_HEADER.encode()
         token = dict(scope["headers"]).get(name) if scope["type"] == "http" else None
@@ -74,6 +70,18 @@ class Join:
         scope["headers"] = [header for header in scope["headers"] if header[0] != name]
         body = Held(self._stream_bytes_max)
         await _Visit(self._app, scope, receive, send, token, body).run(self._door)
+
+    async def _start(self, scope: _Message, receive: _Receive, send: _Send) -> None:
+        try:
+            if why := misplacement(type(self), scope.get("app"), self._app):
+                raise RuntimeError(why)
+            self._serving = running_loop().create_task(_keep_open(self._door))
+        except RuntimeError as error:
+            # A server takes a mere exception to mean that the application has no start-up.
+            if scope["type"] == "lifespan":
+                await receive()
+                await send({"type": "lifespan.startup.failed", "message": str(error)})
+            raise
 
 
 class _Visit:

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 from typing import Any, Generic, NoReturn, TypeVar
 
 from .._callbacks import awaited
-from .._errors import Disconnected, Rejected
+from .._errors import Disconnected, Refused, Rejected
 from .._link import Link, Path
+from .._runtime import running_loop
 from ._call import Call
 from ._locks import Locks
 from ._serve import attach, keep_connected
@@ -19,6 +20,7 @@ T = TypeVar("T")
 
 #: How long a request waits for a server that is starting or recovering.
 _OPENING_PATIENCE_S = 1.0
+_NO_CONNECTION = "this server has no connection to its daemon"
 
 
 class Door(Generic[T]):
@@ -34,18 +36,39 @@ class Door(Generic[T]):
         run: Callable[[Any, Call, Callable[[T], Awaitable[None]]], Awaitable[None]],
     ) -> None:
         self._socket, self._open_session, self._run = socket, open_session, run
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._is_open = asyncio.Event()
+        self._is_served = False
+        self._why_shut = _NO_CONNECTION
 
     async def serve(self) -> NoReturn:
         """Keeps the door open, like `amalgam.server.serve`. The middleware runs this itself."""
+        self._move_to_this_loop()
+        is_open = self._is_open
 
         async def open_session(link: Link) -> Session:
-            self._session = await self._open_session(link)
-            self._is_open.set()
-            link.closed.add_done_callback(lambda _: self._is_open.clear())
+            try:
+                self._session = await self._open_session(link)
+            except Refused as refusal:
+                self._why_shut = f"{refusal}. A server with a name runs in one worker process"
+                raise
+            self._why_shut = _NO_CONNECTION
+            is_open.set()
+            link.closed.add_done_callback(lambda _: is_open.clear())
             return self._session
 
-        await keep_connected(self._socket, open_session)
+        self._is_served = True
+        try:
+            await keep_connected(self._socket, open_session)
+        finally:
+            self._is_served = False
+
+    def _move_to_this_loop(self) -> None:
+        """A test client may start a new event loop for each test, or for each request."""
+        if (loop := running_loop()) is not self._loop:
+            if self._is_served and self._loop and not self._loop.is_closed():
+                raise RuntimeError("this door is served by another event loop: make one for each")
+            self._loop, self._is_open = loop, asyncio.Event()
 
     async def enter(self, token: str, work: Callable[[T], Awaitable[None]]) -> None:
         """Redeems a token, and runs `work` as a handler: what that raises goes to the daemon.
@@ -56,11 +79,12 @@ class Door(Generic[T]):
         await self._enter(token, lambda _, given: awaited("work", work(given)))
 
     async def _enter(self, token: str, work: Callable[[Call, T], Awaitable[None]]) -> None:
+        self._move_to_this_loop()
         try:
             async with asyncio.timeout(_OPENING_PATIENCE_S):
                 await self._is_open.wait()
         except TimeoutError:
-            raise Disconnected("this server has no connection to its daemon") from None
+            raise Disconnected(self._why_shut) from None
         session = self._session
 
         async def handle(call: Call) -> bytes:
