@@ -1,4 +1,4 @@
-# A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch
+# Backups of a much smaller fleet can revive an ended epoch
 
 New. Open.
 Found by the independent check of [another fix](restored-host-revives-an-ended-epoch.md).
@@ -15,10 +15,13 @@ four hosts makes those four the whole fleet.
 
 ## The fix
 A ward whose [hypervisor shows a generation](hypervisor-generation-was-ignored.md) now stops, and takes the census. For the rest no fix exists. The ward and the two hold the same bits as a majority that is cut off from the fleet while nothing else happens, and promise 2 demands that those go on. The restored hosts hold the same bits as the small fleet after a
-power loss. Each pair differs only in what happened to hosts that are out of reach, so no rule can treat them differently. Stop the members that a reopening leaves out before any machine is reverted, and start restored hosts only in reach of the fleet.
+power loss. Each pair differs only in what happened to hosts that are out of reach, so no rule can treat them differently. Start restored hosts only in reach of the fleet.
+
+The first half is closed by taking its premise away. `reopen` now [takes the operator's word that the members which it leaves out are off, and shuts them out](../going-on-without-hosts.md). A machine that was off has no marker, so it takes the census.
+The second half takes three restored disks, which is beyond [the bound](../../docs/fault-model.md#the-bound-on-bad-disks).
 
 ## Tests
-`a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out` and `backups_from_before_the_fleet_grew_revive_nothing` are expected to fail.
+`backups_from_before_the_fleet_grew_revive_nothing` is expected to fail. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes, and also shows what a false word costs.
 `a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote` passes. So does
 `backups_from_between_a_reopening_and_its_first_entry_revive_nothing`, which was a third way.
 

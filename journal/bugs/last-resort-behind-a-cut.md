@@ -1,6 +1,6 @@
-# The last resort goes ahead beside a majority that neither the operator nor the survivor reaches
+# The last resort went ahead beside a majority that neither the operator nor the survivor reached
 
-New. Open.
+New. Fixed.
 
 Found by its fixer, by reading.
 
@@ -12,10 +12,10 @@ The same holds if the cut heals only after [the last roll call](last-resort-took
 The survivor hears exactly what it would hear if the three were dead.
 
 ## The fix
-None exists for a full cut. Whatever refused here would also refuse when the three are gone for good, which is what the command is for. The plan names the silent hosts, and the operator must know that they are gone.
-
-Some partial cuts could be told from death, and are not. Hosts outside the group are not asked what they reach. A member passes on its leader's word, but not which other voters it reaches or whether they lack records.
-A survivor that is the ward and still leads goes by its own polls, and a copy that has no seat does not ask at all.
+We first held that none exists, since whatever refuses here also refuses when the three are gone for good. That is true of the survivor, but the command needed only one host to answer, and asked for no word about the rest.
+Now it [needs most of the fleet, takes the operator's word that the silent machines are off, and shuts them out first](../going-on-without-hosts.md). An operator on the small side of a cut can give up no log.
+One on the large side loses commits only by naming machines as off that run.
 
 ## Tests
-`a_survivor_that_is_cut_off_with_the_operator_refuses_the_last_resort` is expected to fail.
+`an_operator_who_is_cut_off_with_a_minority_gives_up_no_log_whatever_they_say` and `a_majority_that_works_behind_a_cut_is_not_given_up_without_the_word_that_it_is_off` play the cut on real processes.
+They replace an expected failure that asked the survivor alone to tell a cut from death.

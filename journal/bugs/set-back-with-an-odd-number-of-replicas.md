@@ -5,7 +5,7 @@ Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a fleet with three replicas or one, a machine that is reverted to a snapshot with its memory can lose a confirmed commit, if its hypervisor shows no generation and it reaches only the replica that missed that commit.
-The default of four is safe, and [so are five and more](set-back-with-five-replicas.md), but a fleet of three hosts has only three.
+The default of four is safe, and [so are five and more](set-back-with-five-replicas.md), but a fleet of three hosts has only three. `init` used to choose that silently. It now refuses fewer than four, names the risk, and offers a fourth small machine or `--replicas`.
 
 ## The cause
 Two majorities of three may share only the reverted machine. So it and the laggard force a second entry for one place, and neither [checksums](set-back-machine-overwrites-commits.md) nor pledges meet anybody who knows better.
@@ -23,6 +23,7 @@ The winning branch has no sign of where that was, so it would have to keep every
 The only other way is not to count a returning guardian until it has one more entry. That was not built: it would save no commit, and would hold up decisions whenever that entry cannot be written, as behind a handover.
 
 ## Tests
+`init_makes_fewer_than_four_replicas_only_when_it_is_asked_to` and `no_removal_leaves_a_log_with_three_replicas` show that no fleet gets there by default.
 `a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `also_if_the_entry_that_marks_its_return_never_reaches_it` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.
 
 ## An independent check

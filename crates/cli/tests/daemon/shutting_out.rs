@@ -115,3 +115,16 @@ fn a_member_that_was_left_out_stops_when_it_returns_and_rejoins_only_by_replace(
         assert_eq!([0, 2, 3].map(|host| cluster.balance(host)), [2, 1, 1]);
     }
 }
+
+#[test]
+fn half_of_the_fleet_goes_on_without_loss_once_the_rest_is_replaced() {
+    const LOST: [HostId; 4] = [2, 3, 6, 7];
+    let cluster = Fixture::plain(8);
+    cluster.deposit(2, &LOST);
+    fleet(cluster.directory(), "show --wait");
+    let dead = cluster.apply(Fault::Kill, &LOST).unwrap();
+    readmit(&cluster, &LOST, false);
+    cluster.heal(dead).unwrap();
+    fleet(cluster.directory(), "show --wait");
+    assert_eq!(LOST.map(|host| cluster.balance(host)), [1; 4]);
+}
