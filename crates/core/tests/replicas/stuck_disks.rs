@@ -251,6 +251,7 @@ fn a_new_log_has_its_reserve_and_goes_on_cleaning_on_a_disk_that_others_fill() {
         for Process { storage, .. } in world.processes.values_mut() {
             storage.set_capacity(Some(storage.used_bytes()));
         }
+        (0..8).for_each(|lsn| world.force_record(record("idle", lsn)));
         for lsn in 0..200 {
             world.force_record(record("busy", lsn));
             world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
