@@ -10,6 +10,7 @@ use amalgam_wire::{
 
 use crate::{
     Config, Outbox, Recipient, SessionId, Time,
+    comparison::Comparison,
     contention::MarkTable,
     fencing::{Fences, Trust},
     peers::Peers,
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub replicas: Replicas,
     pub servers: Servers,
     pub peers: Peers,
+    pub comparison: Comparison,
     pub trust: Trust,
     pub fences: Fences,
     pub strain: Strain,
@@ -37,9 +39,11 @@ pub(crate) struct Context {
 impl Context {
     /// Sends to any host, this one included.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
+        let message = message.into();
         if to == self.config.host {
-            self.loopback.push_back(message.into());
+            self.loopback.push_back(message);
         } else {
+            self.comparison.introduce(to, &message, &self.replicas, &mut self.out);
             self.out.send(to, message);
         }
     }

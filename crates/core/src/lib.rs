@@ -7,6 +7,7 @@ extern crate amalgam_planted;
 
 mod admission;
 mod bucket;
+mod comparison;
 mod config;
 mod contention;
 mod context;

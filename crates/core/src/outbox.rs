@@ -119,6 +119,7 @@ impl Outbox {
             Message::Vouch(_) | Message::Vouched(_) => "messages_vouchers",
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
             Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
+            Message::Watermarks(_) => "messages_watermarks",
             Message::Replica(_) => "messages_replicas",
             Message::Deadlock(_) => "messages_detectors",
             Message::Asked(_) | Message::Answered(_) => "messages_inspections",

@@ -8,7 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_core::{Fatal, Host, Intake, Output, SessionId, log::Storage};
+use amalgam_core::{
+    Fatal, Host, Intake, Output, SessionId,
+    log::{FORMAT, Storage, format_of},
+};
 use amalgam_wire::fleet::State;
 use anyhow::{Context, Result};
 use mio::{Events, event::Event};
@@ -30,10 +33,13 @@ use crate::{
     steward::{Parts, Steward},
     stop::Stop,
     supervisor::Supervisor,
+    upgrade,
 };
 
 /// A dial is soon given up and made again, so that a link is back soon after a cut has healed.
 const DIAL_TIME_MIN: Duration = Duration::from_millis(250);
+/// While a daemon waits for an upgrade, all hosts dial each other at once, and no work is held up.
+const DIAL_TIME_UPGRADING: Duration = Duration::from_secs(1);
 /// A disk that hangs delays a stop by no more than this.
 const REST_TIME_MAX: Duration = Duration::from_secs(2);
 const FILES_EXPECTED: u64 = 4096;
@@ -72,14 +78,22 @@ fn serve<S: Storage + Clone + Send + 'static>(
         tracing::warn!("{REMOVED}");
         return Ok(());
     }
-    let turn = Turn::new()?;
-    let stop = Stop::listen(&turn.poller)?;
+    let mut turn = Turn::new()?;
+    let mut stop = Stop::listen(&turn.poller)?;
     let log = config.log.display();
     let mut files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
     privacy::enforce(&config)?;
     let lock = disk::lock(&config.log)?;
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
+
+    if let Some(format) = format_of(&mut files)?.filter(|&format| format < FORMAT) {
+        config.ensure_log_is_usable().with_context(|| format!("cannot start from {log}"))?;
+        let links = Links::listen(&config, DIAL_TIME_UPGRADING, Box::new(()), &turn.poller)?;
+        if !upgrade::wait_for_fleet(&config, format, links, &mut turn, &mut stop)? {
+            return Ok(());
+        }
+    }
 
     let (storage, bare) = open(files);
     let mut daemon = Daemon::start(config, storage, bare, tap, files_max, turn, stop)?;

@@ -57,6 +57,16 @@ impl HostConfig {
         })
     }
 
+    /// Fails if a start would refuse the log. Damage is left to the start, which may mend it.
+    pub(crate) fn ensure_log_is_usable(&self) -> Result<()> {
+        let (core, storage) = (self.core()?, &mut ReadOnly::new(&self.log));
+        disk::name::check(&self.log, storage, core.cluster)?;
+        match Replicas::examine(&core, storage) {
+            Ok(_) | Err(Fatal::Damaged(_)) => Ok(()),
+            Err(fatal) => Err(fatal.into()),
+        }
+    }
+
     /// Shows each frame in order, up to the end or to damage, which it returns.
     pub fn read_log(&self, visit: impl FnMut(Location, Bytes)) -> Result<Option<String>> {
         let storage = &mut ReadOnly::new(&self.log);

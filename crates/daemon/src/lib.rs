@@ -28,6 +28,7 @@ mod stop;
 mod stream;
 mod supervisor;
 mod telemetry;
+mod upgrade;
 
 pub use config::{Cluster, HostConfig, Member, Settings};
 pub use disk::Files;

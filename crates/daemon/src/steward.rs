@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, fs, io, sync::Arc, time::Duration};
 use amalgam_core::{Host, Input, Intake, Time};
 use amalgam_wire::{
     HostId,
-    fleet::{Action, Answer, Decrees, Order, Renew, Replica, State},
+    fleet::{Action, Answer, Decrees, Order, Readiness, Renew, Replica, State},
     local::Status,
 };
 use anyhow::{Error, Result, ensure};
@@ -116,6 +116,11 @@ impl Steward {
                         }
                     }
                 }
+                Mail::Readiness(peer, Readiness { is_question: true, .. }) => {
+                    let has_opened = parts.host.has_opened();
+                    parts.links.gossip(peer, Readiness { is_question: false, has_opened });
+                }
+                Mail::Readiness(..) => {}
                 Mail::Order(id, order) if parts.links.may_give_orders(id) => {
                     let answer = self.answer(order, parts);
                     parts.links.answer(id, &answer);
@@ -177,6 +182,8 @@ impl Steward {
             kept_bytes: Some(wreck::bytes(&self.config.log)),
             unproven_peers,
             settings: self.settings.clone(),
+            upgrade_awaits: Vec::new(),
+            logs_with_losses: host.logs_with_losses().into_iter().collect(),
             open: status.open,
             standing: status.standing,
             transactions: status.transactions,
@@ -191,7 +198,8 @@ impl Steward {
     fn act(&mut self, action: Option<Action>, parts: &mut Parts) -> Result<Option<String>> {
         let (host, now) = (&mut *parts.host, parts.turn.now);
         match action {
-            None | Some(Action::ListLinks(_)) => {}
+            None | Some(Action::ListLinks(_) | Action::Excuse(_)) => {}
+            Some(Action::AcceptLosses(_)) => _ = host.accept_losses(now),
             Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,
             Some(Action::MoveGuardian(it)) => {
                 host.move_guardian(now, it.group, it.from, Some(it.to)).map_err(Error::msg)?;

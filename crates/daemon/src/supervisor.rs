@@ -13,13 +13,15 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn tell(&mut self, standing: Standing) {
         if self.told.as_ref() != Some(&standing) {
-            let status = standing.to_string();
-            if let Err(error) =
-                sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(&status)])
-            {
-                tracing::warn!(%error, "cannot notify the service manager");
-            }
+            say(&standing.to_string());
             self.told = Some(standing);
         }
+    }
+}
+
+/// The daemon listens, and has this status.
+pub fn say(status: &str) {
+    if let Err(error) = sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(status)]) {
+        tracing::warn!(%error, "cannot notify the service manager");
     }
 }

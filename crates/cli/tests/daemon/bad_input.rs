@@ -12,7 +12,6 @@ use std::{
 
 use amalgam_daemon::{Cluster, Probe, SocketPath};
 use amalgam_lab::faults::Fault;
-use amalgam_wire::PEER_VERSION;
 use amalgam_wire::local::{Commit, Hello, Notice};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
@@ -142,9 +141,7 @@ fn a_wrong_config_is_refused_with_its_line() {
     }
 }
 
-fn protocol(version: u32) -> String {
-    format!("amalgam/{version}")
-}
+const PROTOCOL: &str = "amalgam";
 
 fn knock(cluster: &Fixture, identity: Option<&Fixture>, protocol: &str) -> std::io::Result<()> {
     greeting(cluster, identity.map(|of| of.layout().host(0)), protocol).map(drop)
@@ -152,7 +149,7 @@ fn knock(cluster: &Fixture, identity: Option<&Fixture>, protocol: &str) -> std::
 
 /// Whether host 1 greets the holder of host 0's certificate in this directory as one who is shut out.
 pub fn is_turned_away(cluster: &Fixture, directory: &Path) -> bool {
-    greeting(cluster, Some(directory.into()), &protocol(PEER_VERSION)).unwrap() == [0; 16]
+    greeting(cluster, Some(directory.into()), PROTOCOL).unwrap() == [0; 16]
 }
 
 /// Dials host 1, trusting it, and waits for its greeting.
@@ -193,13 +190,10 @@ fn dial(cluster: &Fixture) -> TcpStream {
 #[test]
 fn a_peer_needs_this_clusters_certificate_and_this_version() {
     let (cluster, other) = (Fixture::plain(2), Fixture::plain(1));
-    knock(&cluster, Some(&cluster), &protocol(PEER_VERSION)).unwrap();
-    assert_says(knock(&cluster, None, &protocol(PEER_VERSION)).unwrap_err(), "CertificateRequired");
-    assert_says(knock(&cluster, Some(&other), &protocol(PEER_VERSION)).unwrap_err(), "fatal alert");
-    assert_says(
-        knock(&cluster, Some(&cluster), &protocol(PEER_VERSION - 1)).unwrap_err(),
-        "NoApplicationProtocol",
-    );
+    knock(&cluster, Some(&cluster), PROTOCOL).unwrap();
+    assert_says(knock(&cluster, None, PROTOCOL).unwrap_err(), "CertificateRequired");
+    assert_says(knock(&cluster, Some(&other), PROTOCOL).unwrap_err(), "fatal alert");
+    assert_says(knock(&cluster, Some(&cluster), "amalgam/7").unwrap_err(), "NoApplicationProtocol");
 
     let (mut babbler, mut mute) = (dial(&cluster), dial(&cluster));
     babbler.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();

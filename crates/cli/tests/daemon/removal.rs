@@ -205,7 +205,7 @@ fn forge_roster_of(
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(file("host.key"))?)?;
-    config.alpn_protocols = (1..20).map(|version| format!("amalgam/{version}").into()).collect();
+    config.alpn_protocols = vec![b"amalgam".into()];
     let tls = ClientConnection::new(Arc::new(config), format!("host-{to}.amalgam").try_into()?)?;
     let address = Cluster::load(&cluster.layout().cluster_file())?.hosts[to as usize].address;
     let mut line = StreamOwned::new(tls, TcpStream::connect(address)?);
@@ -214,6 +214,7 @@ fn forge_roster_of(
     let roster = Roster { group, epoch: 9, founded: 9, members, incarnations, ..Roster::default() };
     let forged = GroupMessage { epoch: Some(9), body: Some(roster.into()), ..Default::default() };
     let mut greeting_and_more = bytes::BytesMut::from(&[1; 16][..]);
+    greeting_and_more.extend([amalgam_wire::PEER_VERSION.to_le_bytes(); 3].as_flattened());
     Message::from(forged).write(&mut greeting_and_more)?;
     line.write_all(&greeting_and_more)?;
     line.flush()?;

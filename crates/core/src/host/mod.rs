@@ -1,5 +1,6 @@
 //! One host: its parts, and the turn in which they run. [`route`] passes each input to its part.
 
+mod opening;
 mod planted;
 mod route;
 mod status;
@@ -18,6 +19,7 @@ use self::view::View;
 use crate::{
     Config, Fatal, Outbox, SessionId, State, Time,
     admission::Admission,
+    comparison::Comparison,
     contention::Contention,
     context::Context,
     deadlock::Detector,
@@ -47,6 +49,8 @@ pub struct Host {
     inspector: Inspector,
     /// Those that have said hello.
     sessions: FxHashSet<SessionId>,
+    /// It leads its group in this term, and has kept that from its transactions while it must not serve.
+    withheld_term: Option<u64>,
     was_short_of_space: bool,
 }
 
@@ -83,6 +87,7 @@ impl Host {
             detector: Detector::new(&config, seed),
             inspector: Inspector::new(now, seed),
             sessions: FxHashSet::default(),
+            withheld_term: None,
             was_short_of_space: false,
             cx: Context {
                 now,
@@ -90,6 +95,7 @@ impl Host {
                 replicas: Replicas::recover(&config, storage, now, seed)?,
                 servers: Servers::default(),
                 peers: Peers::new(&config),
+                comparison: Comparison::new(config.host),
                 trust: Default::default(),
                 fences: Default::default(),
                 strain: Default::default(),
@@ -102,12 +108,23 @@ impl Host {
 
     /// Takes what the machine knows of earlier runs: see [`Replicas::recall`].
     pub fn recall(&mut self, marker: Option<&Marker>, is_replacement: bool) -> Result<(), Fatal> {
+        if marker.is_some() {
+            self.cx.comparison.note_marker();
+        }
         self.cx.replicas.recall(self.cx.now, marker, is_replacement, &mut self.cx.out)
     }
 
     /// Takes the operator's word: see [`Replicas::assure`].
     pub fn assure(&mut self, now: Time, word: Assurance) -> usize {
+        if word.no_disk_was_restored {
+            self.cx.comparison.note_vouched_for();
+        }
         self.cx.replicas.assure(now, word, &mut self.cx.out)
+    }
+
+    /// The operator accepts the losses for which this host refuses to serve. False if there are none.
+    pub fn accept_losses(&mut self, now: Time) -> bool {
+        self.cx.comparison.accept_losses(now, &mut self.cx.replicas, &mut self.cx.out)
     }
 
     /// Refuses the session's oldest request to begin, if it has one that has waited long.
@@ -172,6 +189,7 @@ impl Host {
         self.cx.replicas.expect_answers_in(self.cx.peers.answer_time());
         // What one part flushes can give another more to flush.
         loop {
+            self.compare();
             let Self {
                 cx, txns, restart, custodian, admission, contention, streams, detector, ..
             } = self;
@@ -256,6 +274,7 @@ impl Host {
             self.cx.servers.wake_at(),
             self.cx.peers.wake_at(),
             self.cx.trust.wake_at(),
+            self.cx.comparison.wake_at(),
         ];
         times.into_iter().flatten().min()
     }

@@ -54,12 +54,14 @@ impl Host {
                 if cx.peers.heard(now, from, &message) {
                     cx.replicas.handle_peer_back(now, from, &mut cx.out);
                 }
+                cx.comparison.note_message(from, &message);
                 self.detector.note_link(from, true);
                 self.handle_message(from, message);
             }
             Input::LinkLost(peer) if is_peer(peer) => {
                 self.detector.note_link(peer, false);
                 cx.peers.link_lost(now, peer);
+                cx.comparison.handle_link_lost(peer);
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);
                 self.inspector.handle_link_lost(cx, peer);
@@ -249,6 +251,10 @@ impl Host {
 
             Message::Ping(Ping { sent_us }) => cx.send(from, Pong { sent_us }),
             Message::Pong(pong) => admission.handle_pong(cx.now, from, pong),
+            Message::Watermarks(marks) => {
+                cx.comparison.handle_watermarks(from, marks, &cx.config, &mut cx.replicas);
+                self.heed_comparison();
+            }
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),
             // The daemon spreads the map and paces its links itself.
             Message::Fleet(_) | Message::Receipt(_) => {}
@@ -293,14 +299,8 @@ impl Host {
     fn handle_event(&mut self, event: Event) {
         let Self { cx, txns, restart, custodian, streams, .. } = self;
         match event {
-            Event::Opened(term) => {
-                if !txns.table().has_opened() {
-                    restart.begin(cx, term);
-                }
-                custodian.handle_opened(term);
-                txns.handle_opened(cx, term);
-            }
-            Event::Deposed => txns.handle_deposed(cx),
+            Event::Opened(term) => self.handle_opened(term),
+            Event::Deposed => self.handle_deposed(),
             Event::Forced(ticket) => {
                 restart.handle_forced(cx, ticket);
                 txns.handle_forced(cx, ticket);

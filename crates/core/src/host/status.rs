@@ -46,6 +46,16 @@ impl Host {
         self.cx.replicas.own_ledger().held().iter().map(|redo| redo.host).collect()
     }
 
+    /// It refuses to serve, since the logs of these hosts lack commits.
+    pub fn logs_with_losses(&self) -> BTreeSet<HostId> {
+        self.cx.comparison.logs_with_losses()
+    }
+
+    /// Whether it has been open in this run.
+    pub fn has_opened(&self) -> bool {
+        self.txns.table().has_opened()
+    }
+
     /// What it still holds for the sake of some transaction or request. Nothing, once at rest.
     pub fn leftovers(&self) -> Vec<String> {
         let ledger = self.cx.replicas.ledger(self.cx.config.host);

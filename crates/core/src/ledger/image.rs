@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringTreemap;
 
-use super::{Decisions, Held, Ledger, Open, Stream};
+use super::{Decisions, Held, Ledger, Open, Stream, Watermarks};
 
 /// A bitmap takes 28 bytes before its first member, and a host that flaps has many short terms.
 const LISTED_MAX: u64 = 16;
@@ -50,6 +50,7 @@ impl Ledger {
             ceiling: Some(self.ceiling),
             trusted: trusted.collect(),
             held: self.held.iter().cloned().collect(),
+            watermarks: self.watermarks.encode(),
         };
         image.encode_to_vec().into()
     }
@@ -82,6 +83,7 @@ impl Ledger {
             open: open.collect(),
             trusted: image.trusted.iter().map(|trust| (trust.birth, trust.term())).collect(),
             held,
+            watermarks: image.watermarks.map(Watermarks::decode).unwrap_or_default(),
             decisions: Decisions {
                 committed: committed.collect::<Option<_>>()?,
                 milestones: image.milestones,

@@ -8,6 +8,7 @@
 mod decisions;
 mod held;
 mod image;
+mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,7 +17,11 @@ use amalgam_wire::{
     record::{Data, Decided, Record, Tail, Trust},
 };
 
-pub use self::{decisions::Decisions, held::Held};
+pub use self::{
+    decisions::Decisions,
+    held::Held,
+    watermarks::{Seen, Watermarks},
+};
 
 /// One server's records.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -58,12 +63,15 @@ pub struct Ledger {
     ceiling: u64,
     trusted: BTreeMap<HostId, u64>,
     held: Held,
+    watermarks: Watermarks,
 }
 
 impl Ledger {
     /// Applies a committed entry, also one without records.
     pub fn apply<'a>(&mut self, term: u64, records: impl IntoIterator<Item = &'a Record>) {
         self.term = term;
+        let mut records = records.into_iter().peekable();
+        let is_batch = records.peek().is_some();
         for record in records {
             match record {
                 Record::Data(data) => self.append(data),
@@ -88,7 +96,14 @@ impl Ledger {
                 Record::Trust(withdrawal) => drop(self.trusted.remove(&withdrawal.birth)),
                 Record::Released(released) => self.held.release(released.host, released.position),
                 Record::Pledge(_) => {}
+                Record::Run(run) => self.watermarks.begin_run(run),
+                Record::Seen(mark) => self.watermarks.see(*mark),
+                Record::Loss(loss) => self.watermarks.note_loss(*loss),
+                Record::LossesAccepted(_) => self.watermarks.accept_losses(),
             }
+        }
+        if is_batch {
+            self.watermarks.count_batch();
         }
     }
 
@@ -187,6 +202,16 @@ impl Ledger {
     /// The committed redo of other hosts.
     pub fn held(&self) -> &Held {
         &self.held
+    }
+
+    /// How far this log has come, and what it has seen of others.
+    pub fn watermarks(&self) -> &Watermarks {
+        &self.watermarks
+    }
+
+    /// For a log that goes into a new cluster, whose operator has accepted whatever it lacks.
+    pub fn forget_watermarks(&mut self) {
+        self.watermarks = Watermarks::default();
     }
 
     fn append(&mut self, data: &Data) {

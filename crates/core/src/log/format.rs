@@ -4,13 +4,15 @@ use bytes::{Buf, BufMut};
 use crc32c::crc32c;
 use siphasher::sip::SipHasher13;
 
-use super::Location;
+use super::{Location, Storage, disk::read_what_is_left};
 use crate::{Config, Fatal};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
-/// Version 6 had no mirrors, version 5 no frames that say where the replicas' logs end, version 4 plain headers and short
+/// The format that this build writes.
+///
+/// Version 7 had no watermarks, version 6 no mirrors, version 5 no frames that say where the replicas' logs end, version 4 plain headers and short
 /// labels, version 3 no plain bitmaps in its ledgers, version 2 no restart points, and version 1 no padding.
-const VERSION: u32 = 7;
+pub const FORMAT: u32 = 8;
 const LAST_PLAIN_VERSION: u32 = 4;
 /// A label's size, which is also where a segment's first frame starts.
 pub const LABEL_BYTES: u32 = 88;
@@ -128,7 +130,7 @@ impl Label {
         let Self { identity, segment, segment_bytes, marks } = self;
         let mut bytes = Vec::new();
         bytes.put_u64_le(MAGIC);
-        bytes.put_u32_le(if identity.is_keyed(segment) { VERSION } else { LAST_PLAIN_VERSION });
+        bytes.put_u32_le(if identity.is_keyed(segment) { FORMAT } else { LAST_PLAIN_VERSION });
         bytes.put_u32_le(segment_bytes);
         bytes.put_u64_le(segment);
         for mark in [marks.floor, marks.restart_point] {
@@ -159,14 +161,10 @@ impl Label {
 
     /// `None` if this is no label at all.
     pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Fatal> {
-        let (short, rest) = bytes.split_at(SHORT_LABEL_BYTES as usize);
-        let Some(mut fields) = if_intact(short) else { return Ok(None) };
-        if fields.get_u64_le() != MAGIC {
-            return Ok(None);
-        }
-        let version = fields.get_u32_le();
-        if !(1..=VERSION).contains(&version) {
-            let why = format!("its log has format {version}, and this build reads up to {VERSION}");
+        let Some((version, mut fields)) = version_and_fields(bytes) else { return Ok(None) };
+        let rest = &bytes[SHORT_LABEL_BYTES as usize..];
+        if !(1..=FORMAT).contains(&version) {
+            let why = format!("its log has format {version}, and this build reads up to {FORMAT}");
             return Err(Fatal::Unusable(why));
         }
         let segment_bytes = fields.get_u32_le();
@@ -192,6 +190,23 @@ impl Label {
             && is_inside(marks.durable);
         Ok(sensible.then_some(Self { identity, segment, segment_bytes, marks }))
     }
+}
+
+/// The latest format that any label on this disk names, if there is a label. It changes nothing.
+pub fn format_of(storage: &mut impl Storage) -> Result<Option<u32>, Fatal> {
+    let mut latest = None;
+    for (file, _) in storage.list()?.into_iter().filter(|&(_, len)| len >= LABEL_BYTES.into()) {
+        let mut bytes = [0; LABEL_BYTES as usize];
+        read_what_is_left(storage, file, &mut bytes)?;
+        latest = latest.max(version_and_fields(&bytes).map(|(version, _)| version));
+    }
+    Ok(latest)
+}
+
+/// Of the part of a label that all versions share.
+fn version_and_fields(label: &[u8; LABEL_BYTES as usize]) -> Option<(u32, &[u8])> {
+    let mut fields = if_intact(&label[..SHORT_LABEL_BYTES as usize])?;
+    (fields.get_u64_le() == MAGIC).then(|| (fields.get_u32_le(), fields))
 }
 
 /// The bytes before a closing checksum, if that is right.

@@ -31,6 +31,7 @@ use bytes::Bytes;
 
 pub use self::{
     disk::{DiskReply, DiskRequest, Force, Storage, is_full},
+    format::{FORMAT, format_of},
     memory::MemoryStorage,
     recovery::{ERASE_MARKER, Naming, Start, naming},
 };

@@ -270,7 +270,10 @@ impl Cleaner {
         let oldest = *disk.log.segments().start();
         let limit = saved_from.min(disk.first_hole.unwrap_or(u64::MAX));
         let two_strides = horizon(&mut self.sweep, groups, turn).map(|it| it + (it - oldest));
-        let horizon = two_strides.map(|it| it.min(limit)).filter(|&it| it > oldest);
+        // Those strides may meet mostly live records. If there are few in all, it is cheap to go past them.
+        let is_small = live_bytes(groups, turn) <= 4 * saved_bytes(groups, turn);
+        let horizon = two_strides.map(|it| if is_small { limit } else { it.min(limit) });
+        let horizon = horizon.filter(|&it| it > oldest);
         self.pass = horizon.map(|horizon| Pass::begin(horizon, groups, turn));
         self.trims_below = horizon.and(Some(saved_from));
         self.pass.is_some()

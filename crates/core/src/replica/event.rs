@@ -41,6 +41,15 @@ pub enum Standing {
     Campaigning,
     /// It leads, as far as it knows, but a majority has stopped answering.
     NoMajority,
+    /// It leads, but has yet to rule out that its log lacks something that another host has seen.
+    Comparing,
+    /// It leads, but is one of these two hosts, and waits for an operator.
+    Inconsistent {
+        /// Its log lacks a committed batch.
+        host: HostId,
+        /// It has seen that batch.
+        witness: HostId,
+    },
 }
 
 impl std::fmt::Display for Standing {
@@ -52,6 +61,15 @@ impl std::fmt::Display for Standing {
             Self::Backfilling => "fetching its servers' records from its disk or its guardians",
             Self::Campaigning => "waiting for a majority of its replicas to elect it",
             Self::NoMajority => "waiting: a majority of its replicas does not answer",
+            Self::Comparing => "comparing its log with what other hosts have seen of it",
+            Self::Inconsistent { host, witness } => {
+                return write!(
+                    f,
+                    "refuses to serve: the log of host {host} lacks commits that host {witness} has \
+                     seen, as after a restore from copies of different times; see `amalgam fleet \
+                     accept-loss`"
+                );
+            }
         })
     }
 }

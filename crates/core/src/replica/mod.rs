@@ -105,6 +105,8 @@ pub struct Replicas {
     /// The last force and the last confirmation that the host has been told of.
     forced: Ticket,
     confirmed: Ticket,
+    /// Why the host does not serve even while it leads its group.
+    objection: Option<Standing>,
     /// What the driver keeps of a damaged log.
     pub(crate) kept_bytes: u64,
 }
@@ -163,6 +165,7 @@ impl Replicas {
             has_forerunner: false,
             forced: Ticket::default(),
             confirmed: Ticket::default(),
+            objection: None,
             kept_bytes: 0,
             unchecked: directory
                 .changed()

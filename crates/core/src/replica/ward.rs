@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{Lsn, record::Record};
+use amalgam_wire::{HostId, Lsn, record::Record};
 
 use super::{Event, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
-use crate::{Time, ledger::Ledger};
+use crate::{Outbox, Time, ledger::Ledger};
 
 pub(super) struct Read {
     token: u64,
@@ -21,6 +21,35 @@ impl Replicas {
     /// next force, or after a short while.
     pub fn write(&mut self, record: Record) {
         self.writer.write(record);
+    }
+
+    /// Appends this ahead of the next record, if there ever is one. Until then a later one about the
+    /// same host takes its place.
+    pub fn write_with_next(&mut self, about: HostId, record: Record) {
+        self.writer.write_with_next(about, record);
+    }
+
+    /// Drawn at random by this run.
+    pub fn run(&self) -> u64 {
+        self.writer.run()
+    }
+
+    /// The epoch in which the last resort founded this host's group anew, or 0.
+    pub fn last_resort_epoch(&self) -> u64 {
+        let roster = self.groups[OWN].roster();
+        if roster.survivors.is_empty() { roster.founded } else { 0 }
+    }
+
+    /// Has itself elected again in a term far beyond any that a lost end of its log can have had.
+    pub fn skip_terms(&mut self, now: Time, out: &mut Outbox) {
+        let turn = &mut self.shared.turn(now, out);
+        self.groups[OWN].skip_terms(turn);
+        self.writer.observe(&mut self.groups[OWN], turn);
+    }
+
+    /// From now on the host stands like this whenever it would otherwise be open.
+    pub fn set_objection(&mut self, objection: Option<Standing>) {
+        self.objection = objection;
     }
 
     /// Asks for all records so far to be on the disks of a majority.
@@ -127,14 +156,18 @@ impl Replicas {
     /// Whether it has lost the lead of its group, or its majority, less than `patience` ago. Somebody may
     /// only have stalled, so work had better wait than fail.
     pub fn is_reopening(&self, now: Time, patience: Duration) -> bool {
-        self.writer.was_deposed_within(now, patience)
+        let is_brief = self.writer.was_deposed_within(now, patience)
             || self.standing() == Standing::NoMajority
-                && self.groups[OWN].has_heard_majority_within(patience)
+                && self.groups[OWN].has_heard_majority_within(patience);
+        is_brief && !matches!(self.objection, Some(Standing::Inconsistent { .. }))
     }
 
     /// Whether this host can commit.
     pub fn standing(&self) -> Standing {
-        self.groups[OWN].standing()
+        match (self.groups[OWN].standing(), &self.objection) {
+            (Standing::Open, Some(objection)) => objection.clone(),
+            (standing, _) => standing,
+        }
     }
 
     /// The same in plain words, with the reason if it has been at the gate for long.

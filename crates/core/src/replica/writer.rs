@@ -5,9 +5,13 @@
 //! an entry of its own term. By then the fate of every earlier entry is settled, so the last batch in
 //! the ledger says exactly which ones Raft dropped.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
+    HostId,
     record::{Data, Ended, Record, RecordFrame},
     replica::{Batch, BatchId},
 };
@@ -37,6 +41,8 @@ pub struct Writer {
     inherited: Option<BatchId>,
     lease: Lease,
 
+    /// Records that wait for another to take them along, each under the host that it is about.
+    riders: BTreeMap<HostId, Record>,
     gathered: Vec<RecordFrame>,
     gathered_bytes: usize,
     gathered_until: Option<Time>,
@@ -83,7 +89,19 @@ impl Writer {
     }
 
     pub fn write(&mut self, record: Record) {
+        while let Some((_, rider)) = self.riders.pop_first() {
+            self.gather(rider);
+        }
         self.has_written_news |= !is_part_of_a_commit(&record);
+        self.gather(record);
+        self.has_written += 1;
+    }
+
+    pub fn write_with_next(&mut self, about: HostId, record: Record) {
+        self.riders.insert(about, record);
+    }
+
+    fn gather(&mut self, record: Record) {
         let frame = RecordFrame { record: Some(record) };
         let bytes = frame.encoded_len();
         if self.gathered_bytes + bytes > self.batch_bytes_max {
@@ -91,7 +109,6 @@ impl Writer {
         }
         self.gathered.push(frame);
         self.gathered_bytes += bytes;
-        self.has_written += 1;
     }
 
     pub fn force(&mut self) -> Ticket {
@@ -143,6 +160,7 @@ impl Writer {
         let is_forced = std::mem::take(&mut self.has_forced);
         if is_forced || self.gathered_until.is_some_and(|until| until <= turn.now) {
             turn.out.count(if is_forced { "forces" } else { "forces_unasked" });
+            self.gather_late_riders();
             self.seal();
         }
         if self.open.is_some() {
@@ -222,6 +240,17 @@ impl Writer {
 
     fn last_sealed(&self) -> u64 {
         self.settled + self.sealed.len() as u64
+    }
+
+    /// A learner hears of a commit before the watermark that covers it. No batch is made for that.
+    fn gather_late_riders(&mut self) {
+        while let Some(rider) = self.riders.first_entry()
+            && !self.gathered.is_empty()
+            && self.gathered_bytes + rider.get().encoded_len() <= self.batch_bytes_max
+        {
+            let record = rider.remove();
+            self.gather(record);
+        }
     }
 
     fn seal(&mut self) {

@@ -3,6 +3,7 @@
 
 mod backfill;
 mod commit;
+mod comparison;
 mod contention;
 mod cut_links;
 mod handlers;

@@ -86,7 +86,7 @@ impl Links {
         self.due.push(id);
         let connection = self.connection(id);
         connection.stage = Stage::ShutOut;
-        connection.greet(Greeting { run: 0, losses: 0 })?;
+        connection.greet(Greeting::new(0, 0))?;
         connection.encrypt(&why)
     }
 

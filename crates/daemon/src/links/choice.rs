@@ -19,8 +19,9 @@ use amalgam_wire::{
 };
 
 use super::{
-    ConnectionId, Links, Mail,
+    ConnectionId, Links,
     connection::{Greeting, Stage, invalid},
+    versions::Versions,
 };
 use crate::poller::Turn;
 
@@ -52,7 +53,7 @@ impl Links {
                     None => return Ok(()),
                 },
                 Stage::Operator => match connection.take_frame()? {
-                    Some(order) => self.mail.push(Mail::Order(id, order)),
+                    Some(order) => self.on_order(id, order),
                     None => return Ok(()),
                 },
                 Stage::ShutOut => {
@@ -85,6 +86,13 @@ impl Links {
         turn: &mut Turn,
     ) -> io::Result<()> {
         let chooses = self.host < host;
+        if let Err(why) = Versions::OURS.agree_with(greeting.versions) {
+            if chooses {
+                // So that it can say why too.
+                self.greet(id, host)?;
+            }
+            return Err(invalid(why));
+        }
         if let Some((old, earlier)) = self.peers[host as usize].link {
             if chooses && greeting.run == earlier.run && greeting.losses <= earlier.losses {
                 self.connection(id).stage = Stage::Spare(host);
@@ -114,7 +122,7 @@ impl Links {
     }
 
     fn greet(&mut self, id: ConnectionId, host: HostId) -> io::Result<()> {
-        let greeting = Greeting { run: self.run, losses: self.peers[host as usize].losses };
+        let greeting = Greeting::new(self.run, self.peers[host as usize].losses);
         self.due.push(id);
         self.connection(id).greet(greeting)
     }

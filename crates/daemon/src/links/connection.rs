@@ -16,6 +16,7 @@ use socket2::Socket;
 use super::{
     UNSENT_BYTES_MAX,
     tls::{Identity, explain},
+    versions::Versions,
 };
 use crate::{
     poller::{Poller, Source, Turn},
@@ -47,13 +48,22 @@ impl Stage {
     }
 }
 
-/// The first 16 bytes each way: both numbers, little-endian. Frames follow.
+/// The first bytes each way: these five numbers, little-endian. Frames follow. No version may change this.
 #[derive(Clone, Copy, Debug)]
 pub struct Greeting {
     /// Drawn at random when the sender's daemon started.
     pub run: u64,
     /// How often the sender has lost the receiver in this run.
     pub losses: u64,
+    pub versions: Versions,
+}
+
+impl Greeting {
+    const BYTES: usize = 28;
+
+    pub fn new(run: u64, losses: u64) -> Self {
+        Self { run, losses, versions: Versions::OURS }
+    }
 }
 
 pub struct Connection {
@@ -137,8 +147,11 @@ impl Connection {
 
     pub fn take_greeting(&mut self) -> Option<Greeting> {
         let bytes = &mut self.received;
-        (bytes.len() >= 16)
-            .then(|| Greeting { run: bytes.get_u64_le(), losses: bytes.get_u64_le() })
+        (bytes.len() >= Greeting::BYTES).then(|| {
+            let [run, losses] = [(); 2].map(|()| bytes.get_u64_le());
+            let [lowest, highest, active] = [(); 3].map(|()| bytes.get_u32_le());
+            Greeting { run, losses, versions: Versions { lowest, highest, active } }
+        })
     }
 
     pub fn take_frame<T: Framed>(&mut self) -> io::Result<Option<T>> {
@@ -156,7 +169,14 @@ impl Connection {
     }
 
     pub fn greet(&mut self, greeting: Greeting) -> io::Result<()> {
-        self.encrypt(&[greeting.run.to_le_bytes(), greeting.losses.to_le_bytes()].concat())
+        let Greeting { run, losses, versions: Versions { lowest, highest, active } } = greeting;
+        self.encrypt(
+            &[
+                [run, losses].map(u64::to_le_bytes).as_flattened(),
+                [lowest, highest, active].map(u32::to_le_bytes).as_flattened(),
+            ]
+            .concat(),
+        )
     }
 
     pub fn encrypt(&mut self, plain: &[u8]) -> io::Result<()> {

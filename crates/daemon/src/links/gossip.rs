@@ -5,13 +5,13 @@ use std::{io, time::Duration};
 
 use amalgam_wire::{
     HostId,
-    fleet::{Answer, Decrees, Gossip, News, Order},
+    fleet::{Answer, Decrees, Gossip, News, Order, Readiness},
     frame::Framed,
     peer::Message,
 };
 use bytes::BytesMut;
 
-use super::{ConnectionId, Links, Timer};
+use super::{ConnectionId, Links, Timer, versions::Versions};
 use crate::poller::Turn;
 
 /// The operator tells all hosts at once. After this pause, gossip finds only those that it missed.
@@ -20,6 +20,7 @@ const ANNOUNCEMENT_PAUSE: Duration = Duration::from_millis(500);
 /// What has come for the daemon itself, and not for its core.
 pub enum Mail {
     Decrees(HostId, Decrees),
+    Readiness(HostId, Readiness),
     Order(ConnectionId, Order),
 }
 
@@ -40,6 +41,7 @@ impl Links {
             }
             Some(News::Held(held)) => self.gossip(host, self.cluster.beyond(&held)),
             Some(News::Decrees(decrees)) => self.mail.push(Mail::Decrees(host, decrees)),
+            Some(News::Readiness(it)) => self.mail.push(Mail::Readiness(host, it)),
             Some(News::Renewed(proof)) => return self.on_renewed(id, host, &proof),
             Some(News::Digest(_)) | None => {}
         }
@@ -68,9 +70,16 @@ impl Links {
         }
     }
 
-    pub(super) fn gossip(&mut self, host: HostId, news: impl Into<News>) {
+    pub fn gossip(&mut self, host: HostId, news: impl Into<News>) {
         self.peers[host as usize].queued.push(&message(news));
         self.addressed.push(host);
+    }
+
+    pub(super) fn on_order(&mut self, id: ConnectionId, order: Order) {
+        match Versions::OURS.admit(order.version()) {
+            Ok(()) => self.mail.push(Mail::Order(id, order)),
+            Err(why) => self.answer(id, &Answer { refusal: Some(why), ..Answer::default() }),
+        }
     }
 
     /// If that fails, the operator asks again.

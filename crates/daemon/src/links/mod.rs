@@ -21,6 +21,7 @@ mod reunion;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod versions;
 
 use std::{
     collections::BTreeSet,

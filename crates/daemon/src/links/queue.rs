@@ -3,7 +3,7 @@
 //! Hosts judge each other by how soon pings and the replicas' messages are answered. If those stood
 //! behind a flood of calls, a healthy host would count as down, or as cut off from its guardians, and
 //! bystanders would be aborted. So the other messages have a window, and these pass whatever waits for
-//! it.
+//! it. So do watermarks, which no message may overtake.
 //!
 //! The detectors' letters must not wait for a flood either, since a cycle takes several round trips to
 //! break. But a sweep's answer can be a flood itself. So they have a wider window, and go first when it
@@ -46,7 +46,9 @@ pub struct Queue {
 impl Queue {
     pub fn push(&mut self, message: &Message) {
         let kind = usize::from(!matches!(message, Message::Deadlock(_)));
-        if let Message::Ping(_) | Message::Pong(_) | Message::Replica(_) = message {
+        if let Message::Ping(_) | Message::Pong(_) | Message::Replica(_) | Message::Watermarks(_) =
+            message
+        {
             append(message, &mut self.ready);
         } else if self.in_flight_bytes < WINDOWS_BYTES[kind] {
             let bytes = append(message, &mut self.ready);

@@ -1,9 +1,8 @@
-//! Mutual TLS 1.3. A peer is the host that its certificate names, and the protocol's version is
-//! agreed within the handshake.
+//! Mutual TLS 1.3. A peer is the host that its certificate names.
 
 use std::{io, sync::Arc};
 
-use amalgam_wire::{HostId, PEER_VERSION, fleet::Renewed};
+use amalgam_wire::{HostId, fleet::Renewed};
 use anyhow::{Context, Result, ensure};
 use rcgen::{KeyPair, SigningKey};
 use rustls::{
@@ -23,6 +22,9 @@ use crate::{
     certificate::{self, Der, Facts, Holder},
     config::Authorities,
 };
+
+/// For every version from 8 on, which [greetings](super::versions) tell apart.
+const PROTOCOL: &[u8] = b"amalgam";
 
 /// Who is at the other end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -101,14 +103,14 @@ impl Credentials {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(Bounded(of_servers.build()?)))
             .with_client_auth_cert(chain.clone(), secret())?;
-        client.alpn_protocols = vec![protocol()];
+        client.alpn_protocols = vec![PROTOCOL.to_vec()];
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier(&authorities)?)
             .with_single_cert(chain.clone(), secret())?;
-        server.alpn_protocols = vec![protocol()];
+        server.alpn_protocols = vec![PROTOCOL.to_vec()];
         // Links last, and a peer that dials again has mostly restarted and lost its tickets.
         server.send_tls13_tickets = 0;
 
@@ -134,7 +136,7 @@ impl Credentials {
     /// Who is at the other end of a finished handshake. If the authorities are still those of its
     /// beginning, `is_fresh` saves verifying the certificate twice.
     pub fn identify(&self, tls: &Connection, is_fresh: bool) -> io::Result<Identity> {
-        if tls.alpn_protocol() != Some(&protocol()) {
+        if tls.alpn_protocol() != Some(PROTOCOL) {
             return Err(another_version());
         }
         match (tls.peer_certificates().unwrap_or_default(), &self.authorities[..]) {
@@ -193,12 +195,8 @@ fn challenge(tls: &Connection) -> io::Result<[u8; 32]> {
     tls.export_keying_material([0; 32], b"EXPORTER-amalgam-renewal", None).map_err(invalid)
 }
 
-fn protocol() -> Vec<u8> {
-    format!("amalgam/{PEER_VERSION}").into_bytes()
-}
-
 fn another_version() -> io::Error {
-    invalid(format!("it does not speak version {PEER_VERSION} of the protocol"))
+    invalid("it runs a version of Amalgam before 0.2.0, or another program")
 }
 
 /// In an operator's words, where the library's would not help.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId,
+    HostId, PEER_VERSION,
     fleet::{Answer, Order},
     frame::Framed,
 };
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(3);
+
+type Line = StreamOwned<ClientConnection, TcpStream>;
 
 pub struct Reply {
     pub answer: Answer,
@@ -58,25 +60,8 @@ pub fn ask(
     order: Order,
 ) -> Result<Reply> {
     let address = cluster.hosts[host as usize].address;
-    let socket =
-        TcpStream::connect_timeout(&address, PATIENCE).map_err(|it| plainly(it, address))?;
-    socket.set_nodelay(true)?;
-    socket.set_read_timeout(Some(PATIENCE))?;
-    socket.set_write_timeout(Some(PATIENCE))?;
-    let mut line = StreamOwned::new(credentials.dial(host)?, socket);
-    line.conn.complete_io(&mut line.sock).map_err(|it| plainly(it, address))?;
-    let leaf = line.conn.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
-    let facts = Facts::of(leaf).context("its certificate names no host")?;
-    let generation = credentials.issuer_of(leaf).unwrap_or(0);
-    if let Some(why) = cluster.objection(host, facts.serial) {
-        bail!("the daemon at {address} {why}");
-    }
-
-    let mut exchange =
-        |order| match exchange(&mut line, order).map_err(|it| plainly(it, address))? {
-            Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
-            answer => Ok(answer),
-        };
+    let (mut line, facts, generation) = connect(cluster, credentials, host)?;
+    let mut exchange = |order| granted(exchange(&mut line, order), address);
     let Order { epochs, is_mending, .. } = order;
     let plain = Order { held: cluster.held(), epochs, is_mending, ..Order::default() };
     let mut answer = exchange(plain.clone())?;
@@ -92,12 +77,50 @@ pub fn ask(
     Ok(Reply { answer, facts, generation })
 }
 
-fn exchange(
-    line: &mut StreamOwned<ClientConnection, TcpStream>,
+/// Gives the order, and leaves the host's map as it is.
+pub fn ask_at_once(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    host: HostId,
     order: Order,
-) -> io::Result<Answer> {
+) -> Result<Answer> {
+    let (mut line, ..) = connect(cluster, credentials, host)?;
+    granted(exchange(&mut line, order), cluster.hosts[host as usize].address)
+}
+
+/// With what a [`Reply`] says of the host's certificate.
+fn connect(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    host: HostId,
+) -> Result<(Line, Facts, u32)> {
+    let address = cluster.hosts[host as usize].address;
+    let socket =
+        TcpStream::connect_timeout(&address, PATIENCE).map_err(|it| plainly(it, address))?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(PATIENCE))?;
+    socket.set_write_timeout(Some(PATIENCE))?;
+    let mut line = StreamOwned::new(credentials.dial(host)?, socket);
+    line.conn.complete_io(&mut line.sock).map_err(|it| plainly(it, address))?;
+    let leaf = line.conn.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
+    let facts = Facts::of(leaf).context("its certificate names no host")?;
+    let generation = credentials.issuer_of(leaf).unwrap_or(0);
+    if let Some(why) = cluster.objection(host, facts.serial) {
+        bail!("the daemon at {address} {why}");
+    }
+    Ok((line, facts, generation))
+}
+
+fn granted(answer: io::Result<Answer>, address: std::net::SocketAddr) -> Result<Answer> {
+    match answer.map_err(|it| plainly(it, address))? {
+        Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
+        answer => Ok(answer),
+    }
+}
+
+fn exchange(line: &mut Line, order: Order) -> io::Result<Answer> {
     let (mut bytes, mut chunk) = (BytesMut::new(), [0; 16 << 10]);
-    order.write(&mut bytes).map_err(io::Error::other)?;
+    Order { version: Some(PEER_VERSION), ..order }.write(&mut bytes).map_err(io::Error::other)?;
     line.write_all(&bytes.split())?;
     loop {
         if let Some(answer) = Answer::read(&mut bytes).map_err(io::Error::other)? {

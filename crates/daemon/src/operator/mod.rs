@@ -11,6 +11,7 @@ mod configs;
 mod groups;
 mod hosts;
 mod line;
+mod losses;
 mod numbering;
 mod refounding;
 mod removal;
@@ -18,6 +19,7 @@ mod reopening;
 mod sealing;
 mod shutting_out;
 mod survey;
+mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

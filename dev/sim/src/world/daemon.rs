@@ -141,6 +141,13 @@ impl World {
         let spins = was_idle && wake_at.is_some_and(|at| at <= reading);
         daemon.idle_turns = if spins { daemon.idle_turns + 1 } else { 0 };
         require!(self.truth, daemon.idle_turns < IDLE_TURNS_MAX, Conduct, "host {host} spins");
+        let lacking = daemon.host.logs_with_losses();
+        require!(
+            self.truth,
+            lacking.is_empty(),
+            Conduct,
+            "host {host} misses commits of {lacking:?}"
+        );
         // A disk may reach its quota, and its host refuse calls and find room again, all within one turn.
         if was_short && self.machines[id].quota_bytes.is_some() {
             self.health.note_full_disk(host, now);

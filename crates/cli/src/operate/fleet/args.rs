@@ -147,6 +147,18 @@ pub(super) enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// Let hosts serve again which have found that a log lacks commits, as after a restore from copies of different times
+    AcceptLoss {
+        /// Do it. Otherwise this only says what would happen, and exits 1
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+    /// Say which hosts an upgrade waits for, or let it go ahead without some; exits 1 while it waits
+    Upgrade {
+        /// A host that stays down. The others then convert their logs, and the earlier version starts on none of them again. May be repeated
+        #[arg(long, value_name = "HOST")]
+        without: Vec<HostId>,
+    },
     /// Destroy a copy of a log that a host has set aside, and that may be the last of some commits
     Discard {
         /// The host whose log it is

@@ -1,7 +1,9 @@
 //! `amalgam fleet`: has the daemon crate's operator make a change, and says what came of it.
 
 mod args;
+mod losses;
 mod table;
+mod upgrade;
 
 use std::{process::ExitCode, time::Duration};
 
@@ -39,7 +41,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (layout, patience) = (Layout(args.dir), Duration::from_secs(args.timeout.into()));
     let mut fleet = Fleet::open(layout.clone(), patience, |news| eprintln!("{news}"))?;
     let shows = matches!(args.command, Command::Show { .. });
-    if !shows {
+    // Daemons that wait for an upgrade answer nothing else.
+    if !shows && !matches!(args.command, Command::Upgrade { .. }) {
         fleet.ensure_answers()?;
     }
     let result = execute(args.command, &mut fleet, &layout);
@@ -102,6 +105,8 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             fleet.discard(host, on)?;
             done(format!("Host {on} has discarded what it kept of the log of host {host}."))
         }
+        Command::AcceptLoss { accept_data_loss } => losses::accept(fleet, accept_data_loss)?,
+        Command::Upgrade { without } => upgrade::go_ahead(fleet, &without)?,
         Command::Add { address, failure_domain, edge, config } => {
             let failure_domain = failure_domain.unwrap_or_else(|| domain_of(&address, fleet));
             let site = Site { address: address.socket, failure_domain, edge };

@@ -132,6 +132,12 @@ impl Group {
         roster
     }
 
+    /// Steps down into a far later term, as the last resort does.
+    pub fn skip_terms(&mut self, turn: &mut Turn) {
+        self.node.stand_down(self.node.term() + LEAP);
+        self.settle(turn);
+    }
+
     /// Does nothing more, and stops the host once the next start would find all that this one knows.
     pub fn halt(&mut self, turn: &mut Turn) {
         if !std::mem::replace(&mut self.is_halted, true) {

@@ -203,6 +203,7 @@ impl<S: Storage> Rescue<S> {
         let (home, store) = replicas[place];
         let sources = Vec::from_iter(self.sources(store).into_iter().map(|(at, _)| at));
         let mut ledger = store.ledger.clone();
+        ledger.forget_watermarks();
         // A server can recover from a prefix of its log, but not from one with holes.
         self.first_gaps(store).iter().for_each(|(server, lsn)| ledger.abort_from(server, *lsn));
         let snapshot = Snapshot { ledger: ledger.encode(), trails: None, ..store.snapshot() };

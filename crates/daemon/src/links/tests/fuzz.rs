@@ -54,6 +54,7 @@ impl Rogue {
             if !std::mem::replace(&mut self.has_greeted, true) || rng.random_bool(spoiling / 4.0) {
                 let run: u64 = rng.random_range(0..2);
                 plain.extend([run, mutate::number(rng, 0)].into_iter().flat_map(u64::to_le_bytes));
+                plain.extend([amalgam_wire::PEER_VERSION.to_le_bytes(); 3].as_flattened());
             }
             for _ in 0..rng.random_range(0..3) {
                 Message::from(MayForget::default()).write(&mut plain).unwrap();

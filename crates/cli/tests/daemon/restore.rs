@@ -1,0 +1,54 @@
+//! A whole cluster is restored from copies of its hosts' directories.
+
+use std::{fs, time::Instant};
+
+use amalgam_lab::faults::Fault;
+use anyhow::ensure;
+
+use crate::{
+    fixture::*,
+    fleet::{fleet, refused},
+};
+
+#[test]
+fn copies_of_different_times_are_not_served_until_the_operator_accepts_the_loss() {
+    let (cluster, low, high) = (Fixture::plain(8), [0, 1, 2, 3], [4, 5, 6, 7]);
+    cluster.deposit(0, &[1, 6]);
+    fleet(cluster.directory(), "show --wait");
+    let early = cluster.snapshot(&low, Instant::now()).unwrap();
+    (0..10).for_each(|_| _ = cluster.deposit(0, &[1, 6]));
+    let down = high.map(|host| cluster.terminate(host).unwrap());
+    high.into_iter().for_each(|host| cluster.lose_marker(host).unwrap());
+    let restored = cluster.apply(Fault::Rollback(early), &low).unwrap();
+    down.into_iter().chain([restored]).for_each(|it| cluster.heal(it).unwrap());
+
+    let why = "the log of host 0 lacks commits that host 6 has seen";
+    for host in [0, 6] {
+        eventually(|| {
+            let log = fs::read_to_string(cluster.layout().host(host).join("daemon.out"))?;
+            ensure!(log.contains(why) && cluster.status(host)?.standing.contains(why), "{log}");
+            Ok(())
+        });
+    }
+    let (is_well, status) = amalgam(cluster.directory(), &["status", "--dir", "."]);
+    assert!(!is_well);
+    assert_says(status, why);
+    assert!(cluster.try_deposit(1, &[1, 6]).is_err());
+
+    refused(cluster.directory(), "accept-loss", "missing on host 0");
+    assert!(cluster.try_deposit(1, &[1, 6]).is_err());
+    fleet(cluster.directory(), "accept-loss --accept-data-loss");
+    cluster.during(Fault::Kill, &cluster.hosts(), || ());
+    cluster.deposit(0, &[1, 6]);
+    assert_eq!([1, 6].map(|host| cluster.balance(host)), [2, 12]);
+}
+
+#[test]
+fn copies_that_were_taken_while_all_daemons_were_stopped_are_served() {
+    let (cluster, all) = (Fixture::plain(8), Vec::from_iter(0..8));
+    cluster.deposit(0, &[1, 6]);
+    let copies = cluster.during(Fault::Kill, &all, || cluster.snapshot(&all, Instant::now()));
+    cluster.deposit(0, &[1, 6]);
+    cluster.during(Fault::Rollback(copies.unwrap()), &all, || ());
+    assert_eq!([1, 6].map(|host| cluster.balance(host)), [1, 1]);
+}

@@ -1,0 +1,94 @@
+//! Daemons start on logs whose labels name the previous format.
+
+use std::{collections::BTreeMap, fs, os::unix::fs::FileExt, path::PathBuf};
+
+use amalgam_lab::faults::{Applied, Fault};
+use amalgam_wire::HostId;
+use anyhow::ensure;
+
+use crate::{
+    fixture::*,
+    fleet::{fleet, refused},
+};
+
+fn files(cluster: &Fixture, host: HostId) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(cluster.layout().log(host)).unwrap().map(|it| it.unwrap().path());
+    let paths = paths.chain([cluster.marker(host).unwrap()]);
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Each host has one dollar, is down, and has a log of format 7.
+fn old_cluster() -> (Fixture, [Option<Applied>; 4]) {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[0, 1, 2, 3]);
+    fleet(cluster.directory(), "show --wait");
+    let down = [0, 1, 2, 3].map(|host| cluster.apply(Fault::Kill, &[host]).ok());
+    for (path, mut bytes) in (0..4).flat_map(|host| files(&cluster, host)) {
+        if bytes.starts_with(b"amalgam\n") {
+            bytes[8] = 7;
+            let checksum = crc32c::crc32c(&bytes[..32]);
+            bytes[32..36].copy_from_slice(&checksum.to_le_bytes());
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&bytes[..36], 0).unwrap();
+        }
+    }
+    (cluster, down)
+}
+
+fn start(cluster: &Fixture, down: &mut [Option<Applied>]) {
+    down.iter_mut().for_each(|it| cluster.heal(it.take().unwrap()).unwrap());
+}
+
+fn wait_until_it_misses(cluster: &Fixture, host: HostId, missing: &str) {
+    let words = format!(
+        "host {host}: it refuses: waiting to upgrade its log from format 7 to 8, until these hosts run this version too: {missing}."
+    );
+    eventually(|| {
+        let (_, said) = amalgam(cluster.directory(), &["fleet", "show", "--dir", "."]);
+        ensure!(said.contains(&words), "{said}");
+        Ok(())
+    });
+}
+
+#[test]
+fn no_log_is_converted_until_every_host_runs_the_new_version() {
+    let (cluster, mut down) = old_cluster();
+    let before = [0, 1, 2].map(|host| files(&cluster, host));
+    start(&cluster, &mut down[..3]);
+    (0..3).for_each(|host| wait_until_it_misses(&cluster, host, "3"));
+    refused(cluster.directory(), "upgrade", "The upgrade waits for host 3");
+    let stopped = cluster.terminate(0).unwrap();
+    assert!([0, 1, 2].map(|host| files(&cluster, host)) == before);
+    let log = fs::read_to_string(cluster.layout().host(0).join("daemon.out")).unwrap();
+    assert_says(log, "waiting to upgrade its log");
+
+    cluster.heal(stopped).unwrap();
+    start(&cluster, &mut down[3..]);
+    cluster.wait_ready(LIMIT).unwrap();
+    assert_eq!([0, 1, 2, 3].map(|host| cluster.balance(host)), [1; 4]);
+}
+
+#[test]
+fn an_excused_host_follows_once_the_others_have_opened() {
+    let (cluster, mut down) = old_cluster();
+    start(&cluster, &mut down[..3]);
+    (0..3).for_each(|host| wait_until_it_misses(&cluster, host, "3"));
+    fleet(cluster.directory(), "upgrade --without 3");
+    cluster.wait_ready(LIMIT).unwrap();
+    cluster.deposit(0, &[0, 1]);
+
+    // It does not wait for host 2 in its turn.
+    let _dead = cluster.apply(Fault::Kill, &[2]).unwrap();
+    start(&cluster, &mut down[3..]);
+    assert_eq!([0, 3].map(|host| cluster.balance(host)), [2, 1]);
+}
+
+#[test]
+fn a_host_with_an_empty_disk_does_not_make_another_convert() {
+    let (cluster, mut down) = old_cluster();
+    fs::remove_dir_all(cluster.layout().log(0)).unwrap();
+    let before = files(&cluster, 1);
+    start(&cluster, &mut down[..2]);
+    wait_until_it_misses(&cluster, 1, "2, 3");
+    assert!(files(&cluster, 1) == before);
+}

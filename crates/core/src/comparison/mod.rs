@@ -1,0 +1,275 @@
+//! Finds out when a host's log lacks a committed batch that another host has seen.
+//!
+//! That follows a restore from copies which were taken at different times. Each group then looks
+//! sound, and only hosts that have worked together can tell that one has half of a transaction.
+//!
+//! 1. Before a message about transactions, a host sends its *watermark*, the last batch in its ledger,
+//!    if that has moved. It adds those of the hosts whose votes or outcomes the message passes on.
+//! 2. The receiver logs them ahead of its next record. That takes no force and no packet.
+//! 3. On each new link, and in a [`roll_call`], a host shows the other what it has seen of it.
+//! 4. A host whose ledger lacks that stops serving at once. It may be a deposed leader or an old copy,
+//!    so the loss is certain only once a majority has confirmed it as their leader.
+//! 5. It then logs the loss, and so does the witness, whose data holds the other half. Both refuse to
+//!    serve until an operator accepts the loss.
+//!
+//! Ledgers hold only committed batches, so no fault that the replicas survive leads to a refusal.
+//! Accepting a loss, and the last resort, begin a new *generation* of the log. Watermarks of earlier
+//! generations are not checked.
+
+mod roll_call;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use amalgam_wire::{
+    HostId,
+    peer::{Comparing, Message, Watermarks},
+    record::{Loss, LossesAccepted, Run, Watermark},
+};
+use rustc_hash::FxHashMap;
+
+use self::roll_call::RollCall;
+use crate::{
+    Config, Outbox, Time,
+    ledger::Seen,
+    replica::{Replicas, Standing, Ticket},
+};
+
+pub(crate) struct Comparison {
+    host: HostId,
+    /// That of this run's batches, once the ledger is complete. Nothing is logged or judged before.
+    generation: Option<u64>,
+    /// What the ledger has, and what has been heard since.
+    seen: Seen,
+    /// The own watermark that each peer was last sent on its present link.
+    told: FxHashMap<HostId, Option<Watermark>>,
+    /// By witness, a watermark that the ledger lacks, and the confirmation that would prove the loss.
+    suspected: BTreeMap<HostId, (Watermark, Option<Ticket>)>,
+    /// By the host whose log lacks something.
+    losses: BTreeMap<HostId, Loss>,
+    /// The force of the operator's acceptance, and the loss that it shows until then.
+    accepting: Option<(Ticket, Loss)>,
+    roll_call: RollCall,
+    /// The hosts whose roll calls it has yet to answer.
+    askers: BTreeSet<HostId>,
+}
+
+impl Comparison {
+    pub fn new(host: HostId) -> Self {
+        Self {
+            host,
+            generation: None,
+            seen: Seen::default(),
+            told: FxHashMap::default(),
+            suspected: BTreeMap::new(),
+            losses: BTreeMap::new(),
+            accepting: None,
+            roll_call: RollCall::new(host),
+            askers: BTreeSet::new(),
+        }
+    }
+
+    /// Why the host must not serve, although it may lead its group.
+    pub fn objection(&self) -> Option<Standing> {
+        let loss = self.losses.get(&self.host).or(self.losses.values().next());
+        match loss.or(self.accepting.as_ref().map(|(_, loss)| loss)) {
+            Some(loss) => {
+                Some(Standing::Inconsistent { host: loss.lacking.host, witness: loss.witness })
+            }
+            None => (!self.suspected.is_empty() || self.roll_call.is_waiting())
+                .then_some(Standing::Comparing),
+        }
+    }
+
+    /// The hosts whose logs lack commits, until the operator's acceptance of that is durable.
+    pub fn logs_with_losses(&self) -> BTreeSet<HostId> {
+        let accepted = self.accepting.iter().map(|(_, loss)| loss.lacking.host);
+        self.losses.keys().copied().chain(accepted).collect()
+    }
+
+    /// The machine's marker shows that this disk was not restored.
+    pub fn note_marker(&mut self) {
+        self.roll_call.note_marker();
+    }
+
+    /// The operator says that no disk was restored.
+    pub fn note_vouched_for(&mut self) {
+        self.roll_call.note_vouched_for();
+    }
+
+    /// The host leads its group in a new term, so its ledger has all that was ever committed.
+    pub fn handle_opened(&mut self, now: Time, config: &Config, replicas: &mut Replicas) {
+        let logged = replicas.own_ledger().watermarks();
+        let generation = logged.generation().max(replicas.last_resort_epoch());
+        if self.generation.is_none() {
+            logged.seen().iter().for_each(|mark| _ = self.seen.insert(mark));
+            self.losses = logged.losses().clone();
+            self.losses.values().for_each(complain);
+            self.told.clear();
+            self.roll_call.begin(now, config, replicas);
+        }
+        if self.generation < Some(generation) {
+            self.begin_generation(generation, replicas);
+        }
+    }
+
+    fn begin_generation(&mut self, generation: u64, replicas: &mut Replicas) {
+        self.generation = Some(generation);
+        let run = Run { host: self.host, id: replicas.run(), generation };
+        replicas.write_with_next(self.host, run.into());
+    }
+
+    /// Sends what the receiver of this message must have logged before anything that rests on it.
+    pub fn introduce(&mut self, to: HostId, next: &Message, replicas: &Replicas, out: &mut Outbox) {
+        let others = match next {
+            Message::Ping(_)
+            | Message::Pong(_)
+            | Message::Digest(_)
+            | Message::Asked(_)
+            | Message::Answered(_) => return,
+            message => spoken_for(message),
+        };
+        let mut marks = Vec::new();
+        for host in others.into_iter().filter(|&host| host != to && host != self.host) {
+            marks.extend(self.seen.of(host).last());
+            marks.extend(replicas.ledger(host).and_then(|it| it.watermarks().own()));
+        }
+        let own = replicas.own_ledger().watermarks().own();
+        match self.told.insert(to, own) {
+            Some(told) if told == own => {}
+            Some(_) => marks.extend(own),
+            None => marks.extend(own.iter().chain(self.seen.of(to))),
+        }
+        if !marks.is_empty() {
+            out.send(to, Watermarks { marks, ..Watermarks::default() });
+        }
+    }
+
+    /// Any message has come.
+    pub fn note_message(&mut self, from: HostId, message: &Message) {
+        self.roll_call.note_message(from, message);
+    }
+
+    pub fn handle_link_lost(&mut self, peer: HostId) {
+        self.told.remove(&peer);
+        self.roll_call.handle_link_lost(peer);
+    }
+
+    pub fn handle_watermarks(
+        &mut self,
+        from: HostId,
+        message: Watermarks,
+        config: &Config,
+        replicas: &mut Replicas,
+    ) {
+        let step = message.step();
+        for mark in message.marks.into_iter().filter(|it| it.host < config.placement.hosts()) {
+            if mark.host != self.host {
+                self.see(mark, replicas);
+            } else if self.lacks(&mark, replicas) {
+                self.suspected.insert(from, (mark, None));
+            }
+        }
+        if let Some(lacking) = message.lacking.filter(|it| it.host == from)
+            && self.generation.is_some()
+            && self.seen.has_run_of(&lacking)
+        {
+            self.note_loss(Loss { lacking, witness: self.host }, replicas);
+        }
+        match step {
+            Comparing::Unasked => {}
+            Comparing::Question => _ = self.askers.insert(from),
+            Comparing::Answer => self.roll_call.note_answer(from),
+        }
+    }
+
+    fn see(&mut self, mark: Watermark, replicas: &mut Replicas) {
+        if !self.seen.has_run_of(&mark) {
+            // It has started again, perhaps from a backup.
+            self.told.remove(&mark.host);
+        }
+        if self.seen.insert(mark) {
+            replicas.write_with_next(mark.host, mark.into());
+        }
+    }
+
+    fn lacks(&self, mark: &Watermark, replicas: &Replicas) -> bool {
+        !planted!("no-comparison")
+            && self.generation <= Some(mark.generation)
+            && replicas.own_ledger().watermarks().lacks(mark)
+    }
+
+    fn note_loss(&mut self, loss: Loss, replicas: &mut Replicas) {
+        let is_known = |it: &Loss| loss.lacking.generation <= it.lacking.generation;
+        if !self.losses.get(&loss.lacking.host).is_some_and(is_known) {
+            complain(&loss);
+            self.losses.insert(loss.lacking.host, loss);
+            replicas.write(loss.into());
+            replicas.force();
+        }
+    }
+
+    /// Takes the operator's word. False if this host knows of no loss.
+    pub fn accept_losses(&mut self, now: Time, replicas: &mut Replicas, out: &mut Outbox) -> bool {
+        let losses = std::mem::take(&mut self.losses);
+        let Some(&shown) = losses.values().next() else { return false };
+        losses.keys().for_each(|&host| self.seen.forget(host));
+        if let Some(own) = losses.get(&self.host) {
+            let lost = own.lacking.generation.max(self.generation.unwrap_or(0));
+            self.begin_generation(lost.saturating_add(1), replicas);
+            // Other hosts remember transactions of the terms that this log has lost.
+            replicas.skip_terms(now, out);
+        }
+        replicas.write(LossesAccepted {}.into());
+        self.accepting = Some((replicas.force(), shown));
+        tracing::warn!(hosts = ?losses.keys(), "the operator accepts what these logs have lost");
+        true
+    }
+
+    pub fn flush(&mut self, now: Time, replicas: &mut Replicas, out: &mut Outbox) {
+        if self.generation.is_none() {
+            return;
+        }
+        self.accepting.take_if(|(force, _)| *force <= replicas.forced());
+        for (witness, (lacking, ticket)) in std::mem::take(&mut self.suspected) {
+            if !self.lacks(&lacking, replicas) {
+                continue;
+            }
+            let ticket = ticket.unwrap_or_else(|| replicas.confirm());
+            if replicas.confirmed() < ticket && !planted!("loss-unconfirmed") {
+                self.suspected.insert(witness, (lacking, Some(ticket)));
+                continue;
+            }
+            out.count("losses_found");
+            self.note_loss(Loss { lacking, witness }, replicas);
+            out.send(witness, Watermarks { lacking: Some(lacking), ..Watermarks::default() });
+        }
+        let mut send = |to, step: Comparing| {
+            let marks = self.seen.of(to).to_vec();
+            out.send(to, Watermarks { marks, step: Some(step.into()), lacking: None });
+        };
+        let answerable = self.askers.extract_if(.., |it| !self.suspected.contains_key(it));
+        answerable.for_each(|asker| send(asker, Comparing::Answer));
+        self.roll_call.take_due(now).into_iter().for_each(|to| send(to, Comparing::Question));
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.roll_call.wake_at()
+    }
+}
+
+/// The hosts on whose logs this message may rest, besides its sender's.
+fn spoken_for(message: &Message) -> BTreeSet<HostId> {
+    match message {
+        Message::Return(it) => it.ballots.iter().map(|ballot| ballot.host).collect(),
+        Message::Voted(it) => it.ballots.iter().map(|ballot| ballot.host).collect(),
+        Message::Commit(it) => [it.txn.birth].into(),
+        Message::Verdicts(it) => it.verdicts.iter().map(|verdict| verdict.txn.birth).collect(),
+        Message::Fenced(it) => [it.fence.birth].into(),
+        _ => BTreeSet::new(),
+    }
+}
+
+fn complain(loss: &Loss) {
+    let standing = Standing::Inconsistent { host: loss.lacking.host, witness: loss.witness };
+    tracing::error!("this host {standing}");
+}

@@ -1,0 +1,236 @@
+//! Hosts are restored from copies that were taken at different times. With a ring of twelve hosts, the
+//! logs of hosts 0, 4 and 8 share no disk.
+
+use std::ops::Range;
+
+use amalgam_core::log::MemoryStorage;
+use amalgam_wire::{HostId, Outcome, Reason, Vote, local, peer::Message};
+
+use crate::stage::Stage;
+
+const LOW: Range<HostId> = 0..4;
+
+/// Both ways of voting.
+fn stages() -> [Stage; 2] {
+    [Stage::new(12), Stage::implicit(12)]
+}
+
+/// Born on the first host, it calls along the chain. Only the last host writes.
+fn commit(stage: &mut Stage, chain: &[HostId]) {
+    let mut processes = vec![stage.owner(chain[0])];
+    processes.extend(chain[1..].iter().map(|&host| stage.server(host, "store")));
+    let (owner, txn) = (processes[0], stage.begin(processes[0]));
+    processes[1..].iter().for_each(|&server| stage.offer(server, txn, Vote::ReadOnly));
+    stage.offer(processes[chain.len() - 1], txn, Vote::Recoverable);
+    stage.call(txn, &processes);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.pass_ms(15_000);
+    processes.into_iter().for_each(|process| stage.kill(process));
+}
+
+fn back_up(stage: &Stage, hosts: Range<HostId>) -> Vec<(HostId, MemoryStorage)> {
+    hosts.map(|host| (host, stage.backup(host))).collect()
+}
+
+/// The other hosts keep their disks, but all lose power.
+fn restore(stage: &mut Stage, disks: Vec<(HostId, MemoryStorage)>) {
+    disks.into_iter().for_each(|(host, disk)| stage.put_disk(host, disk));
+    stage.restart_all_at(stage.now);
+    stage.pass_ms(3000);
+}
+
+/// The log of host 0 lacks the second of two such transactions.
+fn lose_a_commit(stage: &mut Stage, chain: &[HostId]) {
+    commit(stage, chain);
+    let early = back_up(stage, LOW);
+    commit(stage, chain);
+    restore(stage, early);
+}
+
+#[track_caller]
+fn assert_refuses(stage: &mut Stage, host: HostId) {
+    let status = stage.status(host);
+    assert!(status.standing.contains("the log of host 0 lacks commits"), "{}", status.standing);
+    assert!(!status.open);
+    let owner = stage.owner(host);
+    stage.ask(owner, local::Begin { tag: 1, timeout_ms: 1000, age: None, can_yield: None });
+    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+}
+
+fn accept_losses(stage: &mut Stage, hosts: &[HostId]) {
+    let now = stage.now;
+    hosts.iter().for_each(|&host| assert!(stage.host(host).accept_losses(now)));
+    stage.pass_ms(2000);
+}
+
+#[test]
+fn a_host_that_lacks_a_commit_refuses_to_serve_and_so_does_its_witness() {
+    for chain in [[0, 4], [4, 0]] {
+        for mut stage in stages() {
+            lose_a_commit(&mut stage, &chain);
+            [0, 4].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+            let server = stage.start(0, "store", amalgam_wire::Style::TwoPhase);
+            assert_eq!(stage.attached(server), None);
+            assert!(stage.status(8).open);
+        }
+    }
+}
+
+#[test]
+fn a_loss_is_found_through_a_host_that_only_passed_the_calls_on() {
+    for chain in [[0, 8, 4], [4, 8, 0]] {
+        for mut stage in stages() {
+            commit(&mut stage, &chain);
+            let early = [back_up(&stage, LOW), back_up(&stage, 8..12)].into_iter().flatten();
+            commit(&mut stage, &chain);
+            restore(&mut stage, early.collect());
+            [0, 4].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+        }
+    }
+}
+
+#[test]
+fn copies_of_one_moment_are_restored_without_a_refusal() {
+    for mut stage in stages() {
+        commit(&mut stage, &[0, 4]);
+        let all = back_up(&stage, 0..12);
+        commit(&mut stage, &[0, 4]);
+        restore(&mut stage, all);
+        assert!((0..12).all(|host| stage.status(host).open));
+    }
+}
+
+#[test]
+fn a_refusal_outlasts_restarts_while_the_other_host_is_down() {
+    for (stays, dies) in [(0, 4), (4, 0)] {
+        let mut stage = Stage::new(12);
+        lose_a_commit(&mut stage, &[0, 4]);
+        stage.crash(dies);
+        stage.restart_daemon(stays);
+        stage.pass_ms(5000);
+        assert_refuses(&mut stage, stays);
+    }
+}
+
+#[test]
+fn an_accepted_loss_stays_accepted_and_a_later_one_is_found() {
+    for mut stage in stages() {
+        lose_a_commit(&mut stage, &[0, 4]);
+        accept_losses(&mut stage, &[0, 4]);
+        let owner = stage.owner(0);
+        assert!(stage.begin(owner).term > 1000, "it may reuse the id of a lost transaction");
+        restore(&mut stage, Vec::new());
+        commit(&mut stage, &[4, 0]);
+        lose_a_commit(&mut stage, &[0, 4]);
+        assert_refuses(&mut stage, 0);
+    }
+}
+
+#[test]
+fn a_witness_that_returns_after_the_loss_was_accepted_changes_nothing() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4]);
+    let early = back_up(&stage, LOW);
+    commit(&mut stage, &[0, 4]);
+    stage.restart(0);
+    stage.pass_ms(2000);
+    commit(&mut stage, &[0, 8]);
+    stage.lose(|from, to, _| from == 8 || to == 8);
+    restore(&mut stage, early);
+    accept_losses(&mut stage, &[0, 4]);
+    stage.heal();
+    stage.pass_ms(5000);
+    commit(&mut stage, &[8, 0]);
+}
+
+/// Host 0 has opened without its witness, and has been written to since.
+fn restore_behind_a_cut() -> Stage {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4]);
+    let early = back_up(&stage, LOW);
+    commit(&mut stage, &[0, 4]);
+    stage.lose(|from, to, _| [(0, 4), (4, 0)].contains(&(from, to)));
+    restore(&mut stage, early);
+    (0..3).for_each(|_| commit(&mut stage, &[0, 0]));
+    stage.heal();
+    stage
+}
+
+#[test]
+fn a_witness_that_was_cut_off_gets_no_call_served() {
+    let mut stage = restore_behind_a_cut();
+    let (owner, server) = (stage.owner(4), stage.server(0, "store"));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
+    assert!(stage.next(server).is_none());
+    [0, 4].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+}
+
+#[test]
+fn a_transaction_that_has_read_the_restored_host_is_shown_nothing_of_its_witness() {
+    let mut stage = restore_behind_a_cut();
+    let (owner, near, far) = (stage.owner(0), stage.server(0, "store"), stage.server(4, "store"));
+    let txn = stage.work(owner, &[near], Vote::ReadOnly);
+    stage.send_call(owner, None, txn, far);
+    stage.reply_if_called(far);
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
+    assert_refuses(&mut stage, 0);
+}
+
+#[test]
+fn a_host_whose_group_has_rebooted_waits_two_seconds_for_a_silent_host_and_no_other_waits() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4]);
+    stage.crash(8);
+    stage.restart(0);
+    stage.pass_ms(500);
+    assert!(stage.status(0).open);
+    LOW.for_each(|host| stage.crash(host));
+    LOW.for_each(|host| stage.restart(host));
+    stage.pass_ms(1500);
+    assert!(stage.status(0).standing.contains("comparing"));
+    stage.pass_ms(1000);
+    assert!(stage.status(0).open);
+}
+
+#[test]
+fn the_last_resort_needs_no_second_acceptance_of_its_loss() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[4, 0]);
+    stage.lose(|_, to, it| to == 3 && matches!(it, Message::Replica(it) if it.group == 0));
+    commit(&mut stage, &[4, 0]);
+    (0..3).for_each(|host| stage.crash(host));
+    stage.heal();
+    stage.swap_disk(0, MemoryStorage::new());
+    stage.pass_ms(3000);
+    let now = stage.now;
+    stage.host(3).refound(now, 0, vec![0, 6, 7, 3]).unwrap();
+    stage.pass_ms(5000);
+    commit(&mut stage, &[4, 0]);
+    assert!(stage.status(0).open && stage.status(4).open);
+}
+
+#[test]
+fn an_old_copy_does_not_take_its_successors_commits_for_lost() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[4, 0]);
+    stage.supplant(0, |stage| {
+        stage.pass_ms(1000);
+        commit(stage, &[4, 0]);
+        stage.input(4, amalgam_core::Input::LinkLost(0));
+        stage.pass_ms(1000);
+    });
+    stage.lose(|from, _, it| from != 4 && matches!(it, Message::Replica(_)));
+    let owner = stage.owner(4);
+    stage.ask(
+        owner,
+        local::AskOutcome { tag: 1, txn: amalgam_wire::TxnId { birth: 0, term: 9, sequence: 1 } },
+    );
+    stage.pass_ms(100);
+    assert!(stage.status(0).standing.contains("comparing"), "{}", stage.status(0).standing);
+    stage.heal();
+    stage.pass_ms(3000);
+    assert!(!stage.is_up(0) && stage.status(4).open);
+}

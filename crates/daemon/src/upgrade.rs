@@ -1,0 +1,147 @@
+//! A daemon that finds a log of an earlier format writes nothing until the fleet can follow it.
+//!
+//! Earlier builds speak another protocol, and refuse a converted log. So one host that converted
+//! alone could neither serve nor go back. Instead it reads its log, listens, and asks all hosts
+//! whether they run this version. It converts when
+//!
+//! - every host answers, or has been excused by the operator; or
+//! - some host has opened on this version, so that there is no way back in any case.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use amalgam_core::{Time, log::FORMAT};
+use amalgam_wire::{
+    HostId,
+    fleet::{Action, Answer, Order, Readiness},
+};
+use anyhow::Result;
+use mio::Events;
+
+use crate::{
+    HostConfig,
+    clock::{Clock, Wait},
+    links::{Links, Mail},
+    poller::{Source, Turn},
+    stop::Stop,
+    supervisor,
+};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(200);
+/// An answer counts for this long. Its host may have gone back to the earlier build since.
+const ANSWER_LIFE: Duration = Duration::from_secs(2);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+const HOSTS_NAMED_MAX: usize = 16;
+
+/// What a daemon knows of the others while it waits.
+struct Upgrade {
+    format: u32,
+    /// Those that are not excused, and when each last answered.
+    peers: BTreeMap<HostId, Option<Time>>,
+    has_fleet_moved_on: bool,
+}
+
+impl Upgrade {
+    fn missing(&self, now: Time) -> BTreeSet<HostId> {
+        let is_missing = |at: &Option<Time>| at.is_none_or(|at| now.since(at) > ANSWER_LIFE);
+        let missing = self.peers.iter().filter(|(_, at)| is_missing(at));
+        missing.map(|(&host, _)| host).filter(|_| !self.has_fleet_moved_on).collect()
+    }
+
+    fn standing(&self, now: Time) -> String {
+        let missing = self.missing(now);
+        let mut hosts = Vec::from_iter(missing.iter().take(HOSTS_NAMED_MAX).map(HostId::to_string));
+        hosts.extend((missing.len() > HOSTS_NAMED_MAX).then(|| "and more".into()));
+        format!(
+            "waiting to upgrade its log from format {} to {FORMAT}, until these hosts run this version \
+             too: {}. The earlier version can still start here. For hosts that stay down, see `amalgam \
+             fleet upgrade`",
+            self.format,
+            hosts.join(", ")
+        )
+    }
+
+    fn handle(&mut self, mail: Mail, links: &mut Links, now: Time) {
+        match mail {
+            Mail::Readiness(peer, readiness) => {
+                self.peers.entry(peer).and_modify(|at| *at = Some(now));
+                self.has_fleet_moved_on |= readiness.has_opened;
+                if readiness.is_question {
+                    links.gossip(peer, Readiness::default());
+                }
+            }
+            Mail::Order(id, Order { action: Some(Action::Excuse(excuse)), .. })
+                if links.may_give_orders(id) =>
+            {
+                if !excuse.hosts.is_empty() {
+                    tracing::warn!(hosts = ?excuse.hosts, "the operator excuses hosts from the upgrade");
+                }
+                self.peers.retain(|host, _| !excuse.hosts.contains(host));
+                let upgrade_awaits = self.missing(now).into_iter().collect();
+                links.answer(id, &Answer { upgrade_awaits, ..Answer::default() });
+            }
+            // It may store no change to the map, so it must not count as a host that has one.
+            Mail::Order(id, _) => {
+                let refusal = Some(self.standing(now));
+                links.answer(id, &Answer { refusal, ..Answer::default() });
+            }
+            Mail::Decrees(..) => {}
+        }
+    }
+}
+
+/// Returns true once the log may be converted, or false if the daemon is told to stop first.
+pub fn wait_for_fleet(
+    config: &HostConfig,
+    format: u32,
+    mut links: Links,
+    turn: &mut Turn,
+    stop: &mut Stop,
+) -> Result<bool> {
+    let peers = config.cluster.present().filter(|&host| host != config.host);
+    let peers = peers.map(|host| (host, None)).collect();
+    let mut upgrade = Upgrade { format, peers, has_fleet_moved_on: false };
+    let (mut clock, mut events) = (Clock::new(&turn.poller)?, Events::with_capacity(1024));
+    let (mut ask_at, mut warn_at) = (clock.now(), clock.now());
+    loop {
+        turn.now = clock.now();
+        for event in &events {
+            match event.token().into() {
+                Source::Signal => stop.on_signal(turn.now)?,
+                Source::LinkListener => links.accept(turn)?,
+                Source::Connection(id) => links.on_ready(id, event, turn),
+                Source::Wake | Source::SessionListener | Source::Session(_) => {}
+            }
+        }
+        for mail in std::mem::take(&mut links.mail) {
+            upgrade.handle(mail, &mut links, turn.now);
+        }
+        if ask_at <= turn.now {
+            ask_at = turn.now + ASK_INTERVAL;
+            let is_stale =
+                |at: &Option<Time>| at.is_none_or(|at| turn.now.since(at) > ANSWER_LIFE / 2);
+            for (&peer, _) in upgrade.peers.iter().filter(|(_, at)| is_stale(at)) {
+                links.gossip(peer, Readiness { is_question: true, has_opened: false });
+            }
+        }
+        links.flush(turn);
+        // There is no core to hear them yet.
+        turn.inputs.clear();
+        if stop.deadline.is_some() {
+            return Ok(false);
+        } else if upgrade.missing(turn.now).is_empty() {
+            tracing::warn!("converts its log from format {format} to {FORMAT}");
+            return Ok(true);
+        } else if warn_at <= turn.now {
+            warn_at = turn.now + WARNING_INTERVAL;
+            let standing = upgrade.standing(turn.now);
+            tracing::warn!("{standing}");
+            supervisor::say(&standing);
+        }
+        let due = links.wake_at().map_or(ask_at, |at| at.min(ask_at));
+        let is_due = clock.wake_by(due)? == Wait::Over;
+        turn.poller.wait(&mut events, is_due.then_some(Duration::ZERO))?;
+    }
+}
