@@ -19,6 +19,9 @@ Such a save was trimmed a second later if nothing had been written by then, and 
 
 But one seed of 3,000 then failed, and there was no time to mend that too, so the change was not kept.
 
+When [watermarks](../comparing-logs.md) made each ledger a little larger, the second gap took `the_last_save_does_not_leave_an_idle_log_too_long` to 67 segments, over its bound of 64. It is now closed where it matters most:
+if a save is a quarter or more of all that is live, the trim cleans the whole log. The first gap remains.
+
 ## What that seed showed
 It was 2199023256880, on 096c7a36 with the change. A host stayed closed to the end of the run. Its disk had been given a quota while its log took the room for unlimited.
 A pass over live records and the entries that followed used up all the files before the floor had moved, and the log then had a backlog that it could not write.

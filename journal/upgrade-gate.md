@@ -1,0 +1,27 @@
+# Converting a log only when the fleet can follow
+
+## The problem
+Installing a package restarts nothing, but machines reboot. One daemon that started on the new binary converted its log at once. Its peers spoke the old protocol, and
+the old binary refused the new log. The host was down until the whole fleet had been upgraded, whether or not anybody had meant to do that.
+
+## Options
+| option | verdict |
+| --- | --- |
+| speak the old protocol too, and roll | The commit protocol changes in this release. Both would have to be kept, and tested in every mixture |
+| convert only on a command | Safe, but every upgrade takes one more step, and so does a cluster on one machine |
+| run the core on a disk that drops writes | It would make promises that it does not keep |
+| **run only the links, until all hosts answer** | Chosen. It is a loop of its own before recovery, and the core knows nothing of it |
+
+## Details that took thought
+- **A converted peer proves nothing.** A host with an empty disk has a new log at once. Only a peer that has *opened* shows that the fleet has moved on.
+- **An answer counts for 2 s.** A host that was tried on the new binary and taken back must not count for ever.
+- **A waiting daemon refuses the operator's orders,** all but the excuse. It cannot store a decree, so it must not count towards the majority that a removal needs. The refusal names the missing hosts, so `fleet show` does too.
+- **It reads the whole log first,** so that a log which the new build would refuse holds up the upgrade of all. Damage does not, since a start mends that.
+
+## Versions from now on
+The TLS protocol name had the version in it, so no build could offer a range without its predecessor knowing of it. The name is now fixed, and the greeting has the lowest and highest version that a daemon understands,
+and the one that it sends. Only 8 exists, so nothing rolls yet.
+
+## Measured
+Eight hosts on one busy machine were killed on an old build, and started on the new one, with their services running on. A transaction across two of them committed again
+after 0.4 s from format 4, and 1.0 s from format 7. That is one run of each, with logs of 50 transfers.
