@@ -37,4 +37,4 @@ With the majority required, a fleet that has lost most of its hosts had no way o
 - Hosts keep their ids, also the removed. Services are addressed by them, and logs name birth hosts by them.
 - What hosts have seen of each other's logs is forgotten. The operator has accepted the loss, and the new cluster would otherwise refuse to serve.
 
-It holds one host's live records in memory while it writes that host's log. Streaming them was not built.
+It holds one host's live records in memory while it writes that host's log. In two runs on a crowded machine, 200 MB from two disks of format 7 took 9 and 17 s, and 783 and 872 MB of memory for four new hosts. Streaming was not built.
