@@ -1,6 +1,13 @@
 // What a force costs an event loop, for each way of asking for one. See journal/force-path.md.
 //   cc -O2 -pthread forces.c -o forces
 //   forces DIRECTORY inline|thread|direct|aio|uring LOGS PACE_US SECONDS
+// These ways also use io_uring, but write whole pages, as the daemon does. See journal/mirror-cost.md.
+//   page       one copy
+//   twice      two copies in one write to one file
+//   mirror     a durable write to each of two files, each submitted by itself
+//   paired     the same, submitted together
+//   one-flush  two plain writes, and then a sync of one file, which only some file systems make enough
+//   two-syncs  two plain writes, and then a sync of each file
 // CPU and switches are the whole machine's, so that the kernel's own threads count too.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -19,11 +26,11 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { FILE_BYTES = 4 << 20, BATCH = 700, SECTOR = 512, SAMPLES = 1 << 22 };
+enum { FILE_BYTES = 4 << 20, BATCH = 700, SECTOR = 512, PAGE = 4096, SAMPLES = 1 << 22 };
 #define MUST(ok) do { if (!(ok)) { perror(#ok); exit(1); } } while (0)
 #define WAY(name) (!strcmp(way, name))
 
-struct log { int file, done; long at, len; char *bytes; sem_t asked; pthread_t loop; };
+struct log { int file, mirror, done; long at, len; char *bytes; sem_t asked; pthread_t loop; };
 static const char *way;
 static double pace, deadline;
 static float samples[SAMPLES];
@@ -53,25 +60,89 @@ static void *force_thread(void *arg) {
     for (struct log *log = arg;; eventfd_write(log->done, 1)) sem_wait(&log->asked), force(log);
 }
 
+struct ring { int fd; struct io_uring_params p; char *at; struct io_uring_sqe *entries; unsigned queued; };
+#define WORD(ring, offset) ((unsigned *)((ring)->at + (ring)->p.offset))
+
+static void ring_open(struct ring *ring) {
+    MUST((ring->fd = syscall(SYS_io_uring_setup, 4, &ring->p)) >= 0);
+    ring->at = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring->fd, IORING_OFF_SQ_RING);
+    ring->entries = mmap(0, 4 * sizeof *ring->entries, PROT_READ | PROT_WRITE, MAP_SHARED, ring->fd, IORING_OFF_SQES);
+    for (int i = 0; i < 4; i++) WORD(ring, sq_off.array)[i] = i;
+}
+
+static void ring_push(struct ring *ring, struct io_uring_sqe entry) {
+    ring->entries[(*WORD(ring, sq_off.tail))++ % 4] = entry;
+    ring->queued++;
+}
+
+static void ring_write(struct ring *ring, struct log *log, int file, int flags) {
+    ring_push(ring, (struct io_uring_sqe){.opcode = IORING_OP_WRITE, .fd = file, .rw_flags = flags,
+        .addr = (long)log->bytes, .len = log->len, .off = log->at, .user_data = log->len});
+}
+
+static void ring_sync(struct ring *ring, int file) {
+    ring_push(ring, (struct io_uring_sqe){.opcode = IORING_OP_FSYNC, .fd = file, .fsync_flags = IORING_FSYNC_DATASYNC});
+}
+
+static void ring_submit(struct ring *ring) {
+    MUST(syscall(SYS_io_uring_enter, ring->fd, ring->queued, 0, 0, 0, 0) == ring->queued);
+    ring->queued = 0;
+}
+
+static void ring_finish(struct ring *ring, int poller) {
+    ring_submit(ring);
+    while (*WORD(ring, cq_off.head) != *WORD(ring, sq_off.tail)) {
+        if (*WORD(ring, cq_off.head) == __atomic_load_n(WORD(ring, cq_off.tail), __ATOMIC_ACQUIRE)) {
+            epoll_wait(poller, &(struct epoll_event){0}, 1, -1);
+            continue;
+        }
+        struct io_uring_cqe *answers = (struct io_uring_cqe *)WORD(ring, cq_off.cqes);
+        struct io_uring_cqe answer = answers[(*WORD(ring, cq_off.head))++ % ring->p.cq_entries];
+        MUST(answer.res == (long)answer.user_data);
+    }
+}
+
+static void ring_force(struct ring *ring, struct log *log, int poller) {
+    int syncs_later = WAY("one-flush") || WAY("two-syncs"), flags = syncs_later ? 0 : RWF_DSYNC;
+    if (WAY("twice")) log->at = 2 * log->at % (FILE_BYTES - 4 * PAGE), log->len *= 2;
+    ring_write(ring, log, log->file, flags);
+    if (WAY("mirror")) ring_submit(ring);
+    if (WAY("mirror") || WAY("paired") || syncs_later) ring_write(ring, log, log->mirror, flags);
+    ring_finish(ring, poller);
+    if (!syncs_later) return;
+    ring_sync(ring, log->file);
+    if (WAY("two-syncs")) ring_sync(ring, log->mirror);
+    ring_finish(ring, poller);
+}
+
+static int make_file(void) {
+    static char zeros[32 << 10];
+    int file = open(".", O_TMPFILE | O_RDWR, 0600);
+    MUST(file >= 0);
+    for (int at = 0; at < FILE_BYTES; at += sizeof zeros) MUST(write(file, zeros, sizeof zeros) > 0);
+    MUST(!fsync(file));
+    if (!WAY("inline") && !WAY("thread")) {
+        posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+        MUST(!fcntl(file, F_SETFL, O_DIRECT));
+    }
+    return file;
+}
+
 static void *loop(void *arg) {
     struct log *log = arg;
     aio_context_t aio = 0;
-    struct io_uring_params p = {0};
-    char *rings = 0;
-    struct io_uring_sqe *sqe = 0;
+    struct ring ring = {0};
+    int is_paged = WAY("page") || WAY("twice") || WAY("mirror") || WAY("paired") || WAY("one-flush") || WAY("two-syncs");
+    int has_ring = is_paged || WAY("uring");
     int poller = epoll_create1(0), source = log->done = eventfd(0, 0);
     if (WAY("aio")) MUST(!syscall(SYS_io_setup, 1, &aio));
     if (WAY("thread") || WAY("direct")) pthread_create(&(pthread_t){0}, 0, force_thread, log);
-    if (WAY("uring")) {
-        MUST((source = syscall(SYS_io_uring_setup, 1, &p)) >= 0);
-        rings = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, source, IORING_OFF_SQ_RING);
-        sqe = mmap(0, sizeof *sqe, PROT_READ | PROT_WRITE, MAP_SHARED, source, IORING_OFF_SQES);
-    }
+    if (has_ring) ring_open(&ring), source = ring.fd;
     struct epoll_event event = {EPOLLIN | EPOLLET};
     MUST(!epoll_ctl(poller, EPOLL_CTL_ADD, source, &event));
     for (long end = 0; now() < deadline; end = (end + BATCH) % (FILE_BYTES - 4096)) {
         double since = now();
-        long unit = WAY("inline") || WAY("thread") ? 1 : SECTOR;
+        long unit = WAY("inline") || WAY("thread") ? 1 : is_paged ? PAGE : SECTOR;
         log->at = end / unit * unit;
         log->len = (end + BATCH + unit - 1) / unit * unit - log->at;
         if (WAY("aio")) {
@@ -79,20 +150,12 @@ static void *loop(void *arg) {
                 .aio_buf = (long)log->bytes, .aio_nbytes = log->len, .aio_offset = log->at,
                 .aio_flags = IOCB_FLAG_RESFD, .aio_resfd = log->done};
             MUST(syscall(SYS_io_submit, aio, 1, &(struct iocb *){&write}) == 1);
-        } else if (WAY("uring")) {
-            *sqe = (struct io_uring_sqe){.opcode = IORING_OP_WRITE, .fd = log->file, .rw_flags = RWF_DSYNC,
-                .addr = (long)log->bytes, .len = log->len, .off = log->at};
-            ++*(unsigned *)(rings + p.sq_off.tail);
-            MUST(syscall(SYS_io_uring_enter, source, 1, 0, 0, 0, 0) == 1);
-        } else if (WAY("inline")) force(log);
+        } else if (has_ring) ring_force(&ring, log, poller);
+        else if (WAY("inline")) force(log);
         else sem_post(&log->asked);
-        if (!WAY("inline")) while (epoll_wait(poller, &event, 1, -1) < 1) {}
+        if (!WAY("inline") && !has_ring) while (epoll_wait(poller, &event, 1, -1) < 1) {}
         struct io_event result;
         if (WAY("aio")) MUST(syscall(SYS_io_getevents, aio, 1, 1, &result, 0) == 1 && result.res == log->len);
-        if (WAY("uring")) {
-            unsigned slot = (*(unsigned *)(rings + p.cq_off.head))++ % p.cq_entries;
-            MUST(((struct io_uring_cqe *)(rings + p.cq_off.cqes))[slot].res == log->len);
-        }
         double took = now() - since;
         samples[__atomic_fetch_add(&taken, 1, __ATOMIC_RELAXED) % SAMPLES] = took;
         if (took < pace) usleep(pace - took);
@@ -107,16 +170,9 @@ int main(int argc, char **argv) {
     way = argv[2], pace = atof(argv[4]);
     int count = atoi(argv[3]);
     struct log *logs = calloc(count, sizeof *logs);
-    static char zeros[32 << 10];
     for (struct log *log = logs; log < logs + count; log++) {
-        MUST((log->file = open(".", O_TMPFILE | O_RDWR, 0600)) >= 0);
-        for (int at = 0; at < FILE_BYTES; at += sizeof zeros) MUST(write(log->file, zeros, sizeof zeros) > 0);
-        MUST(!fsync(log->file));
-        if (!WAY("inline") && !WAY("thread")) {
-            posix_fadvise(log->file, 0, 0, POSIX_FADV_DONTNEED);
-            MUST(!fcntl(log->file, F_SETFL, O_DIRECT));
-        }
-        log->bytes = memset(aligned_alloc(4096, 4096), 7, 4096);
+        log->file = make_file(), log->mirror = make_file();
+        log->bytes = memset(aligned_alloc(PAGE, 4 * PAGE), 7, 4 * PAGE);
         sem_init(&log->asked, 0, 0);
     }
     double busy[2];
