@@ -26,12 +26,11 @@ pub mod replica;
 mod room;
 mod servers;
 mod strain;
-mod time;
 mod txn;
 
+pub use amalgam_wire::Time;
 pub use config::{Config, Placement, Seal, Site, State};
 pub use host::{Host, Input};
 pub use outbox::{Fatal, Outbox, Output, SessionId};
 pub use room::{Recipient, UNREAD_BYTES_MAX};
-pub use time::Time;
 pub use txn::Intake;

@@ -9,7 +9,7 @@ use std::{
 
 use amalgam_core::{
     Config, Fatal,
-    log::{Condition, Location, SharedLog, Start, Storage},
+    log::{self, Condition, Location, SharedLog, Start, Storage},
     replica::{Examined, Replicas},
 };
 use anyhow::Result;
@@ -37,7 +37,7 @@ impl HostConfig {
         let core = self.core()?;
         if let Err(error) =
             disk::name::check(&self.log, &mut ReadOnly::new(&self.log), core.cluster)
-            && !matches!(error.downcast_ref(), Some(Fatal::Disk(_)))
+            && !matches!(error.downcast_ref(), Some(log::Error::Disk(_)))
         {
             return Ok(Finding::Bad(error.to_string()));
         }

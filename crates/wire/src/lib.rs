@@ -9,6 +9,7 @@ mod histogram;
 mod id;
 mod marks;
 mod notice;
+mod time;
 mod token;
 mod words;
 
@@ -17,6 +18,7 @@ pub use bounds::{
 };
 pub use id::{ParseIdError, plain_name};
 pub use marks::Marks;
+pub use time::Time;
 pub use token::{Secret, Token};
 pub use txn::{
     Abort, CallResult, Outcome, Predecessor, Reason, Stamp, Style, TxnId, Vote, Wait,

@@ -130,7 +130,8 @@ fn erase(
         [store.frame(store.promises.clone()), store.frame(snapshot.part(0, snapshot.len()))]
     });
     let frames: Vec<Bytes> = frames.map(|frame| frame.encode_to_vec().into()).collect();
-    SharedLog::erase(config, storage, &frames).map(drop)
+    SharedLog::erase(config, storage, &frames)?;
+    Ok(())
 }
 
 /// None if the disk is empty.

@@ -151,7 +151,8 @@ impl<S: Storage> Rescue<S> {
                 push(Copies { records: chunk, are_spares: None }.into());
             }
         }
-        SharedLog::erase(config, storage, &frames).map(drop)
+        SharedLog::erase(config, storage, &frames)?;
+        Ok(())
     }
 
     /// Those with entries, the best first. One in a later epoch may yet have copied less of the log.

@@ -10,12 +10,6 @@
 //! Format 7 forced without a mirror on a full disk, so a mirror may lack the first frames of its segment.
 
 use super::format::{Header, Identity, Position};
-use crate::Config;
-
-/// A host without guardians does not outlive damage elsewhere in its log either.
-pub fn is_wanted(config: &Config) -> bool {
-    !config.placement.guardians(config.host).is_empty()
-}
 
 /// Where the frames of a segment and its mirror end.
 pub enum End {

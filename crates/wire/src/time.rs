@@ -15,11 +15,12 @@ impl Time {
     }
 
     /// When the interval began that it falls in. What is done once in each leaves in one packet.
-    pub(crate) fn floor(self, interval: Duration) -> Time {
+    pub fn floor(self, interval: Duration) -> Time {
         Time(self.0 - self.0 % interval.as_micros() as u64)
     }
 
-    pub(crate) fn millis_since(self, earlier: Time) -> u64 {
+    /// Like [`Self::since`], in whole milliseconds.
+    pub fn millis_since(self, earlier: Time) -> u64 {
         self.since(earlier).as_millis() as u64
     }
 }

@@ -39,7 +39,7 @@ use super::{
     mirror::{self, End},
     segments::{SPARES_MAX, Segments},
 };
-use crate::{Config, Fatal};
+use crate::{Config, Error};
 
 /// This empty file exists from when a log is given up until it is replaced. What is removed meanwhile
 /// was a damaged log.
@@ -83,7 +83,7 @@ pub enum Naming {
 }
 
 /// Reads the labels, and changes nothing.
-pub fn naming(storage: &mut impl Storage) -> Result<Naming, Fatal> {
+pub fn naming(storage: &mut impl Storage) -> Result<Naming, Error> {
     let files = storage.list()?;
     let labels = read_labels(storage, &files)?;
     Ok(match labels.iter().any(|(label, _)| label.identity != Identity::PLAIN) {
@@ -99,7 +99,7 @@ pub fn recover(
     storage: &mut impl Storage,
     start: Start,
     mut visit: impl FnMut(Location, Bytes),
-) -> Result<Option<Found>, Fatal> {
+) -> Result<Option<Found>, Error> {
     let files = storage.list()?;
     if files.is_empty() {
         return Ok(None);
@@ -169,7 +169,7 @@ pub fn recover(
         survey.identity = Identity::new(config, end.segment + 1);
     }
     survey.marks.durable = end;
-    let is_mirrored = mirror::is_wanted(config);
+    let is_mirrored = config.is_mirrored;
     let mut kept = survey.settle(storage, end, &mut buffer, lost_pages, is_mirrored)?;
     for (file, _) in files.into_iter().filter(|(file, _)| !kept.contains(file)) {
         if !survey.may_hold_missing_segment(file) {
@@ -226,15 +226,15 @@ pub fn frame_after(identity: Identity, hole: Position, bytes: &[u8]) -> Option<P
     offset.filter(|&offset| offset < len).map(at)
 }
 
-fn damaged<T>(why: impl Into<String>) -> Result<T, Fatal> {
-    Err(Fatal::Damaged(why.into()))
+fn damaged<T>(why: impl Into<String>) -> Result<T, Error> {
+    Err(Error::Damaged(why.into()))
 }
 
 /// The labels of the files that are whole, each with its file.
 fn read_labels(
     storage: &mut impl Storage,
     files: &[(u64, u64)],
-) -> Result<Vec<(Label, u64)>, Fatal> {
+) -> Result<Vec<(Label, u64)>, Error> {
     let mut labels = Vec::new();
     for &(file, len) in files.iter().filter(|(_, len)| *len >= LABEL_BYTES.into()) {
         let mut bytes = [0; LABEL_BYTES as usize];
@@ -261,7 +261,7 @@ impl Survey {
         config: &Config,
         storage: &mut impl Storage,
         files: &[(u64, u64)],
-    ) -> Result<Self, Fatal> {
+    ) -> Result<Self, Error> {
         let mut labels = read_labels(storage, files)?;
         let mut named = labels.iter().map(|it| it.0.identity).filter(|&it| it != Identity::PLAIN);
         if let Some(Identity { cluster, .. }) = named
@@ -270,7 +270,7 @@ impl Survey {
         {
             let ours = config.cluster;
             let why = format!("it belongs to the cluster {cluster:016x}, and this is {ours:016x}");
-            return Err(Fatal::Unusable(why));
+            return Err(Error::Unusable(why));
         }
         if files.iter().any(|&(file, _)| file == ERASE_MARKER) {
             return damaged("it was found damaged before, or was being erased");
@@ -299,7 +299,7 @@ impl Survey {
         &mut self,
         storage: &mut impl Storage,
         files: &[(u64, u64)],
-    ) -> Result<(), Fatal> {
+    ) -> Result<(), Error> {
         let mut buffer = vec![0; self.segment_bytes as usize];
         let mut unlabelled = files.to_vec();
         unlabelled.retain(|&(file, _)| !self.files.values().any(|&it| it == file));
@@ -320,7 +320,7 @@ impl Survey {
     }
 
     /// If a segment has no file, it gets the number that no other can have. That reads as one hole.
-    fn do_without(&mut self, segment: u64, files: &[(u64, u64)]) -> Result<(), Fatal> {
+    fn do_without(&mut self, segment: u64, files: &[(u64, u64)]) -> Result<(), Error> {
         if let Entry::Vacant(missing) = self.files.entry(segment) {
             missing.insert(segment);
             self.unfit.insert(segment);
@@ -344,7 +344,7 @@ impl Survey {
         storage: &mut impl Storage,
         segment: u64,
         files: &[(u64, u64)],
-    ) -> Result<(), Fatal> {
+    ) -> Result<(), Error> {
         if self.files.range(segment..).next().is_some() || files.iter().any(|it| it.0 == segment) {
             return Ok(());
         }
@@ -361,7 +361,7 @@ impl Survey {
         storage: &mut impl Storage,
         segment: u64,
         bytes: &mut Vec<u8>,
-    ) -> Result<bool, Fatal> {
+    ) -> Result<bool, Error> {
         let Self { identity, segment_bytes, marks: Marks { floor, .. }, .. } = *self;
         if !identity.is_keyed(segment) || !self.files.contains_key(&(segment + 1)) {
             return Ok(false);
@@ -405,7 +405,7 @@ impl Survey {
 
     /// Replaces a segment's file with one of zeros. On a full disk that takes the room of the old one,
     /// and of a spare if need be. The old one stays if the disk says that this is not enough.
-    fn make_anew(&mut self, storage: &mut impl Storage, segment: u64) -> Result<(), Fatal> {
+    fn make_anew(&mut self, storage: &mut impl Storage, segment: u64) -> Result<(), Error> {
         let file = self.file(segment)?;
         let len = storage.list()?.into_iter().find(|it| it.0 == file).map_or(0, |it| it.1);
         let lacking = u64::from(self.segment_bytes).saturating_sub(len);
@@ -424,7 +424,7 @@ impl Survey {
     }
 
     /// Removes the last file, if it comes after this segment's and holds no frame.
-    fn give_up_spare(&mut self, storage: &mut impl Storage, segment: u64) -> Result<bool, Fatal> {
+    fn give_up_spare(&mut self, storage: &mut impl Storage, segment: u64) -> Result<bool, Error> {
         let Some((&last, &file)) = self.files.range(segment + 1..).next_back() else {
             return Ok(false);
         };
@@ -451,7 +451,7 @@ impl Survey {
         storage: &mut impl Storage,
         stop: Position,
         bytes: &mut Vec<u8>,
-    ) -> Result<bool, Fatal> {
+    ) -> Result<bool, Error> {
         let Position { segment, offset } = stop;
         if !self.identity.is_keyed(segment) || !self.files.contains_key(&(segment + 1)) {
             return Ok(true);
@@ -480,7 +480,7 @@ impl Survey {
         stop: Position,
         bytes: &[u8],
         lost_pages: &[u32],
-    ) -> Result<bool, Fatal> {
+    ) -> Result<bool, Error> {
         Ok(self.unfit.contains(&stop.segment)
             || self.goes_on_at(storage, stop, bytes, lost_pages)?)
     }
@@ -492,7 +492,7 @@ impl Survey {
         stop: Position,
         bytes: &[u8],
         lost_pages: &[u32],
-    ) -> Result<bool, Fatal> {
+    ) -> Result<bool, Error> {
         let header = Header::decode(self.identity, stop, &bytes[stop.offset as usize..]);
         let frame_bytes =
             header.map_or(self.identity.header_bytes(stop.segment), |it| it.frame_bytes());
@@ -519,7 +519,7 @@ impl Survey {
         })
     }
 
-    fn file(&self, segment: u64) -> Result<u64, Fatal> {
+    fn file(&self, segment: u64) -> Result<u64, Error> {
         match self.files.get(&segment) {
             Some(&file) => Ok(file),
             None => damaged(format!("segment {segment} is missing or cut short")),
@@ -532,12 +532,12 @@ impl Survey {
         storage: &mut impl Storage,
         segment: u64,
         buffer: &mut Vec<u8>,
-    ) -> Result<Vec<u32>, Fatal> {
+    ) -> Result<Vec<u32>, Error> {
         buffer.resize(self.segment_bytes as usize, 0);
         Ok(read_what_is_left(storage, self.file(segment)?, buffer)?)
     }
 
-    fn is_vouched_for(&self, storage: &mut impl Storage, end: Position) -> Result<bool, Fatal> {
+    fn is_vouched_for(&self, storage: &mut impl Storage, end: Position) -> Result<bool, Error> {
         let mut buffer = Vec::new();
         for &segment in self.files.keys().filter(|&&segment| segment >= end.segment) {
             self.read(storage, segment, &mut buffer)?;
@@ -571,7 +571,7 @@ impl Survey {
         last: &mut [u8],
         mut lost_pages: Vec<u32>,
         is_mirrored: bool,
-    ) -> Result<VecDeque<u64>, Fatal> {
+    ) -> Result<VecDeque<u64>, Error> {
         // A backlog that the crash took may have left many more spares, and no chore removes those.
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
@@ -624,7 +624,7 @@ impl Survey {
         storage: &mut impl Storage,
         end: Position,
         last: &[u8],
-    ) -> Result<u64, Fatal> {
+    ) -> Result<u64, Error> {
         let Self { identity, segment_bytes, marks, .. } = *self;
         let segment = end.segment + 1;
         disk::create_blank(storage, segment, segment_bytes)?;
@@ -643,7 +643,7 @@ fn write_around(
     file: u64,
     bytes: &[u8],
     pages: &[u32],
-) -> Result<(), Fatal> {
+) -> Result<(), Error> {
     let mut from = 0;
     for until in pages.iter().map(|&page| page as usize).chain([bytes.len()]) {
         if from < until {
@@ -660,7 +660,7 @@ pub fn erase(
     identity: Identity,
     segment_bytes: u32,
     frames: &[Bytes],
-) -> Result<(Found, Vec<Location>), Fatal> {
+) -> Result<(Found, Vec<Location>), Error> {
     let mut batches = Vec::new();
     let mut open = Batch::new(identity, identity.start_of(FIRST_SEGMENT));
     let mut locations = Vec::new();

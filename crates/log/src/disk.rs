@@ -10,7 +10,7 @@ use super::{
     format::{Header, Identity, Label, Position},
     readback::{Frames, SegmentRead},
 };
-use crate::Fatal;
+use crate::Error;
 
 /// Frames this close to each other are fetched with one read.
 const READ_GAP_BYTES_MAX: u32 = 1024;
@@ -46,7 +46,7 @@ pub struct DiskRequest(pub(super) Work);
 
 /// What became of a [`DiskRequest`].
 #[derive(Debug)]
-pub struct DiskReply(pub(super) Result<Done, Fatal>);
+pub struct DiskReply(pub(super) Result<Done, Error>);
 
 /// Bytes to be made durable. Nothing of the log follows them in their file.
 #[derive(Debug)]
@@ -75,7 +75,7 @@ impl Force {
 
     /// For a driver that has done the work in its own way.
     pub fn reply(self, result: io::Result<()>) -> DiskReply {
-        let result = result.map(|()| self.done()).map_err(Fatal::from);
+        let result = result.map(|()| self.done()).map_err(Error::from);
         Work::Force(self).reply(result)
     }
 }
@@ -156,9 +156,9 @@ impl From<Force> for DiskRequest {
 }
 
 impl Work {
-    fn reply(self, result: Result<Done, Fatal>) -> DiskReply {
+    fn reply(self, result: Result<Done, Error>) -> DiskReply {
         DiskReply(match result {
-            Err(Fatal::Disk(error)) if is_full(&error) => Ok(Done::Refused(match self {
+            Err(Error::Disk(error)) if is_full(&error) => Ok(Done::Refused(match self {
                 Self::Retry(work) => work,
                 work => Box::new(work),
             })),
@@ -166,7 +166,7 @@ impl Work {
         })
     }
 
-    fn execute(&self, storage: &mut impl Storage) -> Result<Done, Fatal> {
+    fn execute(&self, storage: &mut impl Storage) -> Result<Done, Error> {
         Ok(match *self {
             Self::Force(ref force) => force.execute(storage)?,
             Self::Seal { ref force, ref label } => {
@@ -281,7 +281,7 @@ fn read(
     storage: &mut impl Storage,
     identity: Identity,
     sources: &[Source],
-) -> Result<Vec<Bytes>, Fatal> {
+) -> Result<Vec<Bytes>, Error> {
     let mut frames = Vec::with_capacity(sources.len());
     for run in sources.chunk_by(are_close) {
         let (file, start, end) = match (&run[0], &run[run.len() - 1]) {
@@ -313,10 +313,10 @@ fn are_close(first: &Source, second: &Source) -> bool {
         && (first.offset + 1..=first.end_offset() + READ_GAP_BYTES_MAX).contains(&second.offset)
 }
 
-fn verify(identity: Identity, location: Location, bytes: Bytes) -> Result<Bytes, Fatal> {
+fn verify(identity: Identity, location: Location, bytes: Bytes) -> Result<Bytes, Error> {
     let place @ Position { segment, offset } = location.start();
     Header::decode(identity, place, &bytes)
         .and_then(|header| header.contents(&bytes))
         .map(|contents| bytes.slice_ref(contents))
-        .ok_or_else(|| Fatal::Damaged(format!("bad checksum in segment {segment} at {offset}")))
+        .ok_or_else(|| Error::Damaged(format!("bad checksum in segment {segment} at {offset}")))
 }

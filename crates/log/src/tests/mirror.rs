@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::rig::{Frames, Rig};
-use crate::{Config, Fatal, Placement, log::*};
+use super::rig::{self, Frames, Outbox, Output, Rig};
+use crate::*;
 
 const SEGMENT_BYTES: u32 = 4 * PAGE_BYTES;
 
 fn config() -> Config {
-    let usual = Config::new(0, Placement::ring(4, 4));
-    Config { segment_bytes: SEGMENT_BYTES, force_pace: Duration::ZERO, salt: 0x5a17, ..usual }
+    Config { segment_bytes: SEGMENT_BYTES, is_mirrored: true, ..rig::config() }
 }
 
 /// A log that has just forced its last frame, so that no label names that yet.
@@ -26,11 +25,11 @@ fn after_forces(seed: u64) -> Rig {
 }
 
 /// As a host starts. None if there is a hole.
-fn start(disk: &mut MemoryStorage) -> Result<Option<Frames>, Fatal> {
+fn start(disk: &mut MemoryStorage) -> Result<Option<Frames>, Error> {
     for start in [Start::RestartPoint, Start::LastSave, Start::Salvage] {
         let mut frames = Frames::new();
         let visit = |location, frame| drop(frames.insert(location, frame));
-        if SharedLog::recover(&config(), disk, start, visit)?.1 == Condition::Sound {
+        if SharedLog::recover(config(), disk, start, visit)?.1 == Condition::Sound {
             return Ok(frames.values().all(|it| !it.is_empty()).then_some(frames));
         }
     }
@@ -240,7 +239,7 @@ fn outlives_a_loss(rig: &mut Rig, seed: u64) {
     for start in [Start::RestartPoint, Start::LastSave, Start::Salvage] {
         let mut found = Frames::new();
         let visit = |location, frame| drop(found.insert(location, frame));
-        let (log, condition) = SharedLog::recover(&config(), &mut disk, start, visit).unwrap();
+        let (log, condition) = SharedLog::recover(config(), &mut disk, start, visit).unwrap();
         if condition != Condition::Sound {
             continue;
         }
@@ -391,7 +390,7 @@ fn the_first_force_of_a_log_waits_for_its_mirror() {
 fn a_start_gives_the_frames_that_it_finds_a_mirror_if_they_have_none() {
     let first = Bytes::from_static(b"promises");
     let mut new = Rig::with(0, config());
-    let (_, at) = SharedLog::erase(&config(), &mut new.disk, std::slice::from_ref(&first)).unwrap();
+    let (_, at) = SharedLog::erase(config(), &mut new.disk, std::slice::from_ref(&first)).unwrap();
     new.appended.insert(at[0], first);
     let mut unlabelled = after_forces(2);
     unlabelled.disk.flip_bit(unlabelled.synced.segment + 1, 20, 0);
@@ -459,7 +458,7 @@ fn a_log_leaves_its_last_file_to_the_mirror_even_if_writing_there_would_free_ano
 
 fn assert_waits_for_room(disk: &mut MemoryStorage) {
     for _ in 0..3 {
-        assert!(matches!(start(disk), Err(Fatal::Disk(error)) if is_full(&error)));
+        assert!(matches!(start(disk), Err(Error::Disk(error)) if is_full(&error)));
     }
     disk.set_capacity(None);
 }
@@ -499,7 +498,7 @@ fn a_salvage_without_room_to_go_on_fails_and_keeps_the_log() {
     rig.disk.set_capacity(Some(0));
     assert_waits_for_room(&mut rig.disk);
     let mut found = Vec::new();
-    SharedLog::recover(&config(), &mut rig.disk, Start::Salvage, |at, _| found.push(at)).unwrap();
+    SharedLog::recover(config(), &mut rig.disk, Start::Salvage, |at, _| found.push(at)).unwrap();
     assert_eq!(found, [first, Location { len: 0, ..last }]);
 }
 

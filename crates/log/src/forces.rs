@@ -2,14 +2,14 @@
 
 use std::{mem, time::Duration};
 
+use amalgam_wire::Time;
 use bytes::Bytes;
 
 use super::{
-    Location, LogEvent, MARK_DELAY, PAGE_BYTES, SharedLog,
+    Location, LogEvent, MARK_DELAY, PAGE_BYTES, SharedLog, Sink,
     disk::{DiskRequest, Force, Work},
     format::{Batch, Position},
 };
-use crate::{Outbox, Output, Time};
 
 /// A backlog of this size is written unasked, so that the next force does not have to carry it.
 pub(super) const UNASKED_BYTES: usize = 256 << 10;
@@ -84,7 +84,7 @@ impl SharedLog {
         self.segments.file(next).is_some() && !self.lacks_mirror(next)
     }
 
-    pub(super) fn start_force(&mut self, now: Time, out: &mut Outbox) {
+    pub(super) fn start_force(&mut self, now: Time, out: &mut impl Sink) {
         if self.pace.overlaps() && self.closed.is_empty() && !self.is_short_of_space() {
             self.backlog_bytes += self.open.pad(self.page_bytes(), self.segments.segment_bytes());
         }
@@ -111,27 +111,33 @@ impl SharedLog {
         let mirror =
             self.segments.mirror_of(start.segment).filter(|_| self.wants_mirror(start.segment));
         let force = Force { file, offset: start.offset, bytes: bytes.clone(), mirror };
-        out.push(Output::Disk(DiskRequest(match mirror {
+        out.request(DiskRequest(match mirror {
             // The next force may tear the mirror so that it seems to end sooner, and the label shows that.
             Some(_) if next.segment > start.segment => {
                 Work::Seal { force, label: self.segments.label_after_seal(next.segment).into() }
             }
             _ => Work::Force(force),
-        })));
+        }));
         let (started_at, awaited) = (now, 1 + u8::from(mirror.is_some()));
         let force = Forcing { start, bytes, last_frame, trailer_at, next, started_at, awaited };
         self.forcing.push_back(force);
         self.pace.note_start(now);
     }
 
-    pub(super) fn handle_forced(&mut self, now: Time, offset: u32, copies: u8, out: &mut Outbox) {
+    pub(super) fn handle_forced(
+        &mut self,
+        now: Time,
+        offset: u32,
+        copies: u8,
+        out: &mut impl Sink,
+    ) {
         let force = self.forcing.iter_mut().find(|force| force.start.offset == offset);
         let force = force.expect("the force was under way");
         force.awaited -= copies;
         if force.awaited > 0 {
             return;
         }
-        out.fsync_times.record(now.since(force.started_at));
+        out.time_force(now.since(force.started_at));
         self.pace.note_end(now.since(force.started_at));
         while let Some(forced) = self.forcing.pop_front_if(|force| force.awaited == 0) {
             (self.durable, self.waits_since) = (forced.next, None);

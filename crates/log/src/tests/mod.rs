@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use self::rig::{Rig, SEGMENT_BYTES, config, is_damaged, recover};
+use self::rig::{Outbox, Output, Rig, SEGMENT_BYTES, config, is_damaged, recover};
 use super::*;
 
 #[test]
@@ -31,7 +31,7 @@ fn fail_everywhere(start: fn(u64) -> Rig) {
                 while rig.stopped.is_none() {
                     rig.random_step();
                 }
-                assert!(matches!(rig.stopped, Some(Fatal::Disk(_))));
+                assert!(matches!(rig.stopped, Some(Error::Disk(_))));
                 rig.force(1);
                 // Recovery fails too, and only some of the crashes take the page cache with them.
                 // A log of many files takes more than 80 operations to recover.
@@ -278,7 +278,7 @@ fn with_restart_point_in(mut rig: Rig) -> Rig {
 fn start_and_read_back(disk: &mut MemoryStorage) -> Option<[Vec<Location>; 2]> {
     let [mut at_once, mut read_back] = [Vec::new(), Vec::new()];
     let (mut log, condition) =
-        SharedLog::recover(&config(), disk, Start::RestartPoint, |at, _| at_once.push(at)).unwrap();
+        SharedLog::recover(config(), disk, Start::RestartPoint, |at, _| at_once.push(at)).unwrap();
     let (now, out) = (Time::default(), &mut Outbox::default());
     while log.is_reading_back() {
         log.flush(now, out);
@@ -351,7 +351,7 @@ fn a_bad_checksum_on_read_stops_the_log() {
     rig.disk.flip_bit(1, u64::from(frame.offset) + 50, 0);
     rig.read(vec![frame]);
     rig.settle();
-    assert!(matches!(rig.stopped, Some(Fatal::Damaged(_))));
+    assert!(matches!(rig.stopped, Some(Error::Damaged(_))));
     rig.force(100);
     assert_eq!(rig.synced, frame);
 }
@@ -365,7 +365,7 @@ fn an_unknown_format_is_refused() {
     let checksum = crc32c::crc32c(&label[..32]);
     label[32..36].copy_from_slice(&checksum.to_le_bytes());
     rig.disk.write(1, 0, &label).unwrap();
-    assert!(matches!(rig.restart(), Err(Fatal::Unusable(why)) if why.contains("format 9")));
+    assert!(matches!(rig.restart(), Err(Error::Unusable(why)) if why.contains("format 9")));
 }
 
 #[test]
@@ -376,7 +376,7 @@ fn an_interrupted_erase_leaves_the_old_log_damage_or_the_new_log() {
     for failing in 0.. {
         let mut disk = old.disk.clone();
         disk.fail_after(Some(failing));
-        let erased = SharedLog::erase(&config(), &mut disk, &new).is_ok();
+        let erased = SharedLog::erase(config(), &mut disk, &new).is_ok();
         disk.fail_after(None);
         disk.power_loss(failing);
         let (_, condition, found) = recover(&mut disk).unwrap();
@@ -384,6 +384,6 @@ fn an_interrupted_erase_leaves_the_old_log_damage_or_the_new_log() {
             return assert!(condition == Condition::Sound && found.values().eq(&new));
         }
         assert!(matches!(condition, Condition::Damaged(_)) || found == old.appended);
-        SharedLog::erase(&config(), &mut disk, &new).unwrap();
+        SharedLog::erase(config(), &mut disk, &new).unwrap();
     }
 }

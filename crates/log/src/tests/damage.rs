@@ -51,7 +51,7 @@ fn a_file_of_another_cluster_is_refused_and_nothing_is_changed() {
     mixed.write(2, 0, &label).unwrap();
     for mut disk in [theirs.disk, mixed] {
         let files = disk.list().unwrap();
-        assert!(matches!(recover(&mut disk), Err(Fatal::Unusable(why)) if why.contains("cluster")));
+        assert!(matches!(recover(&mut disk), Err(Error::Unusable(why)) if why.contains("cluster")));
         assert_eq!(disk.list().unwrap(), files);
     }
 }
@@ -145,7 +145,7 @@ fn a_read_that_fails_for_a_moment_during_a_start_destroys_nothing() {
                 left -= 1;
                 (-2..0).contains(&left)
             });
-            SharedLog::recover(&config(), &mut disk, Start::Floor, |_, _| {}).unwrap();
+            SharedLog::recover(config(), &mut disk, Start::Floor, |_, _| {}).unwrap();
             let (_, condition, frames) = recover(&mut disk.0).unwrap();
             assert!(condition == Condition::Sound && frames == rig.appended, "after {reads} reads");
         }
@@ -155,7 +155,7 @@ fn a_read_that_fails_for_a_moment_during_a_start_destroys_nothing() {
 #[test]
 fn a_start_from_the_last_save_leaves_alone_the_pages_that_it_cannot_read() {
     let config = Config { segment_bytes: 8 * PAGE_BYTES, ..config() };
-    let mut rig = Rig::with(0, config.clone());
+    let mut rig = Rig::with(0, config);
     rig.force(3 * PAGE_BYTES as usize);
     let save = rig.log.begin_save();
     rig.append(10);
@@ -168,7 +168,7 @@ fn a_start_from_the_last_save_leaves_alone_the_pages_that_it_cannot_read() {
         let is_bad = |file, range: std::ops::Range<u64>| file == 1 && range.contains(&bad);
         let mut disk = Flaky(rig.disk.clone(), is_bad);
         let (_, condition) =
-            SharedLog::recover(&config, &mut disk, Start::LastSave, |_, _| {}).unwrap();
+            SharedLog::recover(config, &mut disk, Start::LastSave, |_, _| {}).unwrap();
         assert_eq!(condition, Condition::Sound);
         let (_, condition, frames) = recover(&mut disk.0).unwrap();
         assert!(condition == Condition::Sound && frames == rig.appended, "page {page} is gone");

@@ -15,7 +15,7 @@ use super::{
     recovery,
     segments::Segments,
 };
-use crate::Fatal;
+use crate::Error;
 
 /// A hole has no contents. It stands for any number of frames.
 pub type Frames = Vec<(Location, Option<Bytes>)>;
@@ -86,7 +86,7 @@ pub struct SegmentRead {
 }
 
 impl SegmentRead {
-    pub fn execute(&self, storage: &mut impl Storage) -> Result<Frames, Fatal> {
+    pub fn execute(&self, storage: &mut impl Storage) -> Result<Frames, Error> {
         let mut buffer = vec![0; self.segment_bytes as usize];
         disk::read_what_is_left(storage, self.file, &mut buffer)?;
         let (buffer, mut frames) = (Bytes::from(buffer), Frames::new());

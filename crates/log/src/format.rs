@@ -5,7 +5,7 @@ use crc32c::crc32c;
 use siphasher::sip::SipHasher13;
 
 use super::{Location, Storage, disk::read_what_is_left};
-use crate::{Config, Fatal};
+use crate::{Config, Error};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
 /// The format that this build writes.
@@ -160,12 +160,12 @@ impl Label {
     }
 
     /// `None` if this is no label at all.
-    pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Fatal> {
+    pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Error> {
         let Some((version, mut fields)) = version_and_fields(bytes) else { return Ok(None) };
         let rest = &bytes[SHORT_LABEL_BYTES as usize..];
         if !(1..=FORMAT).contains(&version) {
             let why = format!("its log has format {version}, and this build reads up to {FORMAT}");
-            return Err(Fatal::Unusable(why));
+            return Err(Error::Unusable(why));
         }
         let segment_bytes = fields.get_u32_le();
         let segment = fields.get_u64_le();
@@ -193,7 +193,7 @@ impl Label {
 }
 
 /// The latest format that any label on this disk names, if there is a label. It changes nothing.
-pub fn format_of(storage: &mut impl Storage) -> Result<Option<u32>, Fatal> {
+pub fn format_of(storage: &mut impl Storage) -> Result<Option<u32>, Error> {
     let mut latest = None;
     for (file, _) in storage.list()?.into_iter().filter(|&(_, len)| len >= LABEL_BYTES.into()) {
         let mut bytes = [0; LABEL_BYTES as usize];

@@ -1,11 +1,14 @@
 //! Drives a log, and remembers what it has promised.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::{Config, Fatal, Outbox, Output, Placement, Time, log::*};
+use crate::*;
 
 pub const SEGMENT_BYTES: u32 = 4096;
 
@@ -14,28 +17,62 @@ pub fn config() -> Config {
         segment_bytes: SEGMENT_BYTES,
         force_pace: Duration::ZERO,
         salt: 0x5a17,
-        ..Config::new(0, Placement::ring(1, 1))
+        cluster: 0,
+        is_mirrored: false,
     }
 }
 
 pub type Frames = BTreeMap<Location, Bytes>;
 
-pub fn recover(disk: &mut MemoryStorage) -> Result<(SharedLog, Condition, Frames), Fatal> {
+pub fn recover(disk: &mut MemoryStorage) -> Result<(SharedLog, Condition, Frames), Error> {
     recover_with(&config(), disk)
 }
 
 fn recover_with(
     config: &Config,
     disk: &mut MemoryStorage,
-) -> Result<(SharedLog, Condition, Frames), Fatal> {
+) -> Result<(SharedLog, Condition, Frames), Error> {
     let mut frames = Frames::new();
     let visit = |location, frame| drop(frames.insert(location, frame));
-    let (log, condition) = SharedLog::recover(config, disk, Start::Floor, visit)?;
+    let (log, condition) = SharedLog::recover(*config, disk, Start::Floor, visit)?;
     Ok((log, condition, frames))
 }
 
 pub fn is_damaged(disk: &MemoryStorage) -> bool {
     matches!(recover(&mut disk.clone()).unwrap().1, Condition::Damaged(_))
+}
+
+pub enum Output {
+    Disk(DiskRequest),
+    Stop(Error),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    outputs: VecDeque<Output>,
+    counters: BTreeMap<&'static str, u64>,
+}
+
+impl Outbox {
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+}
+
+impl Sink for Outbox {
+    fn request(&mut self, request: DiskRequest) {
+        self.outputs.push_back(Output::Disk(request));
+    }
+
+    fn stop(&mut self, error: Error) {
+        self.outputs.push_back(Output::Stop(error));
+    }
+
+    fn add(&mut self, counter: &'static str, amount: u64) {
+        *self.counters.entry(counter).or_default() += amount;
+    }
+
+    fn time_force(&mut self, _: Duration) {}
 }
 
 /// A log on a disk that works in any order, and what the log has promised so far.
@@ -51,7 +88,7 @@ pub struct Rig {
     pub reads: BTreeMap<u64, Vec<Bytes>>,
     /// Each release, with the last frame before it.
     releases: Vec<(u64, Location)>,
-    pub stopped: Option<Fatal>,
+    pub stopped: Option<Error>,
     is_slow: bool,
     config: Config,
     /// The second copies of forces, which the disk writes when it likes.
@@ -66,7 +103,7 @@ impl Rig {
 
     pub fn with(seed: u64, config: Config) -> Self {
         let mut disk = MemoryStorage::new();
-        let (log, _) = SharedLog::erase(&config, &mut disk, &[]).unwrap();
+        let (log, _) = SharedLog::erase(config, &mut disk, &[]).unwrap();
         Self {
             log,
             disk,
@@ -164,7 +201,6 @@ impl Rig {
                     self.requests.push(request);
                 }
                 Output::Stop(fatal) => self.stopped = Some(fatal),
-                other => panic!("unexpected {other:?}"),
             }
         }
         let forces = self.requests.iter().filter(|request| !request.is_background()).count();
@@ -238,7 +274,7 @@ impl Rig {
     }
 
     /// Recovers, and checks that the log is a prefix that holds all that was promised.
-    pub fn restart(&mut self) -> Result<(), Fatal> {
+    pub fn restart(&mut self) -> Result<(), Error> {
         let (log, condition, found) = recover_with(&self.config, &mut self.disk)?;
         assert_eq!(condition, Condition::Sound);
         let (floor, head) = log.segments().into_inner();
@@ -257,7 +293,7 @@ impl Rig {
     }
 
     pub fn counter(&self, name: &str) -> u64 {
-        self.out.counters().find(|counter| counter.0 == name).map_or(0, |counter| counter.1)
+        self.out.counters.get(name).copied().unwrap_or_default()
     }
 
     pub fn files(&mut self) -> Vec<u64> {

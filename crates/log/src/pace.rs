@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use amalgam_wire::Time;
 
 /// How many forces may be under way at once.
 pub const FORCES_MAX: usize = 4;

@@ -6,6 +6,9 @@
 //! written, which is how recovery tells a torn tail from damage. For the last batches, the label of a
 //! spare says it a little later.
 
+#[macro_use]
+extern crate amalgam_planted;
+
 mod disk;
 mod forces;
 mod format;
@@ -19,6 +22,7 @@ mod segments;
 mod slack;
 #[cfg(test)]
 mod tests;
+mod user;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -27,6 +31,7 @@ use std::{
     time::Duration,
 };
 
+use amalgam_wire::Time;
 use bytes::Bytes;
 
 pub use self::{
@@ -34,6 +39,7 @@ pub use self::{
     format::{FORMAT, format_of},
     memory::MemoryStorage,
     recovery::{ERASE_MARKER, Naming, Start, naming},
+    user::{Config, Error, Sink},
 };
 use self::{
     disk::{Done, Source, Work},
@@ -46,7 +52,6 @@ use self::{
     segments::{SPARES_MAX, Segments},
     slack::Slack,
 };
-use crate::{Config, Fatal, Outbox, Output, Time};
 
 /// The unit in which a file system writes. Forces that are under way together never share one.
 pub const PAGE_BYTES: u32 = 4096;
@@ -135,11 +140,12 @@ impl SharedLog {
     /// If the disk has no room to mend the log or to mirror its end, this fails with an error for which
     /// [`is_full`] holds. Nothing is lost then, and the caller tries again later.
     pub fn recover(
-        config: &Config,
+        config: impl Into<Config>,
         storage: &mut impl Storage,
         start: Start,
         mut visit: impl FnMut(Location, Bytes),
-    ) -> Result<(Self, Condition), Fatal> {
+    ) -> Result<(Self, Condition), Error> {
+        let config = &config.into();
         let mut last_frames = BTreeMap::new();
         let visit = |location: Location, frame| {
             last_frames.insert(location.segment, location);
@@ -154,8 +160,8 @@ impl SharedLog {
                 return Ok((log, Condition::Sound));
             }
             Ok(None) => Condition::Empty,
-            Err(Fatal::Damaged(why)) => Condition::Damaged(why),
-            Err(fatal) => return Err(fatal),
+            Err(Error::Damaged(why)) => Condition::Damaged(why),
+            Err(error) => return Err(error),
         };
         let segments = Segments::new(
             Identity::default(),
@@ -171,10 +177,11 @@ impl SharedLog {
     /// Throws away whatever the disk holds, and starts a log whose first frames are `frames`,
     /// durably. A crash meanwhile leaves a log that is untouched, damaged or complete.
     pub fn erase(
-        config: &Config,
+        config: impl Into<Config>,
         storage: &mut impl Storage,
         frames: &[Bytes],
-    ) -> Result<(Self, Vec<Location>), Fatal> {
+    ) -> Result<(Self, Vec<Location>), Error> {
+        let config = &config.into();
         let identity = Identity::new(config, 0);
         let (found, locations) = recovery::erase(storage, identity, config.segment_bytes, frames)?;
         Ok((Self::new(config, found), locations))
@@ -196,7 +203,7 @@ impl SharedLog {
             reserve_bytes: 0,
             slack: Slack::default(),
             pace: Pace::new(config.force_pace),
-            is_mirrored: mirror::is_wanted(config),
+            is_mirrored: config.is_mirrored,
             retries: Retries::default(),
             marks: found.marks,
             durable_marks: found.marks,
@@ -367,7 +374,7 @@ impl SharedLog {
     }
 
     /// Reads back one more segment at once. It is for a start, before the first [`Self::flush`].
-    pub fn read_back_now(&mut self, storage: &mut impl Storage) -> Result<(), Fatal> {
+    pub fn read_back_now(&mut self, storage: &mut impl Storage) -> Result<(), Error> {
         if let Some(readback) = &mut self.readback
             && let Some(Work::Readback(read)) = readback.start_read(&self.segments)
         {
@@ -472,7 +479,7 @@ impl SharedLog {
     }
 
     /// Takes the disk's answer.
-    pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut Outbox) {
+    pub fn handle_disk(&mut self, now: Time, reply: DiskReply, out: &mut impl Sink) {
         if let Ok(
             Done::Forced { .. } | Done::Labelled { .. } | Done::NoSpace { .. } | Done::Removed,
         ) = reply.0
@@ -505,9 +512,9 @@ impl SharedLog {
                 out.count("log_disk_full");
                 self.retries.push(now, Work::Retry(work));
             }
-            Err(fatal) => {
+            Err(error) => {
                 self.stopped = true;
-                out.push(Output::Stop(fatal));
+                out.stop(error);
             }
         }
     }
@@ -519,13 +526,13 @@ impl SharedLog {
     }
 
     /// Starts whatever disk work is due. Called at the end of every turn.
-    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+    pub fn flush(&mut self, now: Time, out: &mut impl Sink) {
         if self.stopped {
             return;
         }
         self.waits_since = self.waits_since.or(Some(now)).filter(|_| self.wanted > self.durable);
         while let Some(work) = self.retries.pop_due(now) {
-            out.push(Output::Disk(DiskRequest(work)));
+            out.request(DiskRequest(work));
         }
         while self.is_force_due(now) {
             self.start_force(now, out);
@@ -533,7 +540,7 @@ impl SharedLog {
         self.unsent_reads
             .extend(self.readback.as_mut().and_then(|it| it.start_read(&self.segments)));
         for read in self.unsent_reads.drain(..) {
-            out.push(Output::Disk(DiskRequest(read)));
+            out.request(DiskRequest(read));
         }
         let durable = self.relied_on;
         let others =
@@ -548,14 +555,14 @@ impl SharedLog {
                 Work::Remove { .. } => "log_segments_removed",
                 _ => "log_segments_reused",
             });
-            out.push(Output::Disk(DiskRequest(chore)));
+            out.request(DiskRequest(chore));
         } else if self.mark_at().is_some_and(|at| at <= now) {
             let marks = marks();
             self.mark_at = None;
             out.count("log_ends_marked");
-            out.push(Output::Disk(DiskRequest(self.segments.start_marking(marks))));
+            out.request(DiskRequest(self.segments.start_marking(marks)));
         } else if let Some(work) = self.segments.start_measuring(now) {
-            out.push(Output::Disk(DiskRequest(work)));
+            out.request(DiskRequest(work));
         }
     }
 

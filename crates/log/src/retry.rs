@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::disk::Work;
-use crate::Time;
+use amalgam_wire::Time;
 
 /// How long the log leaves a full disk alone.
 pub const FULL_DISK_RETRY: Duration = Duration::from_millis(200);

@@ -11,7 +11,7 @@ use super::{
     format::{Identity, Label, Marks, Position},
     retry::FULL_DISK_RETRY,
 };
-use crate::Time;
+use amalgam_wire::Time;
 
 /// The next segment, and one in reserve: a full disk shows while there is still room to clean up.
 const SPARES_MIN: u64 = 2;
