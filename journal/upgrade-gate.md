@@ -25,3 +25,7 @@ and the one that it sends. Only 8 exists, so nothing rolls yet.
 ## Measured
 Eight hosts on one busy machine were killed on an old build, and started on the new one, with their services running on. A transaction across two of them committed again
 after 0.4 s from format 4, and 1.0 s from format 7. That is one run of each, with logs of 50 transfers.
+
+## Logs that real builds wrote
+No test had a log that an earlier build had written. We built one commit of each format, killed four of its daemons after five commits, and kept the logs for `old_formats.rs`. Formats 2 to 7 opened.
+Format 1 did not, and had not since groups could change their members: its promises listed the members in a field that was dropped then. That field is read again.

@@ -16,6 +16,7 @@ mod lost_calls;
 mod offers;
 mod old_copies;
 mod old_epochs;
+mod old_formats;
 mod outages;
 mod overload;
 mod quitters;

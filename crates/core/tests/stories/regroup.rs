@@ -1012,10 +1012,14 @@ fn many_rosters_on_a_small_disk_leave_the_cleaner_at_rest() {
     stage.pass_ms(1000);
     let cleanings =
         |stage: &Stage| (0..60).map(|host| stage.counter(host, "cleanings")).sum::<u64>();
-    let before = cleanings(&stage);
-    stage.pass_ms(5000);
+    let (before, saves) = (cleanings(&stage), stage.counter(1, "saves"));
     assert!(before > 0);
-    assert_eq!(cleanings(&stage), before);
+    // The save that follows the last start falls due about now, and may bring one trim with it.
+    stage.pass_ms(10);
+    let after_save = cleanings(&stage);
+    assert!(after_save - before <= stage.counter(1, "saves") - saves);
+    stage.pass_ms(15_000);
+    assert_eq!(cleanings(&stage), after_save);
 }
 
 #[test]

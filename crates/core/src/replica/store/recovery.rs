@@ -449,7 +449,16 @@ impl Replay {
         (index, spares)
     }
 
-    fn visit_promises(&mut self, promises: Promises, directory: &Directory) -> Result<(), Fatal> {
+    fn visit_promises(
+        &mut self,
+        mut promises: Promises,
+        directory: &Directory,
+    ) -> Result<(), Fatal> {
+        if !promises.first_members.is_empty() {
+            let members = std::mem::take(&mut promises.first_members);
+            let first = first_roster(&directory.map, self.store.group);
+            promises.roster = first.filter(|it| it.members == members).ok_or_else(foreign)?;
+        }
         let (found, host, roster) = (promises.host, directory.host, &promises.roster);
         if found != host {
             return Err(Fatal::Unusable(format!("it belongs to host {found}, not to host {host}")));
