@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use amalgam_wire::{
     Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Call, Invoke, Notice, Prepare, Quit, Request, Returned},
+    local::{Call, Confirm, Invoke, Notice, Prepare, Quit, Request, Returned},
 };
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -48,6 +48,8 @@ struct Progress {
 /// A call that the daemon has yet to answer, whether or not anybody still listens.
 pub(crate) struct Outstanding {
     progress: Arc<Mutex<Progress>>,
+    /// False for a question to the daemon, which reaches no server.
+    may_change: bool,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -56,7 +58,7 @@ impl Outstanding {
         if let Notice::Returned(Returned { result, .. }) = answer
             && matches!(result.answer, Some(Answer::Reply(_)))
         {
-            lock(&self.progress).has_changed |= !result.changed_nothing();
+            lock(&self.progress).has_changed |= self.may_change && !result.changed_nothing();
         }
     }
 }
@@ -149,16 +151,28 @@ impl Caller {
     ) -> Result<Bytes> {
         let payload = within_limit(request.into())?;
         let (txn, within, service) = (self.txn, self.within, service.to_owned());
-        self.call_by(|tag| Call { tag, txn, host, service, payload, within }).await
+        self.call_by(|tag| Call { tag, txn, host, service, payload, within }, true).await
+    }
+
+    /// Makes sure, as a commit would, that the transaction's locks still stand, and that no reply so
+    /// far came from an old copy of a replaced host. It counts as a call, and the transaction goes on.
+    /// An owner or a handler uses it before it acts on what was read in a way that no abort undoes.
+    /// The error is [`Error::Aborted`].
+    pub async fn confirm(&self) -> Result<()> {
+        let (txn, within) = (self.txn, self.within);
+        let confirm = |tag| Confirm { tag, txn, within };
+        self.call_by(confirm, false).await.map(drop)
     }
 
     /// Makes a request that is answered as a call is.
-    pub(crate) async fn call_by<R: Into<Request>>(
+    async fn call_by<R: Into<Request>>(
         &self,
         request: impl FnOnce(u64) -> R,
+        may_change: bool,
     ) -> Result<Bytes> {
         let returned = async {
-            let asked = self.link.ask_holding(Some(self.permit().await?), request);
+            let outstanding = Outstanding { may_change, ..self.permit().await? };
+            let asked = self.link.ask_holding(Some(outstanding), request);
             Self::result_of(asked.await.map_err(Error::before_commit)?)
         };
         self.within_deadline(returned).await
@@ -180,7 +194,7 @@ impl Caller {
         let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         match &lock(&self.progress).doom {
             Some(abort) => Err(abort.clone().into()),
-            None => Ok(Outstanding { progress: self.progress.clone(), _permit }),
+            None => Ok(Outstanding { progress: self.progress.clone(), may_change: true, _permit }),
         }
     }
 

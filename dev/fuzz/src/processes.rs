@@ -137,7 +137,7 @@ fn own(rng: &mut SmallRng, owner: &mut Owner, notice: Notice) -> Option<Request>
         11 | 12 => Checkpoint { tag, txn, timeout_ms: 500 }.into(),
         13 => HandOver { tag: HAND_OVER, txn, secret }.into(),
         14 => Issue { tag: ISSUE, returned_tag: tag, txn, secret, within: None }.into(),
-        15 => Confirm { tag, txn }.into(),
+        15 => Confirm { tag, txn, within: None }.into(),
         _ => call(rng, tag, txn, None),
     })
 }

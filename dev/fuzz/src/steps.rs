@@ -135,7 +135,7 @@ impl Heckler {
             }
             1 => local::Commit { tag, txn }.into(),
             2 => local::Checkpoint { tag, txn, timeout_ms: 500 }.into(),
-            3 => local::Confirm { tag, txn }.into(),
+            3 => local::Confirm { tag, txn, within: None }.into(),
             4 => local::Cancel { txn }.into(),
             5 => local::Quit { txn, abort: Abort::new(Reason::Conflict, "out of turn") }.into(),
             _ => local::Ballot { txn, vote: vote.into() }.into(),

@@ -42,6 +42,10 @@ class Caller:
         """See `AsyncCaller.call`."""
         return self._bridge.wait(self._caller.call(host, service, request))
 
+    def confirm(self) -> None:
+        """See `AsyncCaller.confirm`."""
+        self._bridge.wait(self._caller.confirm())
+
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """See `AsyncCaller.request`."""
         positional, named = complete(args, kwargs)
@@ -67,10 +71,6 @@ class Transaction(Caller):
     @property
     def checkpoints(self) -> int:
         return self._caller.checkpoints
-
-    def confirm(self) -> None:
-        """See `AsyncTransaction.confirm`."""
-        self._bridge.wait(self._caller.confirm())
 
     def checkpoint(self) -> None:
         """See `AsyncTransaction.checkpoint`."""

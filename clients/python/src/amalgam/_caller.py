@@ -107,6 +107,19 @@ class AsyncCaller:
         self._ensure_open()
         return await self._result(self._track(self._link.ask(call)))
 
+    async def confirm(self) -> None:
+        """Makes sure, as a commit would, that the locks stand and that no reply so far was stale.
+
+        The transaction goes on, or this raises an `Aborted`. An owner or a handler uses it before
+        it acts on what was read in a way that no abort undoes.
+        """
+        self._ensure_open()
+        returned = self._link.ask(local.Confirm(txn=id_to_wire(self.id), within=self._within))
+        # It is outstanding like a call, but reaches no server, and so changes nothing.
+        self._outstanding.add(returned)
+        returned.add_done_callback(self._outstanding.discard)
+        await self._result(returned)
+
     async def request(
         self, send: Callable[P, Awaitable[R]], /, *args: P.args, **kwargs: P.kwargs
     ) -> R:

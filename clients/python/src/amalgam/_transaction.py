@@ -47,15 +47,6 @@ class AsyncTransaction(AsyncCaller):
         self._is_handed_over = False
         self._can_rerun = True
 
-    async def confirm(self) -> None:
-        """Makes sure, as a commit would, that its locks stand and that no reply so far was stale.
-
-        The transaction goes on, or this raises an `Aborted`. Use it before you act on what was read
-        without committing.
-        """
-        self._ensure_open()
-        await self._result(self._track(self._link.ask(local.Confirm(txn=id_to_wire(self.id)))))
-
     async def checkpoint(self) -> None:
         """Commits the work so far, and goes on with all its locks, a new `id` and a new deadline.
 

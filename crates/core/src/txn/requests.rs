@@ -204,7 +204,7 @@ impl Manager {
         }
     }
 
-    fn confirm(&mut self, cx: &mut Context, session: SessionId, Confirm { tag, txn }: Confirm) {
+    fn confirm(&mut self, cx: &mut Context, session: SessionId, Confirm { tag, txn, .. }: Confirm) {
         let caller = Caller::Session { session, tag, within: None };
         if self.is_owner(session, txn) {
             self.step(cx, txn, |root, cx, shared| root.confirm(cx, shared, caller));

@@ -51,7 +51,7 @@ fn nor_does_it_need_one_to_renew_its_voucher() {
     stage.reply(middle, outer);
     assert_eq!(stage.returned(owner), Ok(()));
     stage.input(0, Input::LinkLost(6));
-    stage.ask(owner, Confirm { tag: 1, txn });
+    stage.ask(owner, Confirm { tag: 1, txn, within: None });
     stage.pass_ms(1000);
     assert_eq!(stage.returned(owner), Ok(()));
 }

@@ -215,7 +215,7 @@ fn a_confirmation_finds_an_old_copy_although_nothing_else_was_read() {
     // The first finds it by a pledge, and the second by a poll.
     for stage in [Stage::new(HOSTS), Stage::implicit(HOSTS)] {
         let mut scene = Scene::having_read_x_on(stage);
-        let confirm = Confirm { tag: 1, txn: scene.txn };
+        let confirm = Confirm { tag: 1, txn: scene.txn, within: None };
         scene.stage.ask(scene.reader, confirm);
         assert_eq!(scene.returned(), Ok(()));
         scene.stage.supplant(4, |_| {});
@@ -237,7 +237,7 @@ fn a_voucher_from_a_host_that_is_not_yet_on_the_roots_map_cannot_be_renewed() {
     scene.stage.deliver_lost();
     assert_eq!(scene.returned(), Ok(()));
     scene.stage.lose(|_, to, _| to == HOSTS);
-    scene.stage.ask(scene.reader, Confirm { tag: 0, txn: scene.txn });
+    scene.stage.ask(scene.reader, Confirm { tag: 0, txn: scene.txn, within: None });
     scene.stage.pass_ms(100);
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }

@@ -152,6 +152,15 @@ impl LockTable {
         }
     }
 
+    /// Withdraws all of the transaction's requests. It keeps the locks that it holds.
+    pub fn cancel_all(&mut self, txn: TxnId) {
+        // The newest first: the withdrawal of an older one could let a later one have its lock.
+        let Some(party) = self.parties.get(&txn) else { return };
+        let mut tickets: Vec<_> = party.keys.keys().copied().collect();
+        tickets.sort_unstable();
+        tickets.into_iter().rev().for_each(|ticket| self.cancel(txn, ticket));
+    }
+
     /// Gives up everything that the transaction holds or awaits. None of its tickets is granted.
     pub fn release(&mut self, txn: TxnId) {
         let Some(party) = self.parties.remove(&txn) else { return };

@@ -4,9 +4,7 @@ use std::ops::Deref;
 
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId,
-    local::{
-        Begin, Begun, Cancel, Checkpoint, Commit, Confirm, HandOver, Notice, Request, TakeOver,
-    },
+    local::{Begin, Begun, Cancel, Checkpoint, Commit, HandOver, Notice, Request, TakeOver},
 };
 
 use super::Deadline;
@@ -55,14 +53,6 @@ impl Transaction {
     fn new(link: Link, begun: Begun, timeout_ms: u32, deadline: Deadline) -> Self {
         let caller = Caller::for_owner(link, begun.txn, begun.age, deadline);
         Self { caller, timeout_ms, deadline, is_given_up: false }
-    }
-
-    /// Makes sure, as a commit would, that its locks still stand, and that no reply so far came from
-    /// an old copy of a replaced host. It takes two round trips, and the transaction goes on. Use it
-    /// before you act on what was read without committing. The error is [`Error::Aborted`].
-    pub async fn confirm(&self) -> Result<()> {
-        let txn = self.id();
-        self.call_by(|tag| Confirm { tag, txn }).await.map(drop)
     }
 
     /// Commits, once all calls have returned. The error is [`Error::Aborted`] or

@@ -42,6 +42,7 @@ impl<S: Server> Door<Visit<S>> {
                 can_bequeath,
                 coordinator_log,
                 prepares_when_asked: Some(S::PREPARES_WHEN_ASKED),
+                can_interrupt: coordinator_log,
             };
             let attached = match socket.run_until(link.ask(attach)).await? {
                 Notice::Attached(attached) => attached,
@@ -101,6 +102,7 @@ async fn run<'a, S: Server>(
                     let txn = Caller::for_voter(link.clone(), &prepare);
                     handlers.vote(txn.clone(), || server.vote(txn.clone()), waits.admit(&txn));
                 }
+                Notice::Interrupt(interrupt) => handlers.stop(interrupt.txn),
                 Notice::End(end) => {
                     handlers.stop(end.txn);
                     handlers.run(server.end(end.txn, end.committed));

@@ -62,7 +62,8 @@ pub trait Server: Send + Sync {
     /// `journal/bugs/set-back-host-undoes-an-unread-offer.md`.
     const PREPARES_WHEN_ASKED: bool = false;
 
-    /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step.
+    /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step. With
+    /// the coordinator log it may be stopped some time before `end`, and the locks must stay until then.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
 
     /// Work has come in by a [`Door`], and is about to get its [`Visit`]. A server that keeps state

@@ -57,7 +57,8 @@ pub enum Hurdle {
 /// Its driver says Hello, gives it every notice after Welcome, and sends what
 /// [`Self::poll_request`] gives after every change and at [`Self::wake_at`]. The driver also runs
 /// the handlers: it starts one for each Invoke, lets it [`Self::execute`] operations, sends its
-/// Reply, and stops it at its transaction's End, when it still replies. `now` is the time since any fixed moment.
+/// Reply, and stops it at its transaction's Interrupt or End, when it still replies.
+/// `now` is the time since any fixed moment.
 pub struct Machine {
     durability: Durability,
     phase: Phase,
@@ -107,6 +108,7 @@ impl Machine {
             can_bequeath: Some(true),
             coordinator_log: Some(coordinator_log),
             prepares_when_asked: Some(true),
+            can_interrupt: Some(coordinator_log),
         };
         Self {
             durability,
@@ -128,6 +130,7 @@ impl Machine {
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
             Notice::Prepare(prepare) => self.vote(prepare.txn, prepare.keep_locks()),
+            Notice::Interrupt(interrupt) => self.locks.cancel_all(interrupt.txn),
             Notice::End(end) => self.end(end.txn, end.committed),
             Notice::Bequeath(bequest) => self.bequeath(bequest),
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),

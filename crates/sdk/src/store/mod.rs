@@ -24,7 +24,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam_wire::local::{Invoke, Notice};
+use amalgam_wire::local::{End, Interrupt, Invoke, Notice};
 use bytes::Bytes;
 use futures::FutureExt;
 
@@ -164,7 +164,9 @@ impl<'a> Driver<'a> {
             lock(&self.shared).machine.handle_notice(&notice)?;
             match notice {
                 Notice::Invoke(invoke) => self.start(invoke, &handler),
-                Notice::End(end) => self.handlers.stop(end.txn),
+                Notice::End(End { txn, .. }) | Notice::Interrupt(Interrupt { txn }) => {
+                    self.handlers.stop(txn)
+                }
                 _ => {}
             }
         }

@@ -187,7 +187,7 @@ impl Owner {
             if interlude == Interlude::Confirm {
                 current.calls.insert(self.tag);
                 current.is_confirming = true;
-                return cx.send(Confirm { tag: self.tag, txn });
+                return cx.send(Confirm { tag: self.tag, txn, within: None });
             }
             if interlude == Interlude::HandOver {
                 current.is_handing_over = true;

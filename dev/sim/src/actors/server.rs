@@ -230,13 +230,17 @@ impl Server {
         }
         // The immediate style hears of the end while late calls can still come.
         if self.service.style() != Style::Immediate {
-            for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
-                let result = Abort::new(Reason::Failure, "it ended during the call").into();
-                cx.send(Offer::reply(call, result, None));
-                self.porter.respond(call, encode(&[]), cx);
-            }
-            self.calls.retain(|_, (of, _)| *of != txn);
+            self.stop_tasks(txn, cx);
         }
+    }
+
+    fn stop_tasks(&mut self, txn: TxnId, cx: &mut Context) {
+        for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
+            let result = Abort::new(Reason::Failure, "it ended during the call").into();
+            cx.send(Offer::reply(call, result, None));
+            self.porter.respond(call, encode(&[]), cx);
+        }
+        self.calls.retain(|_, (of, _)| *of != txn);
     }
 
     fn bequeath(&mut self, Bequeath { txn, committed, heir }: Bequeath, cx: &mut Context) {
@@ -326,6 +330,7 @@ impl Actor for Server {
             Notice::Issued(issued) => self.courier.handle_issued(issued, cx),
             Notice::Finished(refusal) if self.porter.turn_away(refusal.tag, cx) => {}
             Notice::Refused(refusal) if self.porter.turn_away(refusal.tag, cx) => {}
+            Notice::Interrupt(interrupt) => self.stop_tasks(interrupt.txn, cx),
             Notice::End(end) => self.end(end, cx),
             // The daemon has yet to notice that the last holder of the name is dead.
             Notice::Refused(refused) if refused.tag == 1 && !self.is_ready => {

@@ -9,7 +9,7 @@ use amalgam::{
 };
 use amalgam_wire::{
     Abort, Answer, Reason, TxnId,
-    local::{Invoke, Notice},
+    local::{End, Interrupt, Invoke, Notice},
 };
 use bytes::{Buf, Bytes};
 
@@ -132,8 +132,8 @@ impl Actor for Server {
                 let answer = returned.result.answer.expect("every call is answered");
                 self.proceed(returned.tag, answer, cx);
             }
-            Notice::End(end) => {
-                for id in self.tasks_of(end.txn, |_| true) {
+            Notice::End(End { txn, .. }) | Notice::Interrupt(Interrupt { txn }) => {
+                for id in self.tasks_of(txn, |_| true) {
                     let abort = Abort::new(Reason::Failure, "it ended during the call");
                     self.reply(id, Answer::Aborted(abort), cx);
                 }

@@ -104,6 +104,7 @@ async def attach(
         can_bequeath=can_bequeath,
         coordinator_log=coordinator_log,
         prepares_when_asked=prepares_when_asked,
+        can_interrupt=coordinator_log,
     )
     attached: local.Attached = await answer(link.ask(request))
     log, locks = Log(link, attached.tail, attached.next), Locks(link)

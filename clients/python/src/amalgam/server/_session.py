@@ -102,9 +102,11 @@ class Session:
                 self._calls.setdefault(call.id, {})[call] = None
                 self._voters[call.id] = call
                 self._spawn(self._vote(call, notice.keep_locks))
+            case local.Interrupt():
+                self._stop_calls(id_from_wire(notice.txn))
             case local.End():
                 txn = id_from_wire(notice.txn)
-                if (stopped := self._stop_calls(txn)) and not notice.committed:
+                if (stopped := self._stop_calls(txn, once=True)) and not notice.committed:
                     self._spawn(self._end_after(stopped, txn))
                 else:
                     self._end(txn, notice.committed)
@@ -174,13 +176,17 @@ class Session:
             await asyncio.wait(running)
         self._end(txn, False)
 
-    def _stop_calls(self, txn: TxnId) -> list[asyncio.Future[Any]]:
-        """Returns the tasks that it has cancelled."""
+    def _stop_calls(self, txn: TxnId, *, once: bool = False) -> list[asyncio.Future[Any]]:
+        """Cancels the transaction's handlers and voters, and returns the tasks that still run.
+
+        With `once`, a task that is already unwinding is left to finish its cleanup.
+        """
         stopped = []
         for call, task in self._calls.get(txn, {}).items():
+            is_unwinding = once and call._has_ended
             call._is_over = call._has_ended = True
             self._locks._withdraw(call)
-            if task and task.cancel():
+            if task and (is_unwinding or task.cancel()):
                 stopped.append(task)
         return stopped
 
