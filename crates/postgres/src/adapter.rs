@@ -18,11 +18,13 @@ use futures::future::BoxFuture;
 
 use crate::{
     Sql, Task,
+    claims::Claims,
     connection::{Backend, Connection, Trouble},
     control::Control,
     janitor::{self, Janitor},
     lock,
     names::Names,
+    parsed::Texts,
     part::Part,
     pool::Pool,
     promises::Promises,
@@ -44,6 +46,8 @@ pub struct Adapter {
     pub control: Control,
     pub janitor: Janitor,
     pub watch: Watch,
+    pub claims: Claims,
+    pub texts: Texts,
     pub parts: Mutex<HashMap<TxnId, Arc<Part>>>,
     /// The pids of the last backends whose transactions aborted in mid-statement.
     pub cut_short: Mutex<VecDeque<i32>>,
@@ -174,12 +178,14 @@ impl Server for Postgres {
     }
 
     async fn vote(&self, txn: Caller) -> Vote {
-        let vote = self.join(&txn).vote(&self.adapter).await.unwrap_or_else(|abort| {
+        let part = self.join(&txn);
+        let vote = part.vote(&self.adapter).await.unwrap_or_else(|abort| {
             txn.quit(abort);
             Vote::Abort
         });
         if vote == Vote::ReadOnly {
             lock(&self.adapter.parts).remove(&txn.id());
+            self.adapter.claims.release(part.serial);
             self.adapter.watch.waits().unlock(txn.id());
         }
         vote
@@ -193,6 +199,7 @@ impl Server for Postgres {
             // If this was a victim, its seat must go to the member of its cycle that waits for one.
             self.adapter.pool.prefer(&self.adapter.watch.waits().suspects());
             part.end(&self.adapter, committed).await;
+            self.adapter.claims.release(part.serial);
             self.adapter.watch.waits().unlock(txn);
         }
     }

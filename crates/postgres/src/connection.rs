@@ -235,10 +235,15 @@ impl Connection {
         self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await
     }
 
+    /// A statement that PostgreSQL has parsed on this connection.
+    pub fn parsed(&self, text: &str) -> Option<Statement> {
+        lock(&self.statements).get(text).cloned()
+    }
+
     /// Has PostgreSQL parse a statement, the first time that it is used here.
     pub async fn statement(&self, text: &str) -> Result<Statement, Trouble> {
-        if let Some(known) = lock(&self.statements).get(text) {
-            return Ok(known.clone());
+        if let Some(known) = self.parsed(text) {
+            return Ok(known);
         }
         let statement = self.client.prepare(text).await?;
         if lock(&self.statements).len() >= STATEMENTS_MAX {

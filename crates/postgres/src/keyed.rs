@@ -1,505 +1,347 @@
-//! Recognises the statements that read no row but those that they lock.
+//! Runs a statement whose rows all have keys that it names, and locks those keys alone.
 //!
-//! They are an `INSERT` of `VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose `WHERE`
-//! gives a value to each column of a unique key. The text has to be that plain, and the catalog has
-//! to show that no trigger, policy or function reads anything behind it. To miss one costs only time.
+//! PostgreSQL locks the rows that are there. For a key that finds none the adapter takes a [claim](crate::claims),
+//! and then looks again. A row that has the key is locked even if the rest of the statement's condition passes it over.
 
-use bytes::BytesMut;
-use tokio_postgres::types::{IsNull, ToSql, Type};
-
-use crate::{
-    connection::{Connection, Parameters, Trouble},
-    tokens::Token::{self, Literal, Parameter, Quoted, Sign},
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::{Arc, Mutex},
 };
 
-/// Outside of brackets, these bring in other rows or tables.
-const CLAUSES: [&str; 17] = [
-    "distinct",
-    "except",
-    "fetch",
-    "for",
-    "from",
-    "group",
-    "having",
-    "intersect",
-    "into",
-    "limit",
-    "nothing",
-    "offset",
-    "order",
-    "over",
-    "union",
-    "using",
-    "window",
-];
+use amalgam::locks::Mode;
 
-/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`. The catalog
-/// notes no dependence on those.
-const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690) '";
+use crate::{
+    absences::{self, Absences},
+    catalog::{Table, Triggers},
+    connection::Trouble,
+    keys::{Keys, Naming},
+    lock,
+    locking::{Done, Locking, Query},
+    scans,
+    shape::{OnConflict, Shape, Strength, Verb},
+    values::{Arguments, Value},
+};
 
-/// The text does not show where an operator, a cast or a domain's check is used, so one that may read
-/// leaves no statement plain. Language 13 is C, in which extensions write theirs.
-const HAS_UNNAMED_CALLS: &str = "EXISTS (
-    SELECT FROM (SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384
-        UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384
-        UNION ALL SELECT refobjid FROM pg_constraint c JOIN pg_depend ON classid = c.tableoid AND objid = c.oid
-                  WHERE contypid >= 16384 AND refclassid = 'pg_proc'::regclass) AS unnamed (function)
-    WHERE (SELECT provolatile <> 'i' AND prolang <> 13 FROM pg_proc WHERE oid = function AND oid >= 16384))";
-
-/// In the order in which an `INSERT` without names fills them.
-const COLUMNS: &str = "SELECT attname::text FROM pg_attribute
-                       WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
-
-/// The low bits of a trigger's type stand for each row, before, and insert. These run only once an update or a
-/// delete has locked its row.
-const FOR_A_ROW: &str = "tgtype & 1 = 1";
-/// The same for an upsert, whose key a trigger may change before the insert.
-const AFTER_THE_LOCK: &str = "tgtype & 1 = 1 AND tgtype & 6 <> 6";
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Verb {
-    /// `is_exclusive` is nothing if the statement asks for no lock.
-    Select {
-        is_exclusive: Option<bool>,
-    },
-    Insert,
-    Update,
-    Delete,
+/// What the adapter knows of a part's rows. PostgreSQL does not say who shares one.
+#[derive(Default)]
+pub struct Rows {
+    /// As far as keys name them.
+    held: Mutex<HashMap<String, Mode>>,
+    wanted: Mutex<Option<Wanted>>,
+    pub absences: Absences,
 }
 
-/// What the text of such a statement says.
-#[derive(Debug)]
-pub struct Shape {
-    pub verb: Verb,
-    /// In quotes, and perhaps with its schema.
-    table: String,
-    /// The columns that the condition fixes, and their values.
-    values: Vec<(String, Token)>,
-    /// Its condition says no more than that, and it is not to give up at a lock.
-    is_bare: bool,
-    may_insert: bool,
-    /// The names that may be those of functions.
-    calls: Vec<String>,
+/// The row that the running statement locks first.
+#[derive(Clone)]
+pub struct Wanted {
+    pub row: String,
+    pub mode: Mode,
+    /// If that row is there, the statement will wait for it, whatever its other columns hold.
+    pub is_sure: bool,
 }
 
-/// What the catalog adds.
-pub struct Key {
-    /// With its schema.
-    pub table: String,
-    columns: Vec<String>,
+/// A statement whose table the catalog has described.
+pub struct Keyed<'a> {
+    pub shape: &'a Shape,
+    pub table: Arc<Table>,
 }
 
-/// The parts of `INSERT INTO t (columns) VALUES (values) ON CONFLICT (target) DO UPDATE`.
-struct Upsert<'a> {
-    columns: Option<Vec<String>>,
-    values: Vec<&'a [Token]>,
-    target: Vec<String>,
-}
+/// Ends a wish for a row when it is dropped.
+pub struct Wanting<'a>(&'a Rows);
 
-impl<'a> Upsert<'a> {
-    fn of(tokens: &'a [Token]) -> Option<Self> {
-        let names = |list| -> Option<Vec<String>> {
-            let name = |item: &[Token]| match item {
-                [name] => name.name().map(str::to_owned),
-                _ => None,
-            };
-            items(list)?.into_iter().map(name).collect()
-        };
-        let (_, rest) = table(tokens.strip_prefix(&[word("insert"), word("into")])?)?;
-        let (columns, rest) = cut(rest, "values")?;
-        let (values, rest) = cut(rest, "on")?;
-        let (target, rest) = cut(rest.strip_prefix(&[word("conflict")])?, "do")?;
-        rest.first().filter(|it| it.is("update"))?;
-        let columns = if columns.is_empty() { None } else { Some(names(columns)?) };
-        Some(Self { columns, values: items(values)?, target: names(target)? })
+impl Drop for Wanting<'_> {
+    fn drop(&mut self) {
+        *lock(&self.0.wanted) = None;
     }
 }
 
-impl Shape {
-    pub fn of(tokens: &[Token]) -> Option<Self> {
-        let (first, rest) = tokens.split_first()?;
-        if rest.iter().any(|it| it.is("select") || it.is("table") || *it == Sign('&')) {
-            return None;
-        }
-        let (verb, table, own, condition) = match first.name()? {
-            "select" => {
-                let (rest, is_exclusive) = without_lock(rest);
-                let rest = rest.strip_suffix(&[word("limit"), Literal("1".into())]).unwrap_or(rest);
-                let (list, rest) = cut(rest, "from")?;
-                let (table, rest) = table(rest)?;
-                (Verb::Select { is_exclusive }, table, list, rest.strip_prefix(&[word("where")])?)
-            }
-            "update" => {
-                let (table, rest) = table(rest)?;
-                let (list, condition) = cut(rest.strip_prefix(&[word("set")])?, "where")?;
-                (Verb::Update, table, list, condition)
-            }
-            "delete" => {
-                let (table, rest) = table(rest.strip_prefix(&[word("from")])?)?;
-                (Verb::Delete, table, &[][..], rest.strip_prefix(&[word("where")])?)
-            }
-            "insert" => {
-                let (table, rest) = table(rest.strip_prefix(&[word("into")])?)?;
-                cut(rest, "values")?;
-                (Verb::Insert, table, rest, &[][..])
-            }
-            _ => return None,
-        };
-        let has_any = |tokens, words: &[&str]| words.iter().any(|it| cut(tokens, it).is_some());
-        if has_any(own, &CLAUSES) || has_any(condition, &CLAUSES) {
-            return None;
-        }
-        let mut rest = cut(condition, "returning").map_or(condition, |(condition, _)| condition);
-        // With any of these, an AND need not join two things that must both hold.
-        if has_any(rest, &["or", "between", "case"]) {
-            return None;
-        }
-        let (mut values, mut terms) = (Vec::new(), 0);
-        while !rest.is_empty() {
-            terms += 1;
-            let term;
-            (term, rest) = cut(rest, "and").unwrap_or((rest, &[]));
-            if let [column, Sign('='), value @ (Literal(_) | Parameter(_))] = term {
-                values.extend(column.name().map(|name| (name.to_owned(), value.clone())));
-            }
-        }
-        let pairs = own.windows(2).chain(condition.windows(2));
-        let calls = pairs.filter_map(|pair| match pair {
-            [name, Sign('(')] | [Sign('.'), name] => name.name().map(str::to_owned),
-            _ => None,
-        });
-        let is_bare = values.len() == terms && !tokens.iter().any(|it| it.is("nowait"));
-        Some(Self {
-            verb,
-            table,
-            values,
-            is_bare,
-            may_insert: verb == Verb::Insert,
-            calls: calls.collect(),
-        })
+impl Rows {
+    pub fn shares(&self, row: &str) -> bool {
+        lock(&self.held).get(row) == Some(&Mode::Shared)
     }
 
-    /// The row that a statement locks of its own accord, before any other. That may also be in
-    /// `UPDATE .. FROM (SELECT .. FOR UPDATE) old WHERE ..`, which is how to get a row's old values.
-    pub fn of_first_lock(tokens: &[Token]) -> Option<Self> {
-        if let Some(shape) = Self::of(tokens) {
-            let locks = !matches!(shape.verb, Verb::Insert | Verb::Select { is_exclusive: None });
-            return locks.then_some(shape);
+    pub fn let_go(&self) {
+        lock(&self.held).clear();
+    }
+
+    pub fn wanted(&self) -> Option<Wanted> {
+        lock(&self.wanted).clone()
+    }
+
+    /// Tells the detector, which then knows that the statement waits for all who share that row.
+    pub fn want(&self, naming: Naming) -> Wanting<'_> {
+        *lock(&self.wanted) = first_row(naming);
+        Wanting(self)
+    }
+
+    fn hold(&self, table: &Table, keys: &Keys, mode: Mode) {
+        let held = &mut *lock(&self.held);
+        for row in keys.values.iter().filter_map(|key| keys.row(table, key)) {
+            held.entry(row).and_modify(|held| *held = mode.max(*held)).or_insert(mode);
         }
-        let (target, rest) = cut(tokens.strip_prefix(&[word("update")])?, "from")?;
-        let (source, condition) = cut(rest, "where")?;
-        let ([Sign('('), select @ .., Sign(')'), old]
-        | [Sign('('), select @ .., Sign(')'), _, old]) = source
+    }
+}
+
+fn mode(shape: &Shape) -> Mode {
+    if shape.strength == Strength::Share { Mode::Shared } else { Mode::Exclusive }
+}
+
+/// The only row that a statement locks by a key. An upsert does so if its row is there.
+fn first_row(naming: Naming) -> Option<Wanted> {
+    let keys = match &naming.shape.insert {
+        None => naming.sought()?,
+        Some(insert) if insert.on_conflict == OnConflict::DoUpdate => {
+            keys_of(naming.arbiters().next()?, &naming.inserted())
+        }
+        Some(_) => return None,
+    };
+    let row = keys.row(naming.table, keys.single()?)?;
+    let is_sure = naming.is_sure_of(&keys) && !naming.shape.is_nowait;
+    (naming.table.triggers != Triggers::Any).then_some(Wanted {
+        row,
+        mode: mode(naming.shape),
+        is_sure,
+    })
+}
+
+fn keys_of(columns: &[usize], rows: &[Vec<Value>]) -> Keys {
+    let key = |row: &Vec<Value>| columns.iter().map(|&it| row[it].clone()).collect();
+    Keys { columns: columns.to_vec(), values: rows.iter().map(key).collect() }
+}
+
+impl Keyed<'_> {
+    pub fn naming<'a>(&'a self, arguments: Arguments<'a>) -> Naming<'a> {
+        Naming { shape: self.shape, table: &self.table, arguments }
+    }
+
+    /// Whether it runs no trigger, and reads only by a key.
+    pub fn is_plain(&self) -> bool {
+        let is_fixed = |&place: &usize| {
+            let name = &self.table.columns[place].name;
+            self.shape.conditions.iter().any(|it| it.columns.contains(name))
+        };
+        self.table.triggers == Triggers::None
+            && (self.shape.insert.is_some()
+                || self.table.keys.iter().any(|key| key.iter().all(is_fixed)))
+    }
+}
+
+impl Locking<'_> {
+    /// Nothing if it must be undone, and its table locked after all.
+    pub async fn run_keyed(
+        &self,
+        query: Query<'_>,
+        keyed: &Keyed<'_>,
+    ) -> Result<Option<Done>, Trouble> {
+        let (Keyed { shape, table }, rows) = (keyed, &self.part.rows);
+        let sharing_text = shape.sharing_text.as_ref().filter(|_| !table.is_aggregated);
+        let query = Query { text: sharing_text.map_or(query.text, String::as_str), ..query };
+        let statement = self.parse(query, keyed).await?;
+        let naming =
+            keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
+        if shape.insert.as_ref().is_none_or(|it| it.on_conflict != OnConflict::Fail)
+            && shape.verb != Verb::Select
+        {
+            rows.absences.check(self.connection, Some(table)).await?;
+        }
+        let creations = naming.creations();
+        if self.adapter.claims.has_absences() {
+            self.claimant().wait_for(creations.clone()).await;
+        }
+        let done = match shape.verb {
+            Verb::Insert => self.insert(query, naming).await?,
+            _ => self.find(query, keyed, naming).await?,
+        };
+        let Some(done) = done else { return Ok(None) };
+        let may_have_written = shape.verb != Verb::Select && done.count > 0;
+        if may_have_written {
+            self.claimant().take(creations).await;
+        }
+        Ok(Some(Done { may_have_written, may_hide_code: false, ..done }))
+    }
+
+    /// For a statement that takes its own locks. It is only named to the detector.
+    pub async fn run_on_row(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Result<Done, Trouble> {
+        let statement = self.parse(query, keyed).await?;
+        let naming =
+            keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
+        let done =
+            self.queue_for_row(naming, query.run(self.connection), |done| done.count > 0).await?;
+        if let Some(keys) = naming.sought().filter(|it| it.values.len() as u64 == done.count) {
+            self.part.rows.hold(naming.table, &keys, mode(naming.shape));
+        }
+        Ok(done)
+    }
+
+    /// Parsing already waits for the table, and only then are the parameters' true types known.
+    async fn parse(
+        &self,
+        query: Query<'_>,
+        keyed: &Keyed<'_>,
+    ) -> Result<tokio_postgres::Statement, Trouble> {
+        if let Some(known) = self.connection.parsed(query.text) {
+            return Ok(known);
+        }
+        let _wanting =
+            self.part.rows.want(keyed.naming(Arguments { values: query.parameters, types: None }));
+        self.connection.statement(query.text).await
+    }
+
+    /// Does `work`, which locks the statement's only row, unless that row's queue is too long.
+    async fn queue_for_row<T>(
+        &self,
+        naming: Naming<'_>,
+        work: impl Future<Output = Result<T, Trouble>>,
+        has_got_it: impl FnOnce(&T) -> bool,
+    ) -> Result<T, Trouble> {
+        let _wanting = self.part.rows.want(naming);
+        let Some(Wanted { row, mode, .. }) =
+            self.part.rows.wanted().filter(|_| naming.shape.insert.is_none())
         else {
-            return None;
+            return work.await;
         };
-        let shape =
-            Self::of(select).filter(|it| it.verb == Verb::Select { is_exclusive: Some(true) })?;
-        // Any other outer statement may find that it need not run this one.
-        let is_needed = table(target).is_some_and(|(name, _)| name == shape.table)
-            && shape.is_join_on_key(condition, old);
-        Some(Self { is_bare: shape.is_bare && is_needed, ..shape })
-    }
-
-    /// An `INSERT` that would be plain but for `ON CONFLICT DO NOTHING`.
-    pub fn of_timid_insert(tokens: &[Token]) -> Option<Self> {
-        let (before, after) = cut(tokens, "nothing")?;
-        let rest = [before.strip_suffix(&[word("do")])?, after].concat();
-        Self::of(&rest).filter(|it| it.verb == Verb::Insert)
-    }
-
-    /// An `INSERT` of one row with `ON CONFLICT (..) DO UPDATE`, as the update that it is if that row is there.
-    pub async fn of_upsert(
-        tokens: &[Token],
-        connection: &Connection,
-    ) -> Result<Option<Self>, Trouble> {
-        let Some((shape, upsert)) = Self::of(tokens).zip(Upsert::of(tokens)) else {
-            return Ok(None);
-        };
-        let columns = match upsert.columns {
-            Some(named) => named,
-            None => {
-                let rows = connection.query(COLUMNS, &[&shape.table]).await?;
-                rows.iter().map(|row| row.get(0)).collect()
+        let arrive =
+            |is_new| self.adapter.watch.waits().arrive(self.txn, row.as_bytes(), mode, is_new);
+        let is_new = !lock(&self.part.rows.held).contains_key(&row);
+        let arrival = match arrive(is_new) {
+            // The whole queue waits for whoever has locked the table.
+            Err(_) if scans::is_covered(self.connection, &naming.table.name).await? => {
+                arrive(false)
             }
+            arrival => arrival,
         };
-        let value =
-            |name: String| match upsert.values.get(columns.iter().position(|it| *it == name)?)? {
-                [value @ (Literal(_) | Parameter(_))] => Some((name, value.clone())),
-                _ => None,
-            };
-        let values = upsert.target.into_iter().map(value).collect::<Option<_>>();
-        Ok(values.map(|values| Self { verb: Verb::Update, values, is_bare: true, ..shape }))
+        let arrival = arrival.map_err(|it| Trouble::Refused(it.reason(), it.detail))?;
+        let done = work.await?;
+        if has_got_it(&done) {
+            arrival.granted();
+        }
+        Ok(done)
     }
 
-    /// Whether a condition only matches columns that this statement fixes with those of `old`.
-    fn is_join_on_key(&self, condition: &[Token], old: &Token) -> bool {
-        let condition = cut(condition, "returning").map_or(condition, |(condition, _)| condition);
-        condition.split(|it| it.is("and")).all(|term| match term {
-            [left, Sign('.'), column, Sign('='), right, Sign('.'), same] => {
-                (left.name() == old.name()) != (right.name() == old.name())
-                    && column == same
-                    && self.values.iter().any(|(name, _)| column.name() == Some(name))
+    /// Runs a `SELECT`, `UPDATE` or `DELETE`. One key is likely to find its row, so that is tried first.
+    async fn find(
+        &self,
+        query: Query<'_>,
+        keyed: &Keyed<'_>,
+        naming: Naming<'_>,
+    ) -> Result<Option<Done>, Trouble> {
+        let Some(keys) = naming.sought() else { return Ok(None) };
+        let mut has_missed = false;
+        let is_tried = keys.single().is_some() && !keyed.table.is_aggregated;
+        if is_tried {
+            let done =
+                self.queue_for_row(naming, query.run(self.connection), |it| it.count > 0).await?;
+            if done.count > 0 {
+                return self.note_found(naming, &keys, mode(naming.shape)).map(|()| Some(done));
             }
-            _ => false,
-        })
-    }
-
-    /// An upsert locks a row only if that matches in all the columns that it names.
-    pub fn names_a_row_by(&self, key: &Key) -> bool {
-        !self.may_insert || self.is_sure_of(key)
-    }
-
-    /// Whether others may lock its row too.
-    pub fn shares(&self) -> bool {
-        matches!(self.verb, Verb::Select { is_exclusive: None | Some(false) })
-    }
-
-    /// Whether it is sure to wait for the row with this key, if there is one.
-    pub fn is_sure_of(&self, key: &Key) -> bool {
-        self.is_bare && self.values.len() == key.columns.len()
-    }
-
-    /// Asks the catalog afresh each time, since a table may get a trigger or lose its key. The names
-    /// are part of the text, so that PostgreSQL plans this only once.
-    pub async fn find_key(&self, connection: &Connection) -> Result<Option<Key>, Trouble> {
-        self.look_up(connection, "false").await
-    }
-
-    /// The key of the row that it locks before any other, although triggers and cascades may then read anything.
-    pub async fn find_first_key(&self, connection: &Connection) -> Result<Option<Key>, Trouble> {
-        if self.values.is_empty() || !matches!(self.verb, Verb::Update | Verb::Delete) {
+            has_missed = naming.is_sure_of(&keys);
+        }
+        if !keys.are_exact() {
             return Ok(None);
         }
-        // Only an upsert runs the triggers of an insert.
-        self.look_up(connection, if self.may_insert { AFTER_THE_LOCK } else { FOR_A_ROW }).await
-    }
-
-    /// Triggers for which `harmless` holds do not count.
-    async fn look_up(
-        &self,
-        connection: &Connection,
-        harmless: &str,
-    ) -> Result<Option<Key>, Trouble> {
-        let quote = |name: &String| format!("'{}'", name.replace('\'', "''"));
-        let list = |names: Vec<String>| format!("ARRAY[{}]::name[]", names.join(", "));
-        let columns = list(self.values.iter().map(|(column, _)| quote(column)).collect());
-        let key = match self.verb {
-            Verb::Insert => "ARRAY[]::text[]".into(),
-            _ => format!(
-                "(SELECT array_agg(attname::text ORDER BY attnum) FROM pg_index, pg_attribute
-                  WHERE indrelid = t.oid AND indisunique AND indimmediate AND indisvalid
-                    AND indpred IS NULL AND indexprs IS NULL
-                    AND attrelid = t.oid AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])
-                  GROUP BY indexrelid HAVING every(attname = ANY({columns}))
-                  ORDER BY indexrelid LIMIT 1)"
-            ),
-        };
-        let mut text = format!(
-            "SELECT format('%s.%I', relnamespace::regnamespace, relname), {key}
-             FROM pg_class t WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
-               AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
-               AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ {READS})
-               AND current_setting('transaction_isolation') = 'read committed'
-               AND current_setting('transaction_read_only') = 'off'",
-            quote(&self.table)
-        );
-        if !self.calls.is_empty() {
-            // Of PostgreSQL's own functions, those that run a query are not safe in parallel.
-            text += &format!(
-                " AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = ANY({})
-                    AND (prokind <> 'f' OR proretset OR provolatile <> 'i'
-                         AND (oid >= 16384 OR proparallel <> 's' AND proname NOT IN ('nextval', 'random'))))",
-                list(self.calls.iter().map(quote).collect())
-            );
+        let mut missing = keys.clone();
+        // A row that the condition passes over is only read. But if it has a writer it may match afterwards, and
+        // all who had waited to share it would deadlock.
+        if is_tried && !has_missed && mode(naming.shape) == Mode::Exclusive {
+            self.lock_rows_as(naming, &mut missing, "FOR SHARE SKIP LOCKED", Mode::Shared).await?;
         }
-        if !matches!(self.verb, Verb::Select { .. }) {
-            let action = if self.verb == Verb::Delete { "confdeltype" } else { "confupdtype" };
-            text += &format!(
-                " AND NOT EXISTS (SELECT FROM pg_trigger g LEFT JOIN pg_constraint c ON c.oid = tgconstraint
-                    WHERE tgrelid = t.oid AND NOT ({harmless})
-                      AND (NOT tgisinternal OR tgfoid >= 16384 OR confrelid = t.oid AND {action} NOT IN ('a', 'r')))
-                  AND NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
-                    WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
-                      AND (classid, objid) IN (
-                        SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
-                        SELECT 'pg_type'::regclass, atttypid FROM pg_attribute
-                        WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
-                        SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid))
-                  AND NOT EXISTS (SELECT FROM (
-                        SELECT adbin FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
-                        SELECT (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) FROM pg_attribute
-                        WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
-                        SELECT conbin FROM pg_constraint WHERE conrelid = t.oid) AS code (tree)
-                    WHERE tree::text ~ {READS})"
-            );
+        if !has_missed {
+            self.lock_rows(naming, &mut missing).await?;
         }
-        let rows = connection.query(&text, &[]).await?;
-        Ok(rows
-            .first()
-            .and_then(|row| Some(Key { table: row.get(0), columns: row.get::<_, Option<_>>(1)? })))
-    }
-
-    /// Statements for which this is the same are about the same row. Without the parameters' types it
-    /// guesses those, and may then give a name that nobody else has.
-    pub fn row(
-        &self,
-        key: &Key,
-        types: Option<&[Type]>,
-        parameters: Parameters<'_>,
-    ) -> Option<String> {
-        let value = |column: &String| match &self.values.iter().find(|it| it.0 == *column)?.1 {
-            Literal(text) => Some(text.clone()),
-            Parameter(number) => {
-                let (index, mut bytes) = (number.checked_sub(1)?, BytesMut::new());
-                let value = *parameters.get(index)?;
-                let kind = types.map_or_else(|| likely_type(value), |it| it.get(index).cloned())?;
-                let IsNull::No = value.to_sql_checked(&kind, &mut bytes).ok()? else { return None };
-                Some(match kind {
-                    Type::INT2 => i16::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
-                    Type::INT4 => i32::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
-                    Type::INT8 => i64::from_be_bytes(bytes[..].try_into().ok()?).to_string(),
-                    Type::TEXT | Type::VARCHAR => String::from_utf8(bytes.into()).ok()?,
-                    _ => format!("\\{kind} {bytes:x}"),
-                })
+        if !missing.values.is_empty() {
+            if missing.values.len() > self.claimant().room() {
+                return Ok(None);
             }
-            _ => None,
+            self.claimant()
+                .take(missing.absences(naming.table, mode(naming.shape) == Mode::Exclusive))
+                .await;
+            // The janitor may have been left to finish its creator.
+            if self.adapter.promises.has_unguarded() {
+                self.adapter.catch_up(self.txn).await?;
+            }
+            self.lock_rows(naming, &mut missing).await?;
+        }
+        let done = query.run(self.connection).await?;
+        let found = keys.values.len() - missing.values.len();
+        if done.count > found as u64 && !keyed.table.is_aggregated {
+            return Err(absences::conflict());
+        }
+        self.part.rows.absences.add(&keyed.table, missing);
+        Ok(Some(done))
+    }
+
+    /// Locks the rows that have these exact keys, and leaves only the keys that found none.
+    async fn lock_rows(&self, naming: Naming<'_>, keys: &mut Keys) -> Result<(), Trouble> {
+        let Shape { strength, is_nowait, .. } = naming.shape;
+        let clause = format!("{} {}", strength.clause(), if *is_nowait { "NOWAIT" } else { "" });
+        let _wanting = self.part.rows.want(naming);
+        self.lock_rows_as(naming, keys, &clause, mode(naming.shape)).await
+    }
+
+    async fn lock_rows_as(
+        &self,
+        naming: Naming<'_>,
+        keys: &mut Keys,
+        clause: &str,
+        mode: Mode,
+    ) -> Result<(), Trouble> {
+        if keys.values.is_empty() {
+            return Ok(());
+        }
+        let text = format!("{} {clause}", keys.query(naming.table, ""));
+        let rows = self.connection.texts(&text).await?;
+        let found = Keys {
+            columns: keys.columns.clone(),
+            values: rows.iter().map(|it| keys.found(it)).collect(),
         };
-        let values: Vec<_> = key.columns.iter().map(value).collect::<Option<_>>()?;
-        (!values.is_empty()).then(|| format!("{} {:?} {values:?}", key.table, key.columns))
+        keys.values.retain(|key| !found.values.contains(key));
+        self.note_found(naming, &found, mode)
     }
-}
 
-/// What PostgreSQL is likely to take this for. Its own types have low numbers.
-fn likely_type(value: &(dyn ToSql + Sync)) -> Option<Type> {
-    let mut all = [Type::TEXT].into_iter().chain((0..5000).filter_map(Type::from_oid));
-    all.find(|it| value.to_sql_checked(it, &mut BytesMut::new()).is_ok())
-}
-
-fn word(word: &str) -> Token {
-    Token::Word(word.into())
-}
-
-/// What comes before and after the first `word` that is outside of all brackets.
-fn cut<'a>(tokens: &'a [Token], word: &str) -> Option<(&'a [Token], &'a [Token])> {
-    let mut depth = 0;
-    let at = tokens.iter().position(|token| {
-        depth += i32::from(matches!(token, Sign('(' | '[')))
-            - i32::from(matches!(token, Sign(')' | ']')));
-        depth == 0 && token.is(word)
-    })?;
-    Some((&tokens[..at], &tokens[at + 1..]))
-}
-
-/// What the commas divide in one pair of brackets, if there is nothing else.
-fn items(tokens: &[Token]) -> Option<Vec<&[Token]>> {
-    let [Sign('('), inside @ .., Sign(')')] = tokens else { return None };
-    let (mut depth, mut is_one) = (0, true);
-    let items = Vec::from_iter(inside.split(|token| {
-        depth += i32::from(matches!(token, Sign('(' | '[')))
-            - i32::from(matches!(token, Sign(')' | ']')));
-        is_one &= depth >= 0;
-        depth == 0 && *token == Sign(',')
-    }));
-    is_one.then_some(items)
-}
-
-fn table(tokens: &[Token]) -> Option<(String, &[Token])> {
-    let quote = |token: &Token| Some(format!("\"{}\"", token.name()?.replace('"', "\"\"")));
-    match tokens {
-        [schema, Sign('.'), name, rest @ ..] => {
-            Some((format!("{}.{}", quote(schema)?, quote(name)?), rest))
+    fn note_found(&self, naming: Naming, keys: &Keys, mode: Mode) -> Result<(), Trouble> {
+        let rows = &self.part.rows;
+        // A reader may find a row of its own making, which only the vote's check tells apart.
+        let was_absent =
+            |key: &Vec<Value>| rows.absences.contains(naming.table, &keys.columns, key);
+        if matches!(naming.shape.verb, Verb::Update | Verb::Delete)
+            && keys.values.iter().any(was_absent)
+        {
+            return Err(absences::conflict());
         }
-        [name @ (Token::Word(_) | Quoted(_)), rest @ ..] => Some((quote(name)?, rest)),
-        _ => None,
-    }
-}
-
-/// A `SELECT` without its locking clause, and whether that is for an exclusive lock.
-fn without_lock(tokens: &[Token]) -> (&[Token], Option<bool>) {
-    let Some((rest, clause)) = cut(tokens, "for") else { return (tokens, None) };
-    let clause = clause.strip_suffix(&[word("nowait")]).unwrap_or(clause);
-    match Vec::from_iter(clause.iter().map(|it| it.name().unwrap_or_default()))[..] {
-        ["share"] => (rest, Some(false)),
-        ["update"] | ["no", "key", "update"] => (rest, Some(true)),
-        _ => (tokens, None),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn fixed_columns(text: &str) -> Option<String> {
-        let shape = Shape::of(&crate::tokens::split(text)?.0)?;
-        Some(Vec::from_iter(shape.values.into_iter().map(|(column, _)| column)).join(" "))
+        rows.hold(naming.table, keys, mode);
+        Ok(())
     }
 
-    #[test]
-    fn a_row_has_the_same_name_before_its_statement_is_parsed() {
-        let tokens = crate::tokens::split("DELETE FROM t WHERE a = $1 AND b = $2 AND c = $3");
-        let shape = Shape::of(&tokens.unwrap().0).unwrap();
-        let key = Key { table: "t".into(), columns: ["a", "b", "c"].map(String::from).into() };
-        let parameters: Parameters = &[&7_i64, &"tea", &vec![1_u8]];
-        let parsed = shape.row(&key, Some(&[Type::INT8, Type::VARCHAR, Type::BYTEA]), parameters);
-        assert!(parsed.is_some() && shape.is_sure_of(&key));
-        assert_eq!(shape.row(&key, None, parameters), parsed);
-    }
-
-    #[test]
-    fn only_an_upsert_of_one_row_that_names_its_key_is_taken_for_one() {
-        for (text, is_one) in [
-            ("t VALUES (f(1, 2), 3) ON CONFLICT (a) DO UPDATE SET n = 1", true),
-            ("t (n, a) VALUES (1, 3) ON CONFLICT (a) DO UPDATE SET n = 1", true),
-            ("t VALUES (1, 2), (3, 4) ON CONFLICT (a) DO UPDATE SET n = 1", false),
-            (
-                "t (n, a) OVERRIDING USER VALUE VALUES (1, 3) ON CONFLICT (a) DO UPDATE SET n = 1",
-                false,
-            ),
-            ("t VALUES (1, 3) ON CONFLICT (a) WHERE (n > 1) DO UPDATE SET n = 1", false),
-            ("t VALUES (1, 3) ON CONFLICT (lower(a)) DO UPDATE SET n = 1", false),
-            ("t VALUES (1, 3) ON CONFLICT (a) DO NOTHING", false),
-        ] {
-            let tokens = crate::tokens::split(&format!("INSERT INTO {text}")).unwrap().0;
-            assert_eq!(
-                Upsert::of(&tokens).map(|it| it.values.len()),
-                is_one.then_some(2),
-                "{text}"
-            );
+    async fn insert(&self, query: Query<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
+        let done = self.queue_for_row(naming, query.run(self.connection), |_| true).await?;
+        let Some(insert) = &naming.shape.insert else { return Ok(None) };
+        let (absences, is_whole) =
+            (&self.part.rows.absences, done.count == insert.rows.len() as u64);
+        match insert.on_conflict {
+            OnConflict::DoNothing if !is_whole => {
+                return Ok(self.lock_conflicts(naming).await?.then_some(done));
+            }
+            _ if absences.is_empty() => {}
+            OnConflict::DoUpdate => absences.check_upsert(self.connection, naming.table).await?,
+            _ => absences.note_inserted(naming.table, &naming.inserted()),
         }
+        Ok(Some(done))
     }
 
-    #[test]
-    fn a_column_is_fixed_only_if_every_row_that_is_read_has_that_value() {
-        for (text, columns) in [
-            ("SELECT n FROM t WHERE id = $1; -- one", "id"),
-            ("select f(a or b) from s.\"T\" where A = 'it''s' and b=2 limit 1 for update", "a b"),
-            ("UPDATE t SET n = n - $2 WHERE id = $1 AND n >= $2 RETURNING n", "id"),
-            ("DELETE FROM t WHERE (a = 1 OR b = 2) /* and c = 3 */ AND d = 4", "d"),
-            ("DELETE FROM t WHERE NOT id = 1 AND id = 1 + n AND id <= 1", ""),
-            ("INSERT INTO t (a) VALUES (1) ON CONFLICT (a) DO UPDATE SET n = t.n + 1", ""),
-        ] {
-            assert_eq!(fixed_columns(text).as_deref(), Some(columns), "{text}");
+    /// An insert that has done nothing has read the rows in its way. False unless each of its rows has a key that
+    /// is now locked. The lock is exclusive, since an update is likely to follow.
+    async fn lock_conflicts(&self, naming: Naming<'_>) -> Result<bool, Trouble> {
+        let mut rows = naming.inserted();
+        for columns in naming.arbiters() {
+            let mut keys = keys_of(columns, &rows);
+            keys.values.retain(|key| key.iter().all(|it| matches!(it, Value::Exact(_))));
+            let asked = keys.values.clone();
+            self.lock_rows(naming, &mut keys).await?;
+            let found = BTreeSet::from_iter(asked.difference(&keys.values));
+            rows.retain(|row| {
+                !found.contains(&Vec::from_iter(columns.iter().map(|&it| row[it].clone())))
+            });
         }
-        for text in [
-            "SELECT n FROM t WHERE id = 1 AND true OR true",
-            "SELECT n FROM t WHERE a BETWEEN false AND id = 1",
-            "SELECT n FROM t WHERE CASE WHEN a AND id = 1 AND b THEN true ELSE true END",
-            "SELECT n FROM t, u WHERE id = 1",
-            "SELECT (SELECT n FROM u) FROM t WHERE id = 1",
-            "SELECT n FROM t WHERE id = 1 AND n IN (TABLE u)",
-            "SELECT n FROM t WHERE id = 1 FOR KEY SHARE",
-            "SELECT n FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED",
-            "SELECT n FROM t WHERE a = $$ AND id = 1 AND $$",
-            "SELECT n FROM t WHERE a = E'\\' AND id = 1 AND \\''",
-            "SELECT n FROM t WHERE true /* /* */ AND id = 1 AND true -- */",
-            "SELECT n FROM t WHERE id = 1or true",
-            "UPDATE t SET n = u.n FROM u WHERE id = 1",
-            "DELETE FROM t USING u WHERE id = 1",
-            "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
-            "INSERT INTO t SELECT * FROM u",
-        ] {
-            assert_eq!(fixed_columns(text), None, "{text}");
-        }
+        Ok(rows.is_empty())
     }
 }

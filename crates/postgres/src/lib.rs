@@ -6,22 +6,30 @@
 //! | module | |
 //! | --- | --- |
 //! | `sql`, `part` | run a part's statements, prepare it and finish it |
-//! | `locking`, `keyed`, `scans`, `outsiders`, `tables` | lock what a statement reads: the row that a key finds, or else the table |
+//! | `locking` | locks what a statement reads, in one of the two ways below |
+//! | `parsed`, `shape`, `catalog`, `values`, `keys` | find out which keys a statement names |
+//! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
+//! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
+mod absences;
 mod adapter;
+mod catalog;
+mod claims;
 mod connection;
 mod control;
 mod history;
 mod janitor;
 mod keyed;
+mod keys;
 mod locking;
 mod names;
 mod outsiders;
+mod parsed;
 mod part;
 mod pool;
 mod promises;
@@ -29,10 +37,11 @@ mod reasons;
 mod recovery;
 mod rivals;
 mod scans;
+mod shape;
 mod sql;
 mod succession;
 mod tables;
-mod tokens;
+mod values;
 mod watch;
 
 use std::{convert::Infallible, path::Path, sync::Arc};

@@ -1,35 +1,33 @@
 //! Runs a statement so that all that it has read stays locked, which makes two-phase locking.
 //!
-//! PostgreSQL locks only what is written, and cannot lock a row that is not there. So a statement
-//! that finds one row by a unique key locks that row, and any other locks the tables that it reads.
-//! Which those are shows only once it has run. So it runs in a savepoint, and if it read anything that
+//! A statement that names its rows by unique keys locks those keys (see `keyed`), and any other locks the tables that
+//! it reads. Which those are shows only once it has run. So it runs in a savepoint, and if it read anything that
 //! was not locked beforehand it is undone, the locks are taken, and it runs again.
 //!
 //! A prepared transaction keeps its locks, so what is read in this way misses no acknowledged commit.
 //! Only an error can, since PostgreSQL checks a constraint without waiting. So after an error the
 //! statement waits for all that has been voted for, and runs once more.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    pin::pin,
-    sync::Mutex,
-};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
-use amalgam::{Caller, Reason, locks::Mode};
+use amalgam::{Caller, Reason};
 use futures::TryStreamExt;
-use tokio_postgres::{Row, error::SqlState, types::Type};
+use tokio_postgres::{Row, error::SqlState};
 
 use crate::{
     adapter::Adapter,
+    catalog::Table,
+    claims::{Claim, Claimant},
     connection::{Connection, Parameters, Trouble},
-    keyed::{Key, Shape, Verb},
+    keyed::Keyed,
     lock, outsiders,
     part::Part,
     reasons::reason,
-    scans::{self, Cursors, Scans},
-    sql::first_word,
+    scans::{self, Scans},
+    shape::{OnConflict, Shape, Strength},
+    sql::{first_word, words},
     tables::Tables,
-    tokens::{self, Token},
+    values::Arguments,
 };
 
 /// These read no table, and some would not work in a savepoint.
@@ -59,7 +57,6 @@ const MAY_MOVE_CURSOR: &str = r"
     WHERE EXISTS (SELECT FROM pg_cursors WHERE name <> '') AND text ~*
         '\m(fetch\M(?!\s+(first|next)\s+(\S+\s+)?rows?\s+(only|with)\M)|move\M|cursor_to_xml)|:funcid 2925 '
     LIMIT 1";
-const UNIQUE_KEYS: &str = "SELECT FROM pg_index WHERE indrelid = to_regclass($1) AND indisunique";
 
 #[derive(Clone, Copy)]
 pub struct Query<'a> {
@@ -77,42 +74,6 @@ pub struct Done {
     pub may_hide_code: bool,
 }
 
-/// What the adapter knows of a part's locks. PostgreSQL does not say who shares a row.
-#[derive(Default)]
-pub struct Rows {
-    /// Its rows, as far as keys name them.
-    held: Mutex<HashMap<String, Mode>>,
-    wanted: Mutex<Option<Wanted>>,
-    /// The same for a statement that names its row, and is not keyed.
-    wanted_first: Mutex<Option<Wanted>>,
-    /// The whole tables that the running statement has asked for, and not got yet.
-    pub tables_asked: Mutex<Tables>,
-    cursors: Mutex<Cursors>,
-}
-
-/// The row that the running statement locks.
-#[derive(Clone)]
-pub struct Wanted {
-    pub row: String,
-    pub mode: Mode,
-    /// If that row is there, the statement will wait for it, whatever its other columns hold.
-    pub is_sure: bool,
-}
-
-impl Rows {
-    pub fn shares(&self, row: &str) -> bool {
-        lock(&self.held).get(row) == Some(&Mode::Shared)
-    }
-
-    pub fn let_go(&self) {
-        lock(&self.held).clear();
-    }
-
-    pub fn wanted(&self) -> Option<Wanted> {
-        lock(&self.wanted).clone().or_else(|| lock(&self.wanted_first).clone())
-    }
-}
-
 impl Query<'_> {
     /// Whether its text has this word anywhere, in any case.
     pub fn mentions(self, word: &str) -> bool {
@@ -123,13 +84,19 @@ impl Query<'_> {
         SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
     }
 
+    fn is_setting(self) -> bool {
+        let mut words = words(self.text);
+        words.next().is_some_and(|verb| SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(verb)))
+            && !words.next().is_some_and(|it| it.eq_ignore_ascii_case("constraints"))
+    }
+
     fn takes_no_snapshot(self) -> bool {
         let verb = first_word(self.text);
         SETTINGS.iter().chain(&SAVEPOINTS).chain(&SIGNALS).any(|it| it.eq_ignore_ascii_case(verb))
     }
 
     /// Runs it as it is.
-    async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
+    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
         let statement = connection.statement(self.text).await?;
         if self.is_about_savepoint() {
             return Ok(Done::default());
@@ -146,11 +113,6 @@ impl Query<'_> {
     }
 }
 
-fn is_setting(tokens: &[Token]) -> bool {
-    let [first, rest @ ..] = tokens else { return false };
-    SETTINGS.iter().any(|it| first.is(it)) && !rest.first().is_some_and(|it| it.is("constraints"))
-}
-
 /// Runs statements for one part.
 pub struct Locking<'a> {
     pub adapter: &'a Adapter,
@@ -162,8 +124,8 @@ pub struct Locking<'a> {
 
 /// How a statement comes by its locks.
 enum Way<'a> {
-    /// With this text it locks its row, if it finds one.
-    Keyed(&'a Shape, &'a Key, &'a str),
+    /// It locks the keys that it names.
+    Keyed(&'a Keyed<'a>),
     /// Its tables must be locked.
     Scanning,
     /// It takes them by itself.
@@ -178,64 +140,60 @@ impl Locking<'_> {
         if query.is_about_savepoint() {
             return query.run(self.connection).await;
         }
-        let (tokens, text) = tokens::split(query.text).unwrap_or_default();
-        if is_setting(&tokens) {
+        if query.is_setting() {
             return self.run_setting(query).await;
         }
-        let Some(shape) = Shape::of(&tokens) else {
-            self.lock_ahead(&tokens).await?;
-            return self.persist(query, Way::Scanning).await;
-        };
-        let key = shape.find_key(self.connection).await?;
-        let text = match shape.verb {
-            Verb::Select { is_exclusive: None } => &format!("{text} FOR SHARE"),
-            _ => query.text,
-        };
-        let way = key.as_ref().map_or(Way::Scanning, |key| Way::Keyed(&shape, key, text));
-        let is_named = key.is_some() && shape.verb != Verb::Insert;
-        match is_named {
-            true => self.persist(query, way).await,
-            false => self.naming_row(query, &tokens, self.persist(query, way)).await,
+        let parsed = self.adapter.texts.parse(query.text);
+        match self.describe(parsed.shape.as_ref()).await? {
+            Some(keyed) if keyed.is_plain() => self.persist(query, Way::Keyed(&keyed)).await,
+            keyed => self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await,
         }
     }
 
-    /// Adds no lock to those that the statement takes by itself.
+    /// Adds no lock to those that the statement takes by itself. It still keeps off the keys that others have found absent.
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
-        let (tokens, _) = tokens::split(query.text).unwrap_or_default();
         // Before any write, even `SET CONSTRAINTS` has no trigger to fire.
         let is_idle = query.takes_no_snapshot() && !self.part.may_have_written();
-        if is_idle || is_setting(&tokens) {
+        if is_idle || query.is_setting() {
             return self.run_setting(query).await;
         }
-        if let Some(shape) = Shape::of_first_lock(&tokens)
-            && let Some(key) = shape.find_key(self.connection).await?
-        {
-            return self.run_on_row(query, &shape, &key).await;
+        let parsed = self.adapter.texts.parse(query.text);
+        let locks_a_row = |shape: &&Shape| match &shape.insert {
+            Some(insert) => insert.on_conflict == OnConflict::DoUpdate,
+            None => shape.sharing_text.is_none(),
+        };
+        let shape = parsed.shape.as_ref().or(parsed.old_values.as_ref()).filter(locks_a_row);
+        let done = match self.describe(shape).await? {
+            Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed).await?,
+            keyed => self.naming_row(query, keyed, query.run(self.connection)).await?,
+        };
+        if self.adapter.locks_reads {
+            let written = scans::written_tables(self.connection).await?;
+            self.claimant().take(written.iter().map(|it| Claim::any(it)).collect()).await;
         }
-        self.naming_row(query, &tokens, query.run(self.connection)).await
+        Ok(done)
     }
 
-    /// Runs a statement that is not keyed. If it is an upsert, or only triggers keep it from being keyed, it still
-    /// names the row that it locks first. The detector then knows that it waits for all who share that row.
+    async fn describe<'s>(&self, shape: Option<&'s Shape>) -> Result<Option<Keyed<'s>>, Trouble> {
+        let Some(shape) = shape else { return Ok(None) };
+        Ok(Table::of(shape, self.connection).await?.map(|it| Keyed { shape, table: Arc::new(it) }))
+    }
+
+    /// Runs a statement that is not keyed. If only triggers keep it from that, it still names the row that it locks first.
     async fn naming_row(
         &self,
         query: Query<'_>,
-        tokens: &[Token],
+        keyed: Option<Keyed<'_>>,
         run: impl Future<Output = Result<Done, Trouble>>,
     ) -> Result<Done, Trouble> {
-        let upsert = Shape::of_upsert(tokens, self.connection).await?;
-        if let Some(shape) = upsert.or_else(|| Shape::of(tokens))
-            && let Some(key) = shape.find_first_key(self.connection).await?
-            && let Some(row) = shape.row(&key, None, query.parameters)
-            && shape.names_a_row_by(&key)
-        {
-            let is_sure = shape.is_sure_of(&key);
-            *lock(&self.part.rows.wanted_first) =
-                Some(Wanted { row, mode: Mode::Exclusive, is_sure });
-        }
-        let done = run.await;
-        *lock(&self.part.rows.wanted_first) = None;
-        done
+        let arguments = Arguments { values: query.parameters, types: None };
+        let _wanting = keyed.map(|it| self.part.rows.want(it.naming(arguments)));
+        run.await
+    }
+
+    pub fn claimant(&self) -> Claimant<'_> {
+        let Adapter { claims, watch, .. } = self.adapter;
+        Claimant { claims, waits: watch.waits(), txn: self.txn, serial: self.part.serial }
     }
 
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
@@ -260,7 +218,7 @@ impl Locking<'_> {
                 Err(trouble) if trouble.is(&SqlState::QUERY_CANCELED) => BTreeMap::new(),
                 trial => trial?.1,
             };
-            self.undo_and_lock(&unlocked).await?;
+            self.undo_and_lock(CHECK_DEFERRED, &unlocked).await?;
             goes_on = !unlocked.is_empty();
         }
         Ok(())
@@ -270,7 +228,7 @@ impl Locking<'_> {
     /// A trigger of the user's reads like any statement, so it first waits for the votes that no lock waits for.
     pub async fn check_deferred(&self, has_triggers: bool) -> Result<(), Trouble> {
         let Adapter { locks_reads, promises, .. } = self.adapter;
-        if has_triggers && (!locks_reads || promises.may_change_catalog()) {
+        if has_triggers && (!locks_reads || promises.has_unguarded()) {
             self.adapter.catch_up(self.txn).await?;
         }
         if !(has_triggers && *locks_reads) {
@@ -278,19 +236,6 @@ impl Locking<'_> {
         }
         // A trigger can defer the constraints again, and then what it writes leaves more to check.
         while self.persist(CHECK_DEFERRED, Way::Scanning).await?.may_have_written {}
-        Ok(())
-    }
-
-    /// An insert that may do nothing is sure to read its table. If that showed only in a trial, it would
-    /// queue for the table twice, and the second time behind the writers who had come since.
-    async fn lock_ahead(&self, tokens: &[Token]) -> Result<(), Trouble> {
-        if let Some(shape) = Shape::of_timid_insert(tokens)
-            && let Some(Key { table, .. }) = shape.find_key(self.connection).await?
-            && !self.connection.query(UNIQUE_KEYS, &[&table]).await?.is_empty()
-        {
-            self.command("SAVEPOINT amalgam").await?;
-            self.undo_and_lock(&[(table, true)].into()).await?;
-        }
         Ok(())
     }
 
@@ -307,9 +252,7 @@ impl Locking<'_> {
                 }
             };
             let (done, unlocked) = match way {
-                Way::Keyed(shape, key, text) => {
-                    self.try_keyed(Query { text, ..query }, shape, key).await
-                }
+                Way::Keyed(keyed) => self.try_keyed(query, keyed).await,
                 Way::Scanning => self.try_scanning(query, may_move_cursor).await?,
                 Way::Own => (query.run(self.connection).await, BTreeMap::new()),
             };
@@ -326,7 +269,7 @@ impl Locking<'_> {
                 );
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
-            self.undo_and_lock(&unlocked).await?;
+            self.undo_and_lock(query, &unlocked).await?;
             if unlocked.is_empty() {
                 self.adapter.catch_up(self.txn).await?;
                 is_caught_up = true;
@@ -340,56 +283,14 @@ impl Locking<'_> {
         Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
     }
 
-    async fn try_keyed(&self, query: Query<'_>, shape: &Shape, key: &Key) -> Trial {
-        let done = self.run_on_row(query, shape, key).await;
-        let is_miss = shape.verb != Verb::Insert && done.as_ref().is_ok_and(|it| it.count == 0);
-        let unlocked = is_miss.then(|| (key.table.clone(), !shape.shares()));
-        let may_have_written = !matches!(shape.verb, Verb::Select { .. });
-        let done = done.map(|done| Done { may_have_written, may_hide_code: false, ..done });
-        (done, unlocked.into_iter().collect())
-    }
-
-    /// Runs a statement that locks this row, unless its queue is too long, and notes that for the detector.
-    async fn run_on_row(
-        &self,
-        query: Query<'_>,
-        shape: &Shape,
-        key: &Key,
-    ) -> Result<Done, Trouble> {
-        let mode = if shape.shares() { Mode::Shared } else { Mode::Exclusive };
-        let want = |types: Option<&[Type]>| {
-            let row = shape.row(key, types, query.parameters);
-            let is_sure = shape.is_sure_of(key);
-            *lock(&self.part.rows.wanted) = row.clone().map(|row| Wanted { row, mode, is_sure });
-            row
-        };
-        let done = async {
-            // Parsing already waits for the table, and only then are the true types known.
-            want(None);
-            let statement = self.connection.statement(query.text).await?;
-            let Some(row) = want(Some(statement.params())) else {
-                return query.run(self.connection).await;
-            };
-            let waits = self.adapter.watch.waits();
-            let arrive = |is_new| waits.arrive(self.txn, row.as_bytes(), mode, is_new);
-            let is_new = !lock(&self.part.rows.held).contains_key(&row);
-            let arrival = match arrive(is_new) {
-                // The whole queue waits for whoever has locked the table.
-                Err(_) if scans::is_covered(self.connection, &key.table).await? => arrive(false),
-                arrival => arrival,
-            };
-            let arrival = arrival.map_err(|it| Trouble::Refused(it.reason(), it.detail))?;
-            let done = query.run(self.connection).await?;
-            if done.count > 0 {
-                arrival.granted();
-                let held = &mut *lock(&self.part.rows.held);
-                held.entry(row).and_modify(|held| *held = mode.max(*held)).or_insert(mode);
+    async fn try_keyed(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Trial {
+        match self.run_keyed(query, keyed).await.transpose() {
+            Some(done) => (done, Tables::new()),
+            None => {
+                let is_written = keyed.shape.strength != Strength::Share;
+                (Ok(Done::default()), [(keyed.table.name.clone(), is_written)].into())
             }
-            Ok(done)
-        };
-        let done = done.await;
-        *lock(&self.part.rows.wanted) = None;
-        done
+        }
     }
 
     async fn try_scanning(
@@ -399,6 +300,8 @@ impl Locking<'_> {
     ) -> Result<Trial, Trouble> {
         self.command(outsiders::NO_WORKERS).await?;
         let before = Scans::look(self.connection).await?;
+        self.part.rows.absences.check(self.connection, None).await?;
+        self.part.rows.absences.forget(|table| before.covers(table));
         let done = match query.run(self.connection).await {
             Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
             // This error too may be owed to what was read without a lock.
@@ -410,14 +313,14 @@ impl Locking<'_> {
         }
         let after = Scans::look(self.connection).await?;
         if may_move_cursor
-            && let Some(table) = after.locked_too_late(&before, &lock(&self.part.rows.cursors))
+            && let Some(table) = after.locked_too_late(&before, &lock(&self.part.cursors))
         {
             let why = format!(
                 "it may have read {table} by a cursor that is older than that table's lock. Lock it first"
             );
             return Err(Trouble::Refused(Reason::Vetoed, why));
         }
-        after.note_cursors(&before, &mut lock(&self.part.rows.cursors));
+        after.note_cursors(&before, &mut lock(&self.part.cursors));
         let done =
             done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
         let verb = first_word(query.text);
@@ -426,6 +329,9 @@ impl Locking<'_> {
         let outside = &self.adapter.control;
         let unlocked =
             after.unlocked_since(&before, may_hide_read, self.connection, outside).await?;
+        if unlocked.is_empty() && done.is_ok() {
+            self.claimant().take(after.changed_since(&before).map(Claim::any).collect()).await;
+        }
         Ok((done, unlocked))
     }
 

@@ -11,9 +11,13 @@ use crate::{
     Task,
     adapter::Adapter,
     connection::{Backend, Connection, Trouble},
-    history, janitor, lock,
-    locking::{Done, Locking, Query, Rows},
+    history, janitor,
+    keyed::Rows,
+    lock,
+    locking::{Done, Locking, Query},
     pool::Loan,
+    scans::Cursors,
+    tables::Tables,
 };
 
 /// A write to a foreign table gives the transaction no id here.
@@ -47,6 +51,9 @@ pub struct Part {
     /// No other part of this run has the same.
     pub serial: u64,
     pub rows: Rows,
+    /// The whole tables that the running statement has asked for, and not got yet.
+    pub tables_asked: Mutex<Tables>,
+    pub cursors: Mutex<Cursors>,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
@@ -101,8 +108,8 @@ struct Effects {
 
 impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
-        let (rows, state, loan, has_ended) = Default::default();
-        Self { txn, serial, rows, state, loan, has_ended }
+        let (rows, tables_asked, cursors, state, loan, has_ended) = Default::default();
+        Self { txn, serial, rows, tables_asked, cursors, state, loan, has_ended }
     }
 
     /// One that refuses every statement.
@@ -145,7 +152,7 @@ impl Part {
         query: Query<'_>,
         locks_reads: bool,
     ) -> Result<Done, Abort> {
-        let locks_will_do = locks_reads && !adapter.promises.may_change_catalog();
+        let locks_will_do = locks_reads && !adapter.promises.has_unguarded();
         let caught_up = if locks_will_do { Ok(()) } else { adapter.catch_up(call).await };
         let mut loan = self.loan.lock().await;
         if lock(&self.state).is_closed {
@@ -255,6 +262,9 @@ impl Part {
         let Some(Loan { connection, .. }) = &*loan else {
             return self.check().map(|()| Vote::ReadOnly);
         };
+        if !self.rows.absences.is_empty() {
+            self.attempt(adapter, self.rows.absences.check(connection, None)).await?;
+        }
         // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
         // would roll back without an error.
         let Effects { has_any, can_defer, may_change_catalog } =

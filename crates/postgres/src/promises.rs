@@ -47,8 +47,8 @@ pub struct Promise {
     pub lsn: Lsn,
     pub keeper: Keeper,
     pub has_row: bool,
-    /// No lock makes a reader wait for a new function, say. The log does not keep this.
-    may_change_catalog: bool,
+    /// No lock would make a reader wait for it: it has changed the catalog, or its claims have gone with its part.
+    is_unguarded: bool,
 }
 
 /// Who sees to a promise.
@@ -77,7 +77,7 @@ impl Promise {
         let gid = text.strip_suffix(HAS_ROW);
         Some((
             gid.unwrap_or(text).to_owned(),
-            Self { lsn, keeper, has_row: gid.is_some(), may_change_catalog: true },
+            Self { lsn, keeper, has_row: gid.is_some(), is_unguarded: true },
         ))
     }
 
@@ -116,12 +116,12 @@ impl Promises {
     }
 
     /// Writes the record of a transaction that PostgreSQL has prepared.
-    pub fn make(&self, gid: &str, txn: TxnId, may_change_catalog: bool) {
+    pub fn make(&self, gid: &str, txn: TxnId, is_unguarded: bool) {
         self.state.send_modify(|state| {
             let lsn = self.log.write(Some(txn), format!("{gid}{HAS_ROW}")).expect("a gid is short");
             state.reserved.remove(gid);
             state.made += 1;
-            let promise = Promise { lsn, keeper: Keeper::Part, has_row: true, may_change_catalog };
+            let promise = Promise { lsn, keeper: Keeper::Part, has_row: true, is_unguarded };
             state.open.insert(gid.to_owned(), promise);
         });
     }
@@ -132,7 +132,7 @@ impl Promises {
             let lsn = self.log.next();
             self.log.write(None, format!("{COPY}{lsn} {gid}{HAS_ROW}")).expect("a gid is short");
             let promise =
-                Promise { lsn, keeper: Keeper::Janitor, has_row: true, may_change_catalog: false };
+                Promise { lsn, keeper: Keeper::Janitor, has_row: true, is_unguarded: false };
             state.kept.insert(gid.to_owned(), promise);
         });
     }
@@ -175,7 +175,10 @@ impl Promises {
     pub fn hand_over(&self, gid: &str, committed: bool) {
         if committed {
             self.state.send_modify(|state| {
-                state.open.entry(gid.to_owned()).and_modify(|it| it.keeper = Keeper::Janitor);
+                state
+                    .open
+                    .entry(gid.to_owned())
+                    .and_modify(|it| (it.keeper, it.is_unguarded) = (Keeper::Janitor, true));
             });
         } else {
             self.forget(gid);
@@ -217,8 +220,8 @@ impl Promises {
         self.state.borrow().open.is_empty()
     }
 
-    pub fn may_change_catalog(&self) -> bool {
-        self.state.borrow().open.values().any(|promise| promise.may_change_catalog)
+    pub fn has_unguarded(&self) -> bool {
+        self.state.borrow().open.values().any(|promise| promise.is_unguarded)
     }
 
     pub fn open_transactions(&self) -> Vec<TxnId> {

@@ -167,6 +167,8 @@ async fn resume(
         control: Control::new(address.clone()),
         janitor: Janitor::new(Control::new(address)),
         watch: Watch::new(waits),
+        claims: Default::default(),
+        texts: Default::default(),
         parts: Default::default(),
         cut_short: Default::default(),
     };

@@ -24,10 +24,10 @@ const LOOK: &str = "
                pg_stat_get_xact_numscans(oid) + coalesce((
                    SELECT sum(pg_stat_get_xact_numscans(indexrelid))
                    FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans,
-               pg_stat_get_xact_tuples_inserted(oid) AS inserts,
+               pg_stat_get_xact_tuples_inserted(oid) AS inserts, pg_stat_get_xact_tuples_updated(oid) AS updates,
                pg_stat_get_xact_blocks_fetched(oid) AS blocks
         FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
-        UNION ALL SELECT relation, false, ARRAY[mode], 0, 0, 0 FROM held
+        UNION ALL SELECT relation, false, ARRAY[mode], 0, 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
     SELECT ids, current_setting('transaction_isolation') AS isolation, cursors, t.*, (
@@ -59,6 +59,11 @@ const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) 
                     WHERE oid = coalesce(pg_partition_root($1::oid), $1::oid)
                       AND relkind IN ('r', 'p') AND relpersistence <> 't'";
 
+const WRITTEN: &str = "
+    SELECT DISTINCT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_locks, pg_class t
+    WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation >= 16384
+      AND t.oid = coalesce(pg_partition_root(relation), relation) AND relkind IN ('r', 'p')";
+
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
     ["ShareLock", "ShareRowExclusiveLock", "ExclusiveLock", "AccessExclusiveLock"];
@@ -66,6 +71,11 @@ const COVERING: [&str; 4] =
 /// Whether the transaction keeps all other writers out of this table.
 pub async fn is_covered(connection: &Connection, table: &str) -> Result<bool, Trouble> {
     Ok(!connection.query(COVERS, &[&table, &&COVERING[..]]).await?.is_empty())
+}
+
+/// The tables that the transaction may have written.
+pub async fn written_tables(connection: &Connection) -> Result<Vec<String>, Trouble> {
+    Ok(connection.query(WRITTEN, &[]).await?.iter().map(|row| row.get(0)).collect())
 }
 
 /// What a transaction has used so far.
@@ -89,6 +99,7 @@ struct Table {
     scans: i64,
     /// Those that failed count too.
     inserts: i64,
+    updates: i64,
     blocks: i64,
 }
 
@@ -118,6 +129,7 @@ impl Scans {
                 modes: row.get("modes"),
                 scans: row.get("scans"),
                 inserts: row.get("inserts"),
+                updates: row.get("updates"),
                 blocks: row.get("blocks"),
             };
             Some((id, table))
@@ -125,6 +137,19 @@ impl Scans {
         let has_written_in_savepoint = rows.iter().any(|row| row.get::<_, i64>("ids") > 1);
         let cursors = rows.first().map_or_else(Vec::new, |row| row.get("cursors"));
         Ok(Self { tables: tables.collect(), has_written_in_savepoint, cursors })
+    }
+
+    /// Whether no other session can write this table.
+    pub fn covers(&self, table: u32) -> bool {
+        self.tables.get(&table).is_some_and(Table::is_covered)
+    }
+
+    /// The tables in which a row may have got a key since `before`.
+    pub fn changed_since(&self, before: &Self) -> impl Iterator<Item = &str> {
+        self.tables.iter().filter_map(|(id, table)| {
+            let counts = before.tables.get(id).map_or((0, 0), |it| (it.inserts, it.updates));
+            table.name.as_deref().filter(|_| (table.inserts, table.updates) != counts)
+        })
     }
 
     /// Notes the cursors that have been opened since `before`.

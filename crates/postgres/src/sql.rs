@@ -113,8 +113,23 @@ impl Deref for Sql {
     }
 }
 
+pub(crate) fn first_word(text: &str) -> &str {
+    words(text).next().unwrap_or_default()
+}
+
+/// The words at the start of a statement. It knows nothing of strings.
+pub(crate) fn words(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let rest = skip_to_word(text);
+        let word;
+        (word, text) =
+            rest.split_at(rest.find(|it: char| !it.is_ascii_alphabetic()).unwrap_or(rest.len()));
+        (!word.is_empty()).then_some(word)
+    })
+}
+
 /// Skips what PostgreSQL does: spaces, empty statements, and comments, which nest.
-pub(crate) fn first_word(mut text: &str) -> &str {
+fn skip_to_word(mut text: &str) -> &str {
     let mut depth = 0;
     while let Some(next) = text.chars().next() {
         let skipped = match text.get(..2) {
@@ -132,7 +147,7 @@ pub(crate) fn first_word(mut text: &str) -> &str {
         };
         text = &text[skipped..];
     }
-    text.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default()
+    text
 }
 
 #[test]

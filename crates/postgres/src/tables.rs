@@ -4,11 +4,23 @@
 //! queued behind it, and puts the writer at the back. It could not keep that lock, or any two such writers would
 //! deadlock. So whoever gets a table in the way of an earlier statement lets go at once, and queues behind that.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use tokio::time::{Instant, sleep};
 
-use crate::{connection::Trouble, lock, locking::Locking, part::Part};
+use crate::{
+    claims::Claim,
+    connection::Trouble,
+    lock,
+    locking::{Locking, Query},
+    part::Part,
+};
+
+const METRIC: &str = "amalgam_postgres_table_locks_total";
 
 /// For an earlier statement's request to reach the queue, which it has all but done.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -23,11 +35,18 @@ pub type Tables = BTreeMap<String, bool>;
 
 impl Locking<'_> {
     /// Undoes the savepoint and ends it. Then takes these locks, which stay.
-    pub async fn undo_and_lock(&self, tables: &Tables) -> Result<(), Trouble> {
+    pub async fn undo_and_lock(&self, query: Query<'_>, tables: &Tables) -> Result<(), Trouble> {
         if tables.is_empty() {
             return self.command("ROLLBACK TO amalgam; RELEASE amalgam").await;
         }
-        lock(&self.part.rows.tables_asked).clone_from(tables);
+        self.report(query, tables);
+        // A reader that has found a key absent may be about to insert it, and would then wait for this lock.
+        if self.adapter.claims.has_absences() {
+            self.command("ROLLBACK TO amalgam").await?;
+            let written = tables.iter().filter(|it| *it.1).map(|it| Claim::any(it.0));
+            self.claimant().wait_for(written.collect()).await;
+        }
+        lock(&self.part.tables_asked).clone_from(tables);
         let mut opening = "ROLLBACK TO amalgam";
         for (table, &is_written) in tables {
             // Two writers that each took SHARE would then wait for each other.
@@ -38,16 +57,34 @@ impl Locking<'_> {
             if self.has_passed_a_writer(table).await? {
                 self.command(&format!("ROLLBACK TO amalgam; {take}")).await?;
             }
-            lock(&self.part.rows.tables_asked).remove(table);
+            lock(&self.part.tables_asked).remove(table);
             opening = "RELEASE amalgam; SAVEPOINT amalgam";
         }
         self.command("RELEASE amalgam").await
     }
 
+    /// Counts these locks, and logs their statement the first time.
+    fn report(&self, query: Query<'_>, tables: &Tables) {
+        let service = &self.adapter.place.service;
+        for table in tables.keys() {
+            metrics::counter!(METRIC, "service" => service.clone(), "table" => table.clone())
+                .increment(1);
+        }
+        if !self.adapter.texts.parse(query.text).is_reported.swap(true, Relaxed) {
+            let (tables, statement) = (tables.keys(), format!("{:.1000}", query.text));
+            tracing::warn!(
+                service,
+                ?tables,
+                statement,
+                "a statement locks whole tables, and stops their writers"
+            );
+        }
+    }
+
     async fn has_passed_a_writer(&self, table: &str) -> Result<bool, Trouble> {
         let (began, until) = (self.part.activity().busy_since, Instant::now() + PATIENCE);
         let is_asking = |part: &Arc<Part>| {
-            lock(&part.rows.tables_asked).get(table) == Some(&true)
+            lock(&part.tables_asked).get(table) == Some(&true)
                 && part.activity().busy_since.is_some_and(|it| Some(it) < began)
         };
         let parts = Vec::from_iter(lock(&self.adapter.parts).values().cloned());

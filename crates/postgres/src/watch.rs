@@ -30,8 +30,8 @@ use tokio::{
 use crate::{
     adapter::Adapter,
     connection::{Backend, Trouble},
+    keyed::Wanted,
     lock,
-    locking::Wanted,
     names::txn_of,
     part::{Activity, Part},
 };

@@ -37,9 +37,6 @@ async fn nobody_can_change_what_a_statement_has_read_however_it_read_it() {
     let (update, insert) = (&*bump(0), "INSERT INTO cells VALUES (99, 1)");
     for (read, write) in [
         (&*get(0), update),
-        (&get(99), insert),
-        (&bump(99), insert),
-        ("DELETE FROM cells WHERE id = 99", insert),
         ("UPDATE cells SET n = n - 5 WHERE id = 0 AND n >= 5", update),
         ("UPDATE cells SET n = 0 WHERE n > 0", update),
         ("SELECT sum(n) FROM cells", insert),
@@ -59,6 +56,7 @@ async fn nobody_can_change_what_a_statement_has_read_however_it_read_it() {
         ("SELECT sly()", update),
         (&format!("{}\nUPDATE cells SET n = 0 WHERE n > 5", bump(1)), update),
         (&format!("unlocked {}\nSELECT sum(n) FROM cells", get(1)), update),
+        ("SELECT c.n FROM cells c WHERE c.id IN (0, 99)", update),
         ("DECLARE later CURSOR FOR TABLE cells", update),
         ("SELECT n FROM pieces WHERE id = 5", "INSERT INTO pieces VALUES (5, 0)"),
     ] {

@@ -7,6 +7,7 @@ mod fleet;
 mod hot_row;
 mod http;
 mod isolation;
+mod keys;
 mod lost_locks;
 mod mixed_trees;
 mod moves;

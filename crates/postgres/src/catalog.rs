@@ -1,0 +1,198 @@
+//! What the catalog says of the table in a statement: its keys, and whether any trigger, policy or function
+//! could read behind the statement's back.
+
+use tokio_postgres::types::Type;
+
+use crate::{
+    connection::{Connection, Trouble},
+    shape::{OnConflict, Shape, Verb},
+    values::{Class, literal},
+};
+
+/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`. The catalog
+/// notes no dependence on those.
+const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690) '";
+
+/// The text does not show where an operator, a cast or a domain's check is used, so one that may read
+/// leaves no statement plain. Language 13 is C, in which extensions write theirs.
+const HAS_UNNAMED_CALLS: &str = "EXISTS (
+    SELECT FROM (SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT refobjid FROM pg_constraint c JOIN pg_depend ON classid = c.tableoid AND objid = c.oid
+                  WHERE contypid >= 16384 AND refclassid = 'pg_proc'::regclass) AS unnamed (function)
+    WHERE (SELECT provolatile <> 'i' AND prolang <> 13 FROM pg_proc WHERE oid = function AND oid >= 16384))";
+
+/// A column has no type here if equal values may differ in spelling, or if a statement does not show its value.
+/// An index that is still being built counts for `is_in_key`, and is no key yet.
+const COLUMNS_AND_KEYS: &str = "
+    LATERAL (SELECT array_agg(attname::text ORDER BY attnum) AS names,
+                    array_agg(CASE WHEN attgenerated = '' AND (attcollation = 0 OR (
+                        SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation))
+                        THEN atttypid ELSE 0 END ORDER BY attnum) AS types,
+                    array_agg(attnum ORDER BY attnum) AS numbers,
+                    array_agg(EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisunique
+                        AND attnum = ANY(indkey)) ORDER BY attnum) AS is_in_key
+             FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped) AS columns,
+    LATERAL (SELECT ARRAY(
+        SELECT array_to_string((indkey::int2[])[0:indnkeyatts - 1], ' ') FROM pg_index
+        WHERE indrelid = t.oid AND indisunique AND indimmediate AND indisvalid
+          AND indpred IS NULL AND indexprs IS NULL ORDER BY indexrelid) AS keys) AS keys";
+
+/// A table on which a statement runs no code but its triggers.
+#[derive(Debug, PartialEq)]
+pub struct Table {
+    pub id: u32,
+    /// With its schema.
+    pub name: String,
+    /// The same for the whole table, if this is a partition.
+    pub root: String,
+    /// In the order in which an `INSERT` without names fills them.
+    pub columns: Vec<Column>,
+    /// The unique keys, each as places in `columns`.
+    pub keys: Vec<Vec<usize>>,
+    pub triggers: Triggers,
+    /// The statement calls an aggregate, so it cannot lock its rows by itself.
+    pub is_aggregated: bool,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Column {
+    pub name: String,
+    pub class: Option<Class>,
+    pub is_in_key: bool,
+}
+
+/// The triggers and cascades that the statement may run, which can read anything.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Triggers {
+    None,
+    /// They run only once it has locked its row.
+    AfterTheLock,
+    Any,
+}
+
+impl Table {
+    pub fn place_of(&self, column: &str) -> Option<usize> {
+        self.columns.iter().position(|it| it.name == column)
+    }
+
+    /// Asks afresh each time, since a table may get a trigger or lose its key.
+    pub async fn of(shape: &Shape, connection: &Connection) -> Result<Option<Self>, Trouble> {
+        let rows = connection.query(&question(shape), &[]).await?;
+        let Some(row) = rows.first() else { return Ok(None) };
+        let list = |name| row.get::<_, Option<Vec<String>>>(name).unwrap_or_default();
+        let (names, keys) = (list("names"), list("keys"));
+        if names.is_empty() {
+            return Ok(None);
+        }
+        let (types, numbers): (Vec<u32>, Vec<i16>) = (row.get("types"), row.get("numbers"));
+        let columns = names.into_iter().zip(types).zip(row.get::<_, Vec<bool>>("is_in_key"));
+        let columns = columns.map(|((name, kind), is_in_key)| Column {
+            name,
+            class: Type::from_oid(kind).as_ref().and_then(Class::of),
+            is_in_key,
+        });
+        let key = |listed: &String| {
+            let is_listed =
+                |place: &usize| listed.split(' ').any(|it| it.parse() == Ok(numbers[*place]));
+            (0..numbers.len()).filter(is_listed).collect()
+        };
+        let table = Self {
+            id: row.get("oid"),
+            name: row.get("name"),
+            root: row.get("root"),
+            columns: columns.collect(),
+            keys: keys.iter().map(key).collect(),
+            triggers: match row.get("after_the_lock") {
+                None => Triggers::None,
+                Some(true) => Triggers::AfterTheLock,
+                Some(false) => Triggers::Any,
+            },
+            is_aggregated: row.get("is_aggregated"),
+        };
+        let inserted = shape.insert.iter().flat_map(|it| &it.columns);
+        let mut named = shape.assigned.iter().map(|it| &it.0).chain(inserted).chain(&shape.fields);
+        Ok(named.all(|it| table.place_of(it).is_some()).then_some(table))
+    }
+}
+
+/// The names are part of the text, so that PostgreSQL plans it only once.
+fn question(shape: &Shape) -> String {
+    let calls = names(shape.calls.iter());
+    let (is_aggregated, calls_are_plain) = match shape.calls.is_empty() {
+        true => ("false".into(), "true".into()),
+        false => {
+            let any = format!("EXISTS (SELECT FROM pg_proc WHERE proname = ANY({calls}) AND");
+            // Of PostgreSQL's own functions, those that run a query are not safe in parallel.
+            let may_read = "(prokind <> 'f' AND oid >= 16384 OR proretset OR provolatile <> 'i'
+                AND (oid >= 16384 OR proparallel <> 's' AND proname NOT IN ('nextval', 'random')))";
+            (format!("{any} prokind = 'a')"), format!("NOT {any} {may_read})"))
+        }
+    };
+    let (after_the_lock, writes_are_plain) = match shape.verb {
+        Verb::Select => ("NULL::bool".into(), "true".into()),
+        _ => (triggers(shape), writes_are_plain()),
+    };
+    format!(
+        "SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, columns.*, keys.*,
+                (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+                 WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS root,
+                {after_the_lock} AS after_the_lock, {is_aggregated} AS is_aggregated
+         FROM pg_class t, {COLUMNS_AND_KEYS}
+         WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
+           AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
+           AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ {READS})
+           AND current_setting('transaction_isolation') = 'read committed'
+           AND current_setting('transaction_read_only') = 'off'
+           AND {calls_are_plain} AND {writes_are_plain}",
+        literal(&shape.table)
+    )
+}
+
+/// Null if the statement runs none. The bits of a trigger's type stand for each row, before, insert, delete and update.
+/// One that runs before an insert may change its key. A cascade runs only if the key that it follows may change.
+fn triggers(shape: &Shape) -> String {
+    let is_upsert = shape.insert.as_ref().is_some_and(|it| it.on_conflict == OnConflict::DoUpdate);
+    let (events, keeps_key) = match shape.verb {
+        Verb::Insert => (if is_upsert { 4 | 16 } else { 4 }, "tgtype & 6 <> 6"),
+        Verb::Delete => (8, "true"),
+        _ => (16, "true"),
+    };
+    let cascades = match shape.verb {
+        Verb::Delete => "confdeltype NOT IN ('a', 'r')".into(),
+        _ => format!(
+            "confupdtype NOT IN ('a', 'r') AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid
+                 AND attnum = ANY(confkey) AND (attgenerated <> '' OR attname = ANY({})))",
+            names(shape.assigned.iter().map(|it| &it.0))
+        ),
+    };
+    format!(
+        "(SELECT every(tgtype & 1 = 1 AND {keeps_key})
+          FROM pg_trigger g LEFT JOIN pg_constraint c ON c.oid = tgconstraint
+          WHERE tgrelid = t.oid AND tgtype & {events} <> 0
+            AND (NOT tgisinternal OR tgfoid >= 16384 OR confrelid = t.oid AND {cascades}))"
+    )
+}
+
+fn names<'a>(names: impl Iterator<Item = &'a String>) -> String {
+    format!("ARRAY[{}]::name[]", Vec::from_iter(names.map(|it| literal(it))).join(", "))
+}
+
+/// Whether no default, check or type of the table may read.
+fn writes_are_plain() -> String {
+    format!(
+        "NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
+             WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
+               AND (classid, objid) IN (
+                 SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
+                 SELECT 'pg_type'::regclass, atttypid FROM pg_attribute
+                 WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
+                 SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid))
+         AND NOT EXISTS (SELECT FROM (
+                 SELECT adbin FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
+                 SELECT (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) FROM pg_attribute
+                 WHERE attrelid = t.oid AND atttypid >= 16384 UNION ALL
+                 SELECT conbin FROM pg_constraint WHERE conrelid = t.oid) AS code (tree)
+             WHERE tree::text ~ {READS})"
+    )
+}

@@ -1,0 +1,202 @@
+//! The keys that one run of a statement names, from its shape, its table and its parameters.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    catalog::Table,
+    claims::Claim,
+    shape::{Choices, Condition, OnConflict, Shape, quote},
+    values::{Arguments, Class, Source, Term, Value, literal},
+};
+
+/// A statement that names more locks its table.
+pub const KEYS_MAX: usize = 1024;
+
+/// Values for one unique key of a table.
+#[derive(Clone)]
+pub struct Keys {
+    /// As places in the table.
+    pub columns: Vec<usize>,
+    pub values: BTreeSet<Vec<Value>>,
+}
+
+/// A statement, with all that is needed to name its rows.
+#[derive(Clone, Copy)]
+pub struct Naming<'a> {
+    pub shape: &'a Shape,
+    pub table: &'a Table,
+    pub arguments: Arguments<'a>,
+}
+
+impl Keys {
+    /// Whether a key that finds no row can be locked by its name.
+    pub fn are_exact(&self) -> bool {
+        self.values.iter().flatten().all(|it| matches!(it, Value::Exact(_)))
+    }
+
+    pub fn single(&self) -> Option<&[Value]> {
+        self.values.first().filter(|_| self.values.len() == 1).map(Vec::as_slice)
+    }
+
+    /// Statements for which this is the same are about the same row.
+    pub fn row(&self, table: &Table, key: &[Value]) -> Option<String> {
+        let columns = Vec::from_iter(self.columns.iter().map(|&it| &table.columns[it].name));
+        let values: Vec<_> = key.iter().map(spelling).collect::<Option<_>>()?;
+        Some(format!("{} {columns:?} {values:?}", table.name))
+    }
+
+    /// A query for those of these exact keys that a row has, each followed by `more`. It finds them in one order.
+    pub fn query(&self, table: &Table, more: &str) -> String {
+        let names = Vec::from_iter(self.columns.iter().map(|&it| quote(&table.columns[it].name)))
+            .join(", ");
+        let tuple = |key: &Vec<Value>| {
+            let values = self.columns.iter().zip(key).map(|(&place, value)| {
+                let text = spelling(value).unwrap_or_default();
+                // A number in quotes would have to fit the column's type.
+                let is_number = table.columns[place].class == Some(Class::Integer);
+                if is_number { text.to_owned() } else { literal(text) }
+            });
+            format!("({})", Vec::from_iter(values).join(", "))
+        };
+        let tuples = Vec::from_iter(self.values.iter().map(tuple)).join(", ");
+        format!(
+            "SELECT {names}{more} FROM {} WHERE ({names}) IN ({tuples}) ORDER BY {names}",
+            table.name
+        )
+    }
+
+    /// The key at the start of a row of that query.
+    pub fn found(&self, row: &[String]) -> Vec<Value> {
+        row[..self.columns.len()].iter().cloned().map(Value::Exact).collect()
+    }
+
+    pub fn absences(&self, table: &Table, is_exclusive: bool) -> Vec<Claim> {
+        let claim = |key: &Vec<Value>| {
+            let values =
+                self.columns.iter().zip(key).map(|(&it, value)| (&*table.columns[it].name, value));
+            Claim::absence(&table.root, values, is_exclusive)
+        };
+        self.values.iter().map(claim).collect()
+    }
+}
+
+fn spelling(value: &Value) -> Option<&str> {
+    match value {
+        Value::Exact(text) | Value::Opaque(text) => Some(text),
+        Value::Null | Value::Unknown => None,
+    }
+}
+
+impl<'a> Naming<'a> {
+    /// The keys of all rows that its conditions can find, if they cover a unique key.
+    pub fn sought(self) -> Option<Keys> {
+        self.table.keys.iter().find_map(|columns| self.sought_by(columns))
+    }
+
+    /// Whether it is sure to wait for the row of its key, if there is one.
+    pub fn is_sure_of(self, keys: &Keys) -> bool {
+        let fixed: usize = self.shape.conditions.iter().map(|it| it.columns.len()).sum();
+        self.shape.is_bare && (self.shape.insert.is_some() || fixed == keys.columns.len())
+    }
+
+    fn sought_by(self, columns: &[usize]) -> Option<Keys> {
+        let mut values = vec![vec![Value::Unknown; columns.len()]];
+        let mut is_fixed = vec![false; columns.len()];
+        for condition in &self.shape.conditions {
+            let in_key =
+                |name: &String| columns.iter().position(|&it| self.table.columns[it].name == *name);
+            let slots = Vec::from_iter(condition.columns.iter().map(in_key));
+            if slots.iter().flatten().all(|&slot| is_fixed[slot]) {
+                continue;
+            }
+            let choices =
+                self.choices(condition).filter(|it| it.len() * values.len() <= KEYS_MAX)?;
+            let with = |key: &Vec<Value>, choice: &Vec<Value>| {
+                let mut key = key.clone();
+                for (slot, value) in slots.iter().zip(choice) {
+                    slot.iter().for_each(|&slot| key[slot] = value.clone());
+                }
+                key
+            };
+            values = values.iter().flat_map(|key| choices.iter().map(|it| with(key, it))).collect();
+            slots.iter().flatten().for_each(|&slot| is_fixed[slot] = true);
+        }
+        let keys = Keys { columns: columns.to_vec(), values: values.into_iter().collect() };
+        is_fixed.iter().all(|&it| it).then_some(keys)
+    }
+
+    fn choices(self, Condition { columns, choices }: &Condition) -> Option<Vec<Vec<Value>>> {
+        let class = |name: &String| self.table.columns[self.table.place_of(name)?].class;
+        match choices {
+            Choices::Listed(choices) => {
+                let value = |(name, term): (_, &Term)| term.value(class(name), self.arguments);
+                Some(choices.iter().map(|it| columns.iter().zip(it).map(value).collect()).collect())
+            }
+            Choices::Array(array) => {
+                let members = array.members(class(&columns[0]), self.arguments)?;
+                Some(members.into_iter().map(|it| vec![it]).collect())
+            }
+        }
+    }
+
+    /// For each row of an insert, its values in the table's order. Only those of keys are worked out.
+    pub fn inserted(self) -> Vec<Vec<Value>> {
+        let Some(insert) = &self.shape.insert else { return Vec::new() };
+        let row = |terms: &Vec<Term>| {
+            let values = self.table.columns.iter().enumerate().map(|(place, column)| {
+                let named = || insert.columns.iter().position(|it| *it == column.name);
+                let term = if insert.columns.is_empty() { Some(place) } else { named() };
+                let term = term.and_then(|it| terms.get(it)).filter(|_| column.is_in_key);
+                term.map_or(Value::Unknown, |it| it.value(column.class, self.arguments))
+            });
+            values.collect()
+        };
+        insert.rows.iter().map(row).collect()
+    }
+
+    /// The unique keys whose conflicts an insert expects, as far as the adapter knows them.
+    pub fn arbiters(self) -> impl Iterator<Item = &'a Vec<usize>> {
+        let insert = self.shape.insert.as_ref().filter(|it| it.on_conflict != OnConflict::Fail);
+        self.table.keys.iter().filter(move |key| match insert.map(|it| &it.target) {
+            None => false,
+            Some(None) => true,
+            Some(Some(target)) => {
+                target.len() == key.len()
+                    && key.iter().all(|&it| target.contains(&self.table.columns[it].name))
+            }
+        })
+    }
+
+    /// The keys that it may give to rows that did not have them.
+    pub fn creations(self) -> Vec<Claim> {
+        let Table { root, columns, .. } = self.table;
+        if !columns.iter().any(|it| it.is_in_key) {
+            return Vec::new();
+        }
+        let assigned = self.shape.assigned.iter().filter_map(|(name, term)| {
+            let column = &columns[self.table.place_of(name)?];
+            column.is_in_key.then_some((column, term))
+        });
+        let assigned = Vec::from_iter(assigned);
+        let update = |row: Option<&Vec<Value>>| {
+            let values = assigned.iter().map(|(column, term)| match (&term.source, row) {
+                (Source::Excluded(name), Some(row))
+                    if *name == column.name && term.cast.is_none() =>
+                {
+                    self.table.place_of(name).map_or(Value::Unknown, |it| row[it].clone())
+                }
+                _ => term.value(column.class, self.arguments),
+            });
+            let (names, values) = (assigned.iter().map(|it| &*it.0.name), Vec::from_iter(values));
+            (!assigned.is_empty()).then(|| Claim::change(root, names.zip(&values)))
+        };
+        if self.shape.insert.is_none() {
+            return update(None).into_iter().collect();
+        }
+        let claims = |row: &Vec<Value>| {
+            let insert = Claim::insert(root, columns.iter().map(|it| &*it.name).zip(row));
+            [insert].into_iter().chain(update(Some(row)))
+        };
+        self.inserted().iter().flat_map(claims).collect()
+    }
+}
