@@ -741,6 +741,53 @@ fn a_ward_of_five_replicas_that_is_set_back_replaces_no_commit() {
     }
 }
 
+/// Neither branch has a commit, and neither has the four replicas that an election takes.
+#[test]
+fn a_ward_of_five_replicas_opens_again_when_each_history_has_reached_two_guardians() {
+    for (first_writes, second_writes) in [(1, 1), (1, 3), (3, 1)] {
+        let (mut stage, snapshot, server) = twins_of(5);
+        cut_off(&mut stage, &[3, 4]);
+        write(&mut stage, server, 0..first_writes, TRUE);
+        stage.pass_ms(100);
+        cut_off(&mut stage, &[1, 2]);
+        stage.set_back(0, snapshot);
+        write(&mut stage, server, 0..second_writes, FALSE);
+        stage.pass_ms(100);
+        stage.heal();
+        stage.pass_ms(5000);
+        let status = stage.status(0);
+        assert!(status.open, "{first_writes}, {second_writes}: {}", status.standing);
+    }
+}
+
+/// Only host 1 has the first history when the ward passes the gate. Host 2 copies it just afterwards.
+#[test]
+fn a_ward_that_has_passed_the_gate_on_the_shorter_branch_changes_to_the_longer() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    cut_off(&mut stage, &[2, 3]);
+    for lsn in 0..4 {
+        write(&mut stage, server, lsn..lsn + 1, TRUE);
+        stage.pass_ms(30);
+    }
+    cut_off(&mut stage, &[0]);
+    stage.set_back(0, snapshot);
+    write(&mut stage, server, 0..1, FALSE);
+    stage.pass_ms(30);
+    stage.lose(|from, to, message| from == 1 || to == 1 || is_canvass(message));
+    stage.restart(0);
+    stage.pass_ms(100);
+    stage.lose(|from, to, message| from == 0 || to == 0 || is_canvass(message));
+    stage.restart(2);
+    stage.pass_ms(100);
+    stage.heal();
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "{}", stage.status(0).standing);
+}
+
+fn is_canvass(message: &Message) -> bool {
+    matches!(message, Message::Replica(it) if matches!(it.body, Some(Body::Canvass(_))))
+}
+
 /// Host 5 holds a lock that is in demand, and so hears from the replicas.
 #[test]
 fn a_learner_takes_three_replicas_of_five_for_no_commit() {

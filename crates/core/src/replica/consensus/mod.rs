@@ -16,9 +16,9 @@ use raft::{
     eraftpb::{self, Message, MessageType},
 };
 
-use self::{checksums::points_of, window::Window};
+use self::window::Window;
 pub use self::{
-    checksums::{are_forked, entry_after},
+    checksums::{are_forked, entry_after, points_of},
     codec::is_plausible,
 };
 use super::Seat;

@@ -11,15 +11,18 @@
 //! count the vote of a replica on the other branch. Whoever wins then holds every commit, and its later
 //! term replaces the other branch, as in Raft. Only the ward writes records, so a fork that it meets at
 //! the gate is its own doing. It takes whichever branch enough of its guardians vouch for.
+//!
+//! A branch that too many guardians have left no quorum for has no commit. A ward that holds such a branch
+//! gives it up for a longer one, and a ward that meets one counts its holders' votes after all.
 
-use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Snapshot};
+use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Position, Snapshot};
 use bytes::Bytes;
 use prost::{Message, encoding};
 
 use super::{Group, Leader};
 use crate::replica::{
     Seat, Turn, WARD,
-    consensus::end_of,
+    consensus::{end_of, points_of},
     store::{handover, trails::TRAIL_ENTRIES},
 };
 
@@ -78,6 +81,7 @@ impl Group {
     pub(super) fn is_forked_from(&self, seat: Seat) -> bool {
         self.ends[seat].is_some_and(|end| {
             end.position.term == self.node.last().term
+                && self.refuted != Some(end)
                 && end.position.index > self.node.committed()
                 && self.node.forks_from(end)
         })
@@ -164,7 +168,7 @@ impl Group {
     /// Whether a pulled log is to replace this one.
     pub(super) fn yields_to_copy(&mut self, holder: Seat, tail: &Append, turn: &mut Turn) -> bool {
         let Some(fork) = self.node.fork_in(tail) else { return self.node.is_worse_than(tail) };
-        if fork.index > self.node.committed() {
+        if fork.index > self.node.committed() && !self.weigh_branches(fork, tail, turn) {
             let is_settled = fork.index <= tail.commit || fork.term < end_of(tail).term;
             let is_own_settled = fork.term < self.node.last().term;
             if is_settled && (fork.index <= tail.commit || self.node.is_worse_than(tail))
@@ -177,6 +181,35 @@ impl Group {
         let last = self.node.last();
         self.gate.iter_mut().for_each(|gate| gate.lower(holder, last));
         false
+    }
+
+    /// The ward counts the guardians on each side of a fork that no later term has settled. True if it keeps its
+    /// own branch, since the other is no longer and has no commit.
+    fn weigh_branches(&mut self, fork: Position, tail: &Append, turn: &mut Turn) -> bool {
+        let is_open = fork.term == self.node.last().term && fork.term == end_of(tail).term;
+        if self.seat != WARD || !is_open || fork.index <= tail.commit {
+            return false;
+        }
+        // With so many guardians on one branch, the other cannot have had a quorum.
+        let decisive = self.seats() - self.quorum + 1;
+        let beyond_fork = || self.ends.iter().flatten().filter(|end| end.position >= fork);
+        if self.node.is_worse_than(tail) {
+            let theirs = beyond_fork().filter(|&&end| points_of(tail).any(|it| it == end));
+            if self.gate.is_none()
+                && theirs.count() >= decisive
+                && !planted!("ward-stays-on-a-lost-branch")
+            {
+                self.note_set_back(turn);
+            }
+            return false;
+        }
+        let is_ours = |end: &&Point| self.node.has(end.position) && !self.node.forks_from(**end);
+        let is_refuted =
+            beyond_fork().filter(is_ours).count() >= decisive && !planted!("even-split-stalls");
+        if is_refuted {
+            self.refuted = points_of(tail).last();
+        }
+        is_refuted
     }
 
     /// A guardian may hold one of the two copies that are left of a commit, and so keeps its branch.

@@ -108,6 +108,8 @@ pub struct Group {
     pub is_set_back: bool,
     /// By seat, where the others last said that their logs end.
     ends: Vec<Option<Point>>,
+    /// The end of another branch, which is known to hold no commit beyond the fork.
+    refuted: Option<Point>,
     /// By seat, how many more bytes of records the others last said that their disks could hold.
     rooms: Vec<u64>,
     /// It does nothing: it is set aside, or the host is about to stop.
@@ -189,6 +191,7 @@ impl Group {
             is_overruled: false,
             is_set_back: false,
             ends: vec![None; members.len()],
+            refuted: None,
             rooms: vec![u64::MAX; members.len()],
             is_halted: store.promises.aside.is_some(),
             current_with: None,
