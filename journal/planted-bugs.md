@@ -100,6 +100,17 @@ The first 46 still fit the code there, but were not planted again.
 The 2,000 seeds are blind to what needs three faults within one round trip, or an old copy at one exact step. For those the
 scripted stories are the real guard, and a clean campaign is weak evidence.
 
+## Named failpoints
+The choice above was reversed when there were 174 bugs. Each matched a line of source, so every rewrite failed CI, and `--check` could not see that one (`start-reads-twice`) no longer compiled.
+Each is now `planted!("name")` in the source. An ordinary build compiles that to `false`, so the compiler checks the faulty code and then drops it. The feature `amalgam-planted/enabled` makes it read `PLANTED_BUG`.
+
+| option (reasoned) | |
+| --- | --- |
+| the `fail` crate | its macro returns early or runs an action, while most of these bugs change one condition; and it takes a lock at each use |
+| **a macro that is a `bool`** | fits into any condition. The price is wrong protocols in the product's source, about 400 lines |
+
+Two bugs needed state of their own, and live in `core/src/host/planted.rs`. A few changed slightly: `gate-waits-for-ever` and `no-sweep` now wait without end, and not a thousand times as long.
+
 ## The coordinator log
 Six bugs went with the witnesses and the pressed hosts, 25 were fitted to the new transaction manager, and [the coordinator log](coordinator-log.md) brought 30.
 These are the 30, planted just before `b8e5598`. A seed's course changes with the code, so the numbers say only how rare a catch is.
