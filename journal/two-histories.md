@@ -28,4 +28,4 @@ This is by reading. It found [the dropped call](bugs/set-back-host-drops-a-call-
 ## What the simulator does not see
 The fixed ones are in `dev/sim/planted.toml`, and a story catches each. The simulator's reverts break all links and end the machine's processes, and none of its servers keeps data on another machine.
 So it checks the logs and the commits, but not what is shown or undone across a revert: with each of six such bugs planted, 450 seeds with `--defaults` were clean. That would take
-processes which can be copied with their machine, and judges that know two transactions of one id.
+processes which can be copied with their machine, and judges that know two transactions of one id. [It has both now](reverts-in-the-simulator.md).

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use amalgam_sim::{Campaign, Case, Cost, PLEDGED, Tracer, cost};
+use amalgam_sim::{Campaign, Case, Cost, PLEDGED, REVERT, Tracer, cost};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +27,9 @@ pub struct Args {
     /// Leave `machines_are_never_set_back` off, as the defaults do. This adds 2^41 to the seed
     #[arg(long)]
     defaults: bool,
+    /// Make short runs that each revert a whole machine to a snapshot with its memory. This adds 2^43 to the seed
+    #[arg(long)]
+    revert: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -43,6 +46,7 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.defaults { PLEDGED } else { 0 };
+    args.seed |= if args.revert { REVERT } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,
         Args { trace: true, .. } => trace(&args),
@@ -76,8 +80,9 @@ fn campaign(args: &Args) -> anyhow::Result<bool> {
         total("sim_faults"),
         campaign.violations.len(),
     );
-    // Clusters of one size cannot reach them all.
-    let missed = if args.hosts.is_none() { campaign.missed_paths() } else { Vec::new() };
+    // Neither clusters of one size nor reverts alone can reach them all.
+    let is_varied = args.hosts.is_none() && args.seed & REVERT == 0;
+    let missed = if is_varied { campaign.missed_paths() } else { Vec::new() };
     if !missed.is_empty() {
         println!("no seed reached: {}", missed.join(", "));
     }

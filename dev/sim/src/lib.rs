@@ -23,7 +23,7 @@ mod truth;
 mod world;
 
 pub use campaign::{Campaign, RARE_PATHS, SEEDS_FOR_RARE_PATHS};
-pub use cost::{Case, Cost, cost};
-pub use run::{LAST_CALLS, PLEDGED, Report, TWIN, run};
+pub use cost::{Case, Cost, Shape, TotalCost, cost, total_cost};
+pub use run::{LAST_CALLS, PLEDGED, REVERT, Report, TWIN, run};
 pub use truth::{Judge, Violation};
 pub use world::{Counters, Tracer};

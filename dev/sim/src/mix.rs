@@ -127,6 +127,23 @@ impl Mix {
         Self { config, speeds: Speeds::draw(dice), workload, weather }
     }
 
+    /// Groups that bear a revert, hosts that are in none of them, a busy workload, and no storm.
+    pub fn suit_a_revert(&mut self, dice: &mut Dice, hosts: Option<u32>) {
+        let replicas = dice.pick(&[4, 4, 4, 4, 4, 5, 6]);
+        let hosts = hosts.unwrap_or(replicas + dice.below(4)).max(replicas);
+        self.config.placement = Placement::ring(hosts, replicas);
+        self.config.grace = Config::new(0, self.config.placement.clone()).grace;
+        // A site that uses leases has said that no running machine is ever paused or moved.
+        self.config.machines_never_freeze = false;
+        let noise = if dice.chance(300) { self.weather.noise } else { Noise::default() };
+        self.weather = Weather { noise, ..Weather::default() };
+        let workload = &mut self.workload;
+        workload.hosts_called = dice.between(1, hosts);
+        // Time is owed only if servers write no faster than the disks.
+        workload.rest = dice.span(ms(1), ms(30)).max(self.speeds.fsync);
+        workload.stages_max = workload.stages_max.min(3);
+    }
+
     pub fn hosts(&self) -> u32 {
         self.config.placement.hosts()
     }

@@ -17,6 +17,8 @@
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
 //! 6. **Ambush.** In some, they are aimed at implicit votes that stand. At last no ledger may hold redo.
 //! 7. **Harassment.** In some, faults keep striking beside one majority, and work has its price.
+//!
+//! A seed with the bit [`REVERT`] has only two seasons: a whole machine is reverted, and the audit follows.
 
 use std::time::Duration;
 
@@ -68,6 +70,9 @@ pub const PLEDGED: u64 = 1 << 41;
 /// With this bit a third of the servers' replies ask for a last call.
 pub const LAST_CALLS: u64 = 1 << 42;
 
+/// With this bit a run is short, and reverts one machine to a snapshot: its daemon, disk, servers and owners.
+pub const REVERT: u64 = 1 << 43;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -84,8 +89,11 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
     let draw = || {
-        let mut dice = Dice::new(seed & !(TWIN | PLEDGED | LAST_CALLS));
+        let mut dice = Dice::new(seed & !(TWIN | PLEDGED | LAST_CALLS | REVERT));
         let mut mix = Mix::draw(&mut dice, hosts);
+        if seed & REVERT != 0 {
+            mix.suit_a_revert(&mut dice, hosts);
+        }
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
         mix.config.machines_are_never_set_back = seed & PLEDGED == 0;
         mix.workload.has_last_calls = seed & LAST_CALLS != 0;
@@ -97,17 +105,20 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
     }
     let mut world = World::new(mix, dice, tracer);
     world.steps_max = steps_max;
-    if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10 || seed & PLEDGED != 0 && seed.is_multiple_of(3) {
+    let twin = || {
         let (mix, dice) = draw();
-        world.prologue(World::new(mix, dice, None));
-    }
-    world.storm();
-    world.siege();
-    let audit = world.peace_and_audit();
-    world.mirage();
-    world.ambush();
-    world.expect_release(RELEASE_TIME_MAX);
-    world.harassment();
+        World::new(mix, dice, None)
+    };
+    let audit = if seed & REVERT != 0 {
+        world.revert_and_audit(twin())
+    } else {
+        if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10
+            || seed & PLEDGED != 0 && seed.is_multiple_of(3)
+        {
+            world.prologue(twin());
+        }
+        world.all_seasons()
+    };
     world.truth.judge_history(audit);
     let (begun, commits) = (world.truth.begun().len(), world.truth.commits());
     world.count("sim_transactions", begun as u64);
@@ -119,6 +130,34 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
 }
 
 impl World {
+    /// Returns how many transactions began before the audit.
+    fn all_seasons(&mut self) -> usize {
+        self.storm();
+        self.siege();
+        let audit = self.peace_and_audit();
+        self.mirage();
+        self.ambush();
+        self.expect_release(RELEASE_TIME_MAX);
+        self.harassment();
+        audit
+    }
+
+    /// Returns how many transactions began before the audit.
+    fn revert_and_audit(&mut self, mut twin: Self) -> usize {
+        self.announce("revert");
+        let [plot, _] = [&mut *self, &mut twin].map(|world| {
+            world.expect_rest(RECOVERY_TIME_MAX);
+            world.work_until_snapshot()
+        });
+        self.stage_revert(plot, twin);
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        self.run_until(self.now() + GRUDGE);
+        self.close_fork();
+        let audit = self.audit();
+        self.expect_release(RELEASE_TIME_MAX);
+        audit
+    }
+
     /// Two quorums of a group must share more than the machine that is set back.
     fn prologue(&mut self, mut twin: Self) {
         let replicas = self.members(0).len();
@@ -206,7 +245,11 @@ impl World {
                 self.straggler();
             }
         }
+        self.audit()
+    }
 
+    /// Returns how many transactions began before it.
+    fn audit(&mut self) -> usize {
         self.announce("audit");
         let before = self.truth.begun().len();
         for host in Vec::from_iter(self.hosts()) {

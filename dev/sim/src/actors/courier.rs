@@ -142,7 +142,7 @@ impl Porter {
         let Some(tag) = invoke.tag else { return };
         let order = self.waiting.remove(&tag).expect("one answer for each Redeem");
         require!(cx.truth, !order.is_forged, Conduct, "{order:?} was let in");
-        cx.truth.redeem(&order.token);
+        cx.truth.redeem(&order.token, cx.host);
         invoke.payload = encode(&[order.job]);
         self.admitted.insert(invoke.call, order);
     }

@@ -47,7 +47,7 @@ impl Diary {
     }
 
     fn handle_attached(&mut self, Attached { tail, next, .. }: Attached, cx: &mut Context) {
-        if let (Phase::Attaching(forced), false) = (self.phase, cx.displaced) {
+        if let (Phase::Attaching(forced), false) = (self.phase, cx.displaced || cx.is_reverted) {
             cx.truth.judge_extent(cx.host, tail, next, forced);
         }
         (self.tail, self.forced) = (tail, next);

@@ -25,7 +25,7 @@ pub use self::{
 use crate::{
     dice::Dice,
     mix::Workload,
-    truth::{HostCopy, Truth},
+    truth::{HostCopy, Knowledge, Truth},
     world::ProcessId,
 };
 
@@ -101,6 +101,8 @@ pub struct Context<'a> {
     pub host: HostId,
     /// It runs on a copy of the host that a newer one has taken over from.
     pub displaced: bool,
+    /// Its daemon has been reverted with it, and has not restarted since.
+    pub is_reverted: bool,
     pub copy: HostCopy,
     /// Whether the daemons let a store use the coordinator log.
     pub coordinator_log: bool,
@@ -196,6 +198,14 @@ impl Context<'_> {
 
     pub fn after(&mut self, delay: Duration, token: u64) {
         self.deeds.push(Deed::Timer(delay, token));
+    }
+
+    /// Gives a job its argument, and returns the job to call.
+    fn tell(&mut self, txn: TxnId, caller: Option<Knowledge>, mut job: JobId) -> JobId {
+        while !self.truth.tell(txn, caller, job) {
+            job = self.jobs.add(self.jobs[job].clone());
+        }
+        job
     }
 
     fn draw_secret(&mut self) -> Bytes {

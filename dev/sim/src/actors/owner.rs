@@ -160,7 +160,7 @@ impl Owner {
                 cx.truth.crown(forebear.txn, begun.txn);
                 current.commit_asked_at = None;
             }
-            (None, Some(baton)) => cx.truth.redeem(&baton.token),
+            (None, Some(baton)) => cx.truth.redeem(&baton.token, cx.host),
             (None, None) => {
                 cx.truth.begin(begun.txn, current.begun_at, current.script.timeout, cx.displaced);
                 if can_yield(self.insistent, current.tag) {
@@ -187,6 +187,7 @@ impl Owner {
             if interlude == Interlude::Confirm {
                 current.calls.insert(self.tag);
                 current.is_confirming = true;
+                cx.truth.ask(txn);
                 return cx.send(Confirm { tag: self.tag, txn, within: None });
             }
             if interlude == Interlude::HandOver {
@@ -200,10 +201,11 @@ impl Owner {
             cx.send(Checkpoint { tag: self.tag, txn, timeout_ms });
         } else if let Some(stage) = current.script.stages.get(current.next_stage) {
             current.next_stage += 1;
+            cx.truth.ask(txn);
             for &job in stage {
                 self.tag += 1;
                 current.calls.insert(self.tag);
-                cx.truth.tell(txn, None, job);
+                let job = cx.tell(txn, None, job);
                 self.courier.call(job, self.tag, txn, None, cx);
             }
         } else {
@@ -256,6 +258,8 @@ impl Owner {
                 cx.truth.acknowledge(begun.txn);
                 let waited_us = cx.now.since(asked_at).as_micros() as u64;
                 cx.deeds.push(Deed::Count("sim_commit_wait_us", waited_us));
+                let took_us = cx.now.since(current.begun_at).as_micros() as u64;
+                cx.deeds.push(Deed::Count("sim_transaction_us", took_us));
                 for txn in self.errand.take().into_iter().flat_map(|errand| errand.questions) {
                     self.ask(txn, cx);
                 }

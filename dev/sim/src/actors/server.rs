@@ -16,7 +16,7 @@ use super::{
     script::{JobId, Quirk, decode, encode},
     store::{Setback, Store},
 };
-use crate::truth::{AccessId, Hearer, require};
+use crate::truth::{AccessId, Hearer, Knowledge, require};
 
 /// The timer of the lock table. Any other is the courier's, or the number of a call that has dawdled enough.
 const ALARM: u64 = 0;
@@ -46,7 +46,7 @@ struct Part {
 
 struct Task {
     txn: TxnId,
-    id: JobId,
+    knowledge: Knowledge,
     job: Rc<Job>,
     /// It has yet to turn to its store.
     hesitates: bool,
@@ -82,7 +82,8 @@ impl Server {
         }
         let (hesitation, accesses) = (job.hesitation, Vec::new());
         let hesitates = !hesitation.is_zero();
-        self.tasks.insert(call, Task { txn, id, job, hesitates, hurdle: None, accesses });
+        let knowledge = cx.truth.start_handler(txn, id, cx.host);
+        self.tasks.insert(call, Task { txn, knowledge, job, hesitates, hurdle: None, accesses });
         if hesitates { cx.after(hesitation, call) } else { self.access(call, cx) }
     }
 
@@ -109,7 +110,7 @@ impl Server {
         (task.hurdle, task.hesitates) = (None, false);
         match self.store.as_mut().map(|store| store.access(task.txn, &task.job, cx)).transpose() {
             Ok(access) => {
-                access.into_iter().for_each(|it| cx.truth.show_cell(task.txn, task.id, it));
+                access.into_iter().for_each(|it| cx.truth.show_cell(&mut task.knowledge, it));
                 task.accesses.extend(access);
             }
             Err(Setback::Wait(hurdle)) => {
@@ -135,9 +136,9 @@ impl Server {
 
     fn call_nested(&mut self, call: u64, cx: &mut Context) {
         let Some(task) = self.tasks.get(&call) else { return };
-        let (txn, id, job) = (task.txn, task.id, task.job.clone());
+        let (txn, knowledge, job) = (task.txn, task.knowledge, task.job.clone());
         for &nested in &job.nested {
-            cx.truth.tell(txn, Some(id), nested);
+            let nested = cx.tell(txn, Some(knowledge), nested);
             self.call(nested, txn, Some(call), cx);
         }
         if job.nested.is_empty() {
@@ -164,7 +165,7 @@ impl Server {
             return self.prepare(txn, cx);
         };
         let Some(task) = self.tasks.get_mut(&call) else { return };
-        cx.truth.show_reply(txn, task.id, &accesses);
+        cx.truth.show_reply(&mut task.knowledge, &accesses);
         task.accesses.extend(accesses);
         if abort.is_some() || !self.calls.values().any(|other| *other == purpose) {
             self.reply(call, abort, cx);
@@ -225,8 +226,10 @@ impl Server {
     fn end(&mut self, End { txn, committed, .. }: End, cx: &mut Context) {
         let promised = self.parts.remove(&txn).is_some_and(|part| part.promised);
         // An old copy may wake when the commit is forgotten; what it then does reaches nobody.
-        if committed || (promised && !cx.displaced) {
-            cx.truth.note_fate(txn, committed, Hearer::Server(cx.host));
+        if committed {
+            cx.truth.note_fate(txn, true, Hearer::Server(cx.host));
+        } else if promised && !cx.displaced {
+            cx.truth.undo(txn, cx.host, self.service);
         }
         // The immediate style hears of the end while late calls can still come.
         if self.service.style() != Style::Immediate {

@@ -70,6 +70,7 @@ impl Store {
         let cell = Cell { store: self.id, key: job.key };
         // With the coordinator log a store outlives its host's copy, until that is fenced.
         let copy = match cx.displaced {
+            false if cx.is_reverted => Currency::Reverted,
             false => Currency::Current,
             true if self.is_plain || cx.truth.has_successor(self.id, self.term) => {
                 Currency::Superseded

@@ -8,6 +8,7 @@ mod harassment;
 mod mirage;
 mod reopening;
 mod restore;
+mod revert;
 mod revival;
 mod set_back;
 

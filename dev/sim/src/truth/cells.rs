@@ -33,10 +33,10 @@ pub struct Access {
     pub txn: TxnId,
     pub cell: Cell,
     pub saw: Option<AccessId>,
-    wrote: bool,
-    at: Instant,
+    pub wrote: bool,
+    pub at: Instant,
     /// How many writes came before the one that it saw, and that one.
-    version: u32,
+    pub version: u32,
     pub copy: Currency,
 }
 
@@ -49,13 +49,17 @@ pub enum Currency {
     Displaced,
     /// Nothing that it does may commit.
     Superseded,
+    /// Its machine has been reverted. What it does may commit only if the first history has left no trace.
+    Reverted,
 }
 
 #[derive(Default)]
 pub struct Cells {
-    accesses: Vec<Access>,
+    pub(super) accesses: Vec<Access>,
     /// The newest version of each cell whose writer's owner has heard "committed".
     published: BTreeMap<Cell, (u32, TxnId)>,
+    /// Each write whose owner has heard "committed", and when.
+    pub(super) publications: Vec<(Instant, AccessId)>,
     /// The latest term of its host in which each service has attached.
     attached: BTreeMap<(HostId, Service), u64>,
 }
@@ -105,9 +109,9 @@ impl Truth {
             self.note_fate(writer.txn, true, Hearer::Reader(txn));
         }
         // An old copy may be slow to carry out a call that it took in time: `serve` judges that.
-        if let Some(&(newest, by)) =
-            self.cells.published.get(&cell).filter(|_| copy != Currency::Superseded)
-        {
+        // So may a reverted machine, and `judge_freshness` sees to it that no owner is shown that.
+        let may_be_stale = matches!(copy, Currency::Superseded | Currency::Reverted);
+        if let Some(&(newest, by)) = self.cells.published.get(&cell).filter(|_| !may_be_stale) {
             let fresh = version >= newest;
             require!(self, fresh, Durability, "{txn} missed what {by} had committed to {cell:?}");
         }
@@ -123,12 +127,14 @@ impl Truth {
             if access.wrote {
                 let newest = self.cells.published.entry(access.cell).or_insert((0, txn));
                 *newest = (access.version + 1, txn).max(*newest);
+                self.cells.publications.push((self.instant, id));
             }
         }
     }
 
     /// Judges the whole run. The transactions from `audit` on began when all others were over.
-    pub fn judge_history(&self, audit: usize) {
+    pub fn judge_history(&mut self, audit: usize) {
+        self.settle_lives();
         let committed = self.attempts.values().filter(|attempt| attempt.is_committed());
         let real: BTreeSet<AccessId> =
             committed.flat_map(|attempt| attempt.accesses.iter().copied()).collect();

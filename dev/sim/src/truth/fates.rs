@@ -6,7 +6,10 @@ use amalgam_core::Time;
 use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
 
 use super::{AccessId, Instant, Truth};
-use crate::{actors::JobId, dice::ms};
+use crate::{
+    actors::{JobId, Service},
+    dice::ms,
+};
 
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
@@ -31,7 +34,7 @@ pub struct Complaint {
 }
 
 /// One try of a transaction.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Attempt {
     pub(super) begun: Instant,
     /// When its root showed that it was aborted.
@@ -49,7 +52,10 @@ pub struct Attempt {
     has_mishandled_token: bool,
     /// The hosts to which the application has sent a good token by mistake, which they may redeem.
     strays: BTreeSet<HostId>,
-    pub(super) handlers: super::views::Handlers,
+    /// When its owner last made calls, or asked to confirm.
+    pub(super) asked_at: Instant,
+    /// An owner has been given this id. A server may hear of an heir's first.
+    pub(super) is_owned: bool,
     begun_at: Time,
     pub(super) timeout: Duration,
     /// It was born on an old copy of a host, in a term that may have closed long before.
@@ -61,7 +67,7 @@ pub struct Attempt {
     objections: Vec<Reason>,
     /// A server voted volatile or recoverable.
     changed: bool,
-    fate: Option<(bool, Hearer)>,
+    pub(super) fate: Option<(bool, Hearer)>,
     /// Who was told that it "aborted or changed nothing".
     denied: Option<HostId>,
     pub(super) forebear: Option<TxnId>,
@@ -79,10 +85,14 @@ impl Attempt {
 impl Truth {
     /// An owner that asked at `begun_at` has been given an id.
     pub fn begin(&mut self, txn: TxnId, begun_at: Time, timeout: Duration, stillborn: bool) {
-        let (begun, hosts) = (self.tick(), [txn.birth].into());
+        let (begun, mut hosts) = (self.tick(), BTreeSet::from([txn.birth]));
+        if let Some(earlier) = self.attempts.get(&txn) {
+            let is_forgotten = self.has_two_lives(txn) && !earlier.is_owned;
+            require!(self, is_forgotten, Atomicity, "the id {txn} was issued twice");
+            hosts.extend(&earlier.hosts);
+        }
         let attempt = Attempt { begun, hosts, begun_at, timeout, stillborn, ..Attempt::default() };
-        let earlier = self.attempts.insert(txn, attempt);
-        require!(self, earlier.is_none(), Atomicity, "the id {txn} was issued twice");
+        self.attempts.insert(txn, Attempt { is_owned: true, ..attempt });
         self.begun.push(txn);
         if let Some(since) = self.healthy_since.filter(|&since| since <= begun_at) {
             let term = *self.healthy_terms.entry((since, txn.birth)).or_insert(txn.term);
@@ -132,6 +142,7 @@ impl Truth {
     }
 
     pub fn ask_commit(&mut self, txn: TxnId) {
+        self.judge_own_writes(txn);
         let (now, instant) = (self.now, self.tick());
         let attempt = self.attempt(txn);
         (attempt.commit_asked, attempt.released_at) = (Some(instant), Some(now));
@@ -147,9 +158,27 @@ impl Truth {
         }
     }
 
-    /// These accesses are part of the transaction, and stand or fall with it.
-    pub fn claim(&mut self, txn: TxnId, accesses: impl IntoIterator<Item = AccessId>) {
-        self.attempt(txn).accesses.extend(accesses);
+    /// The owner makes the calls of a stage, or asks to confirm. All its earlier calls have returned.
+    pub fn ask(&mut self, txn: TxnId) {
+        self.judge_own_writes(txn);
+        self.attempt(txn).asked_at = self.tick();
+    }
+
+    /// A server's late call has made these accesses, which stand or fall with the transaction.
+    pub fn claim(&mut self, txn: TxnId, accesses: Vec<AccessId>) {
+        match self.fork_met_by(txn) {
+            Some(fork) => fork.late_accesses.extend(accesses),
+            None => self.attempt(txn).accesses.extend(accesses),
+        }
+    }
+
+    /// A server that had promised hears that the transaction has aborted.
+    pub fn undo(&mut self, txn: TxnId, host: HostId, service: Service) {
+        let instant = self.tick();
+        match self.fork_met_by(txn) {
+            Some(fork) => drop(fork.undone.insert((txn, host, service), instant)),
+            None => self.note_fate(txn, false, Hearer::Server(host)),
+        }
     }
 
     pub fn object(&mut self, txn: TxnId, reason: Reason) {
@@ -163,7 +192,8 @@ impl Truth {
     /// The transaction's root has begun to tell others that it is aborted.
     pub fn doom(&mut self, txn: TxnId) {
         let instant = self.tick();
-        if self.attempts.get(&txn).is_some_and(|attempt| attempt.doomed.is_none()) {
+        let is_news = self.attempts.get(&txn).is_some_and(|attempt| attempt.doomed.is_none());
+        if is_news && !self.has_two_lives(txn) {
             self.attempt(txn).doomed = Some(instant);
         }
     }
@@ -178,6 +208,10 @@ impl Truth {
     pub fn report_abort(&mut self, txn: TxnId, abort: &Abort, needs: impl Fn(HostId) -> bool) {
         self.note_fate(txn, false, Hearer::Owner);
         self.judge_victim(&abort.cycle);
+        if self.has_two_lives(txn) {
+            // Its cause may lie in the other life.
+            return;
+        }
         let attempt = &self.attempts[&txn];
         let may_have_missed_a_host =
             self.healthy_since.is_none_or(|since| attempt.begun_at < since)
@@ -218,6 +252,9 @@ impl Truth {
         match outcome {
             Outcome::Undecided => {}
             Outcome::Committed => self.note_fate(txn, true, Hearer::Asker(asker)),
+            Outcome::Aborted if self.has_two_lives(txn) => {
+                self.note_fate(txn, false, Hearer::Asker(asker))
+            }
             Outcome::Aborted => {
                 self.attempt(txn).denied = Some(asker);
                 self.judge_denial(txn);
@@ -227,6 +264,7 @@ impl Truth {
                 // Only a clock that jumps while its daemon runs can make a commit look older than it is.
                 let leap = self.clock_broke_at.get(&txn.birth);
                 let old = attempt.stillborn
+                    || self.has_two_lives(txn)
                     || leap.is_some_and(|&leap| leap >= attempt.begun_at)
                     || self.has_passed(attempt.begun_at, self.retention);
                 require!(self, old, Answers, "host {asker} heard too soon that {txn} is forgotten");
@@ -235,6 +273,9 @@ impl Truth {
     }
 
     pub fn note_fate(&mut self, txn: TxnId, committed: bool, hearer: Hearer) {
+        if self.has_two_lives(txn) {
+            return self.note_fate_of_either_life(txn, committed, hearer);
+        }
         let attempt = self.attempt(txn);
         let asked = attempt.commit_asked.is_some();
         let (fate, first) = *attempt.fate.get_or_insert((committed, hearer));

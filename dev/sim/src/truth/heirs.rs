@@ -9,23 +9,32 @@ impl Truth {
     /// Somebody has heard of an heir. A server may do so before the owner.
     pub fn name_heir(&mut self, forebear: TxnId, heir: TxnId) {
         match self.attempts.get(&heir) {
+            Some(_) if self.has_two_lives(heir) => {}
             Some(known) => {
                 let is_same = known.forebear == Some(forebear);
                 require!(self, is_same, Atomicity, "the id {heir} was issued twice");
             }
-            None => {
-                let Attempt { timeout, stillborn, released_at, .. } = self.attempts[&forebear];
-                let asked_at = released_at.expect("only a checkpoint has an heir");
-                self.begin(heir, asked_at, timeout, stillborn);
-                self.attempt(heir).forebear = Some(forebear);
-            }
+            None => self.begin_heir(forebear, heir),
         }
+    }
+
+    fn begin_heir(&mut self, forebear: TxnId, heir: TxnId) {
+        let Attempt { timeout, stillborn, released_at, .. } = self.attempts[&forebear];
+        let asked_at = released_at.or(self.has_two_lives(forebear).then_some(self.now));
+        self.begin(heir, asked_at.expect("only a checkpoint has an heir"), timeout, stillborn);
+        let heir = self.attempt(heir);
+        (heir.forebear, heir.is_owned) = (Some(forebear), false);
     }
 
     /// The owner hears that its checkpoint has committed.
     pub fn crown(&mut self, forebear: TxnId, heir: TxnId) {
         self.acknowledge(forebear);
-        self.name_heir(forebear, heir);
+        if self.has_two_lives(heir) {
+            self.begin_heir(forebear, heir);
+        } else {
+            self.name_heir(forebear, heir);
+        }
+        self.attempt(heir).is_owned = true;
         self.attempt(forebear).heir = Some(heir);
     }
 

@@ -18,15 +18,11 @@ mod diaries;
 mod fates;
 mod heirs;
 mod old_copies;
+mod reverts;
 mod views;
 mod waits;
 
-use std::{
-    cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    time::Duration,
-};
+use std::{cell::OnceCell, collections::BTreeMap, fmt, time::Duration};
 
 use amalgam_core::Time;
 use amalgam_wire::{HostId, TxnId};
@@ -35,6 +31,7 @@ pub use self::{
     cells::{AccessId, Cell, Currency, StoreId},
     fates::{Attempt, Complaint, Hearer},
     old_copies::HostCopy,
+    views::Knowledge,
 };
 
 /// The promise that was broken.
@@ -118,7 +115,10 @@ pub struct Truth {
     /// The term of each host's transactions, in each healthy time.
     healthy_terms: BTreeMap<(Time, HostId), u64>,
     complaints: Vec<Complaint>,
-    redeemed: BTreeSet<String>,
+    /// Where each token was redeemed.
+    redeemed: BTreeMap<String, HostId>,
+    handlers: views::Handlers,
+    fork: Option<reverts::Fork>,
     cells: cells::Cells,
     services: BTreeMap<HostId, old_copies::Services>,
     waits: waits::Waits,
@@ -139,8 +139,8 @@ impl Truth {
     }
 
     /// A token has got a process into a transaction.
-    pub fn redeem(&mut self, token: &str) {
-        let is_new = self.redeemed.insert(token.into());
+    pub fn redeem(&mut self, token: &str, host: HostId) {
+        let is_new = self.redeemed.insert(token.into(), host).is_none();
         require!(self, is_new, Conduct, "the token {token} was good twice");
     }
 

@@ -69,6 +69,14 @@ impl Truth {
         }
     }
 
+    /// A lock table has been reverted, and has the waits again that it had at the snapshot.
+    pub fn revert_waits(&mut self, process: ProcessId, snapshot: &Self) {
+        self.set_waits(process, 0, "", Vec::new());
+        let since = (self.tick(), self.now);
+        let edges = snapshot.waits.standing.get(&process).into_iter().flatten();
+        self.waits.standing.insert(process, edges.map(|(edge, _)| (edge.clone(), since)).collect());
+    }
+
     /// A lock table that has these waits turns a request away. Others must be waiting for that lock, and
     /// unless the owner has tries to spare, it must be a busy one.
     pub fn turn_away(&self, txn: TxnId, process: ProcessId, key: &Bytes, waits: &[Blocked]) {
@@ -79,7 +87,7 @@ impl Truth {
         let queued_at = edges.filter(|(edge, _)| edge.key == key).map(|(_, &(_, at))| at).min();
         let is_busy =
             moved_at.is_some_and(|&at| queued_at.unwrap_or(self.now).since(at) <= BUSY_MAX);
-        let can_yield = self.attempts[&self.founder(txn)].can_yield;
+        let can_yield = self.attempts[&self.founder(txn)].can_yield || self.has_two_lives(txn);
         require!(self, can_yield || is_busy, Reasons, "{txn} was turned away from a convoy");
     }
 

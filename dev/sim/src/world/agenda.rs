@@ -47,6 +47,22 @@ impl<E> Agenda<E> {
         self.at(self.now + delay, event);
     }
 
+    /// Takes out the events that `picks` picks, in the order in which they are due.
+    pub fn extract(&mut self, picks: impl Fn(&E) -> bool) -> Vec<(Time, E)> {
+        let mut picked = Vec::new();
+        for entry in std::mem::take(&mut self.due).into_sorted_vec().into_iter().rev() {
+            let Reverse((time, _, slot)) = entry;
+            match self.slots[slot].take_if(|event| picks(event)) {
+                Some(event) => {
+                    self.free.push(slot);
+                    picked.push((time, event));
+                }
+                None => self.due.push(entry),
+            }
+        }
+        picked
+    }
+
     /// Moves the time on to the next event, or to `limit` if that comes first.
     pub fn next(&mut self, limit: Time) -> Option<E> {
         match self.due.peek() {

@@ -56,6 +56,11 @@ impl Daemon {
         }
     }
 
+    /// It has stood still for so long.
+    pub(super) fn postpone(&mut self, span: Duration) {
+        self.turn_at = self.turn_at.map(|at| at + span);
+    }
+
     /// Whether its disk is reading a segment back.
     pub fn awaits_readback(&self) -> bool {
         self.disk_work.values().any(DiskRequest::is_readback)
@@ -312,7 +317,7 @@ impl World {
         self.give(id, run, input);
     }
 
-    fn lose_link(&mut self, id: MachineId, peer: HostId) {
+    pub(super) fn lose_link(&mut self, id: MachineId, peer: HostId) {
         if let Some(daemon) = &self.machines[id].daemon {
             let event = Event::Input(id, daemon.run, Input::LinkLost(peer));
             self.agenda.after(self.network.delay(&mut self.dice), event);

@@ -35,6 +35,8 @@ pub struct Machine {
     pub was_wiped: bool,
     /// It has been set back to a snapshot with its memory.
     pub(super) was_set_back: bool,
+    /// The run of its daemon that has been reverted together with its processes.
+    pub(super) reverted_run: Option<RunId>,
     /// It has started from a spoilt disk, and so may not know all of its host's incarnations.
     has_forgotten: bool,
     /// Some operation of its disk has been made to fail, or to find no room.
@@ -44,7 +46,7 @@ pub struct Machine {
     /// What each fsync takes longer, and until when.
     pub slowness: (Duration, Time),
     pub clock: Clock,
-    clock_has_leapt: bool,
+    pub(super) clock_has_leapt: bool,
     /// When its clock last went on, after standing still.
     pub(super) thawed_at: Option<Time>,
     pub daemon: Option<Daemon>,
@@ -104,6 +106,7 @@ impl World {
             soundness: Soundness::Sound,
             was_wiped: false,
             was_set_back: false,
+            reverted_run: None,
             has_forgotten: false,
             disk_harmed: false,
             quota_bytes: None,

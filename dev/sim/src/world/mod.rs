@@ -8,18 +8,19 @@ mod machine;
 mod network;
 mod post;
 mod process;
+mod snapshot;
 
 use std::{collections::BTreeMap, fmt};
 
 use amalgam_core::{Input, SessionId, Time};
 use amalgam_wire::{HostId, peer::Message};
 
-use self::{agenda::Agenda, network::Network, process::Stimulus};
+use self::{agenda::Agenda, network::Network};
 pub use self::{
     censuses::Censuses,
     machine::{Machine, Soundness},
     network::{Censor, Cut, Manner, Noise},
-    process::Process,
+    process::{Process, Stimulus},
 };
 use crate::{
     actors::{Deed, Jobs, Post},
@@ -139,10 +140,17 @@ impl World {
 
     /// Lets time pass, unless a promise is broken first.
     pub fn run_until(&mut self, limit: Time) {
-        while self.truth.violation().is_none() {
+        self.run_until_event(limit, |_, _| false);
+    }
+
+    /// Stops sooner, just after the first event that `is_last` picks.
+    pub fn run_until_event(&mut self, limit: Time, mut is_last: impl FnMut(&Self, &Event) -> bool) {
+        let mut is_over = false;
+        while !is_over && self.truth.violation().is_none() {
             let event = self.agenda.next(limit);
             self.truth.now = self.now();
             let Some(event) = event else { return };
+            is_over = is_last(self, &event);
             self.handle(event);
             if self.is_judged {
                 self.judge_the_well();

@@ -46,6 +46,19 @@ pub enum Stimulus {
 }
 
 impl Process {
+    fn new(machine: MachineId, role: Role) -> Self {
+        let (actor, paused_until, down_until, socket, inbox) = Default::default();
+        Self { machine, role, actor, paused_until, down_until, socket, inbox }
+    }
+
+    /// It has stood still for so long.
+    fn postpone(&mut self, span: Duration) {
+        if let Some(socket) = &mut self.socket {
+            socket.last_request_at = socket.last_request_at + span;
+            socket.last_notice_at = socket.last_notice_at + span;
+        }
+    }
+
     pub fn is_connected(&self) -> bool {
         self.socket.is_some()
     }
@@ -54,17 +67,22 @@ impl Process {
 impl World {
     pub fn add_process(&mut self, machine: MachineId, role: Role) {
         let id = self.processes.len();
-        self.processes.push(Process {
-            machine,
-            role,
-            actor: None,
-            paused_until: Time(0),
-            down_until: Time(0),
-            socket: None,
-            inbox: VecDeque::new(),
-        });
+        self.processes.push(Process::new(machine, role));
         self.machines[machine].processes.push(id);
         self.agenda.after(Duration::ZERO, Event::Dial(id));
+    }
+
+    /// Puts a process back to where it was in a snapshot of this age. An owner takes the place of one that
+    /// started later.
+    pub(super) fn revert_process(&mut self, id: ProcessId, snapshot: &mut Self, age: Duration) {
+        self.truth.revert_waits(id, &snapshot.truth);
+        if let Some(old) = snapshot.processes.get_mut(id) {
+            old.postpone(age);
+            std::mem::swap(&mut self.processes[id], old);
+        } else {
+            self.processes[id] = Process::new(self.processes[id].machine, Role::Owner);
+            self.agenda.after(REDIAL, Event::Dial(id));
+        }
     }
 
     /// SIGKILL. It is started again at `until`.
@@ -183,6 +201,10 @@ impl World {
             process: id,
             host: machine.host,
             displaced: process.socket.as_ref().is_some_and(|it| it.run < machine.displaced_below),
+            is_reverted: process
+                .socket
+                .as_ref()
+                .is_some_and(|it| Some(it.run) == machine.reverted_run),
             copy: HostCopy {
                 host: machine.host,
                 term: machine.opened_in,

@@ -1,0 +1,32 @@
+//! What the common transactions cost with the default settings. Lower a limit whenever a change allows it.
+
+use amalgam_sim::{Shape, TotalCost, total_cost};
+
+/// Round trips in a row, forces in a row, fsyncs in all, and packets.
+const LIMITS: [(Shape, f64, u64, u64, u64); 6] = [
+    (Shape::OneHost, 2.0, 1, 8, 18),
+    (Shape::ReadOnly(3), 7.0, 4, 48, 105),
+    (Shape::Parallel(3), 8.0, 5, 64, 147),
+    (Shape::Parallel(4), 8.0, 5, 80, 188),
+    (Shape::Serial(4), 20.0, 11, 92, 206),
+    (Shape::Chain(4), 29.0, 17, 104, 224),
+];
+
+#[test]
+fn no_common_transaction_takes_more_round_trips_forces_or_packets_than_it_did() {
+    let mut dearer = Vec::new();
+    for (shape, round_trips, forces, fsyncs, packets) in LIMITS {
+        let (cost, limit) =
+            (total_cost(shape).unwrap(), TotalCost { round_trips, forces, fsyncs, packets });
+        println!("{shape:?}: {cost:?}");
+        assert!(cost.round_trips > 0.0 && cost.packets > 0, "nothing was counted for {shape:?}");
+        if cost.round_trips > round_trips
+            || cost.forces > forces
+            || cost.fsyncs > fsyncs
+            || cost.packets > packets
+        {
+            dearer.push(format!("{shape:?} costs {cost:?}, but its limits are {limit:?}"));
+        }
+    }
+    assert!(dearer.is_empty(), "{}", dearer.join("\n"));
+}

@@ -1,0 +1,35 @@
+//! Whole machines are reverted to snapshots with their memory. `amalgam sim --revert` runs more seeds.
+
+use amalgam_sim::{Campaign, Judge, PLEDGED, REVERT, run};
+
+const THREADS: usize = 4;
+
+#[test]
+fn a_reverted_machine_breaks_no_promise() {
+    let first = REVERT | PLEDGED;
+    let campaign =
+        Campaign::run(first..first + 1000, None, THREADS, |_, it| it.violation.is_none());
+    if let Some((seed, violation)) = campaign.violations.first_key_value() {
+        panic!("seed {seed}: {violation}");
+    }
+    assert_eq!(campaign.reached["sim_reverts"], 1000);
+    assert!(
+        campaign.reached["sim_stops_of_hosts_set_back"] > 500 && campaign.reached["takeovers"] > 50
+    );
+}
+
+/// This shows that the fault is harsh enough, and that the judges see what it does.
+#[test]
+fn a_revert_loses_commits_where_a_site_has_said_that_it_never_happens() {
+    let campaign = Campaign::run(REVERT..REVERT + 500, None, THREADS, |_, _| true);
+    for judge in [Judge::Atomicity, Judge::Durability] {
+        assert!(campaign.violations.values().any(|it| it.judge == judge), "{judge:?} saw nothing");
+    }
+}
+
+#[test]
+fn a_seed_with_a_revert_replays_exactly_with_a_trace_or_without() {
+    for seed in (0..8).map(|seed| seed | REVERT | PLEDGED) {
+        assert_eq!(run(seed, None, Some(Box::new(|_| {}))), run(seed, None, None));
+    }
+}
