@@ -19,13 +19,15 @@ macro_rules! planted {
     };
 }
 
-/// Whether the bug with this name is switched on, by `PLANTED_BUG` in the environment.
+/// Whether the bug with this name is switched on, by `PLANTED_BUG` in the environment. That may list several, with
+/// commas between them, for a promise that has more than one guard.
 #[cfg(feature = "enabled")]
 #[macro_export]
 macro_rules! planted {
     ($name:literal) => {{
-        static IS_ON: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("PLANTED_BUG").is_ok_and(|it| it == $name));
+        static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+            std::env::var("PLANTED_BUG").is_ok_and(|names| names.split(',').any(|it| it == $name))
+        });
         *IS_ON
     }};
 }
