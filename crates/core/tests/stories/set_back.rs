@@ -762,26 +762,31 @@ fn a_ward_of_five_replicas_opens_again_when_each_history_has_reached_two_guardia
 
 /// Only host 1 has the first history when the ward passes the gate. Host 2 copies it just afterwards.
 #[test]
-fn a_ward_that_has_passed_the_gate_on_the_shorter_branch_changes_to_the_longer() {
-    let (mut stage, snapshot, server) = twins(|_, _| {});
-    cut_off(&mut stage, &[2, 3]);
-    for lsn in 0..4 {
-        write(&mut stage, server, lsn..lsn + 1, TRUE);
-        stage.pass_ms(30);
+fn a_ward_that_has_passed_the_gate_changes_to_the_branch_of_two_guardians() {
+    for (first_writes, second_writes) in [(1, 4), (4, 1)] {
+        let (mut stage, snapshot, server) = twins(|_, _| {});
+        let write_slowly = |stage: &mut Stage, count, byte| {
+            for lsn in 0..count {
+                write(stage, server, lsn..lsn + 1, byte);
+                stage.pass_ms(30);
+            }
+        };
+        cut_off(&mut stage, &[2, 3]);
+        write_slowly(&mut stage, first_writes, TRUE);
+        cut_off(&mut stage, &[0]);
+        stage.set_back(0, snapshot);
+        write_slowly(&mut stage, second_writes, FALSE);
+        stage.lose(|from, to, message| from == 1 || to == 1 || is_canvass(message));
+        stage.restart(0);
+        stage.pass_ms(100);
+        stage.lose(|from, to, message| from == 0 || to == 0 || is_canvass(message));
+        stage.restart(2);
+        stage.pass_ms(100);
+        stage.heal();
+        stage.pass_ms(5000);
+        let status = stage.status(0);
+        assert!(status.open, "{first_writes}, {second_writes}: {}", status.standing);
     }
-    cut_off(&mut stage, &[0]);
-    stage.set_back(0, snapshot);
-    write(&mut stage, server, 0..1, FALSE);
-    stage.pass_ms(30);
-    stage.lose(|from, to, message| from == 1 || to == 1 || is_canvass(message));
-    stage.restart(0);
-    stage.pass_ms(100);
-    stage.lose(|from, to, message| from == 0 || to == 0 || is_canvass(message));
-    stage.restart(2);
-    stage.pass_ms(100);
-    stage.heal();
-    stage.pass_ms(5000);
-    assert!(stage.status(0).open, "{}", stage.status(0).standing);
 }
 
 fn is_canvass(message: &Message) -> bool {

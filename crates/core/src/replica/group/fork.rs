@@ -12,8 +12,8 @@
 //! term replaces the other branch, as in Raft. Only the ward writes records, so a fork that it meets at
 //! the gate is its own doing. It takes whichever branch enough of its guardians vouch for.
 //!
-//! A branch that too many guardians have left no quorum for has no commit. A ward that holds such a branch
-//! gives it up for a longer one, and a ward that meets one counts its holders' votes after all.
+//! A branch has no commit if so many guardians hold the other that no quorum is left. A ward that holds such a branch
+//! gives it up, and a ward that meets one counts its holders' votes after all.
 
 use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Position, Snapshot};
 use bytes::Bytes;
@@ -49,7 +49,22 @@ impl Group {
         if self.wrote_in == Some(end.position.term) && is_unknown {
             self.note_set_back(turn);
         }
+        let forked = self.others().filter(|&seat| self.is_forked_from(seat));
+        self.leave_branch_if_outnumbered(forked.count(), turn);
         !self.is_set_back
+    }
+
+    /// With so many guardians on one side of a fork, the other side has had no quorum, and can get none.
+    fn is_decisive(&self, guardians: usize) -> bool {
+        guardians > self.seats() - self.quorum
+    }
+
+    /// A ward can change branch only at the gate, so one that is past it stops.
+    fn leave_branch_if_outnumbered(&mut self, opponents: usize, turn: &mut Turn) {
+        let is_lost = self.is_decisive(opponents) && !planted!("ward-stays-on-a-lost-branch");
+        if is_lost && self.seat == WARD && self.gate.is_none() && !self.is_set_back {
+            self.note_set_back(turn);
+        }
     }
 
     /// Only the longer of two logs can tell, so it may be a pull that brings a fork to light.
@@ -190,22 +205,15 @@ impl Group {
         if self.seat != WARD || !is_open || fork.index <= tail.commit {
             return false;
         }
-        // With so many guardians on one branch, the other cannot have had a quorum.
-        let decisive = self.seats() - self.quorum + 1;
         let beyond_fork = || self.ends.iter().flatten().filter(|end| end.position >= fork);
         if self.node.is_worse_than(tail) {
-            let theirs = beyond_fork().filter(|&&end| points_of(tail).any(|it| it == end));
-            if self.gate.is_none()
-                && theirs.count() >= decisive
-                && !planted!("ward-stays-on-a-lost-branch")
-            {
-                self.note_set_back(turn);
-            }
+            let theirs = beyond_fork().filter(|&&end| points_of(tail).any(|it| it == end)).count();
+            self.leave_branch_if_outnumbered(theirs, turn);
             return false;
         }
         let is_ours = |end: &&Point| self.node.has(end.position) && !self.node.forks_from(**end);
-        let is_refuted =
-            beyond_fork().filter(is_ours).count() >= decisive && !planted!("even-split-stalls");
+        let is_refuted = self.is_decisive(beyond_fork().filter(is_ours).count())
+            && !planted!("even-split-stalls");
         if is_refuted {
             self.refuted = points_of(tail).last();
         }
