@@ -1,7 +1,7 @@
 # An owner can be handed the response of one run of a handler while another run commits
 
 New. Open.
-Found by the simulator's [reverts of whole machines](../reverts-in-the-simulator.md), in one seed of 6,000.
+Found by the simulator's [reverts of whole machines](../reverts-in-the-simulator.md), in one seed of 10,000.
 
 ## How it showed
 A request with a token reached its bearer, and a snapshot was taken of the bearer's machine. The handler wrote and sent its response. Before its daemon had logged the return, the machine was reverted.
