@@ -34,6 +34,7 @@ Not judged: a handler that runs on the reverted machine or is called from it; th
 
 ## What it found
 With `machines_are_never_set_back`, 83 of 1,000 seeds break a promise. With the defaults it found [a ward that never opens again](bugs/reverted-ward-never-opens.md), in five seeds of 5,000, and [a response from a forgotten run](bugs/reverted-bearer-responds-twice.md), in one of 10,000.
+It also found [a loss that was declared falsely](bugs/reverted-ward-declares-a-loss.md), in 31 of 4,000.
 
 ## Wrong guesses
 - **That the reads which two lives share need no care.** The life that did not commit seemed to be both before and after the one that did: 7 false alarms in 600 seeds.

@@ -8,7 +8,8 @@
 //! 2. The receiver logs them ahead of its next record. That takes no force and no packet.
 //! 3. On each new link, and in a [`roll_call`], a host shows the other what it has seen of it.
 //! 4. A host whose ledger lacks that stops serving at once. It may be a deposed leader or an old copy,
-//!    so the loss is certain only once a majority has confirmed it as their leader.
+//!    so the loss is certain only once a majority has confirmed it as their leader. It must also have forced
+//!    all that it has written, since a reverted machine may have forgotten that its last entries are committed.
 //! 5. It then logs the loss, and so does the witness, whose data holds the other half. Both refuse to
 //!    serve until an operator accepts the loss.
 //!
@@ -42,8 +43,8 @@ pub(crate) struct Comparison {
     seen: Seen,
     /// The own watermark that each peer was last sent on its present link.
     told: FxHashMap<HostId, Option<Watermark>>,
-    /// By witness, a watermark that the ledger lacks, and the confirmation that would prove the loss.
-    suspected: BTreeMap<HostId, (Watermark, Option<Ticket>)>,
+    /// By witness, a watermark that the ledger lacks, and the confirmation and the force that would prove the loss.
+    suspected: BTreeMap<HostId, (Watermark, Option<(Ticket, Ticket)>)>,
     /// By the host whose log lacks something.
     losses: BTreeMap<HostId, Loss>,
     /// The force of the operator's acceptance, and the loss that it shows until then.
@@ -230,13 +231,16 @@ impl Comparison {
             return;
         }
         self.accepting.take_if(|(force, _)| *force <= replicas.forced());
-        for (witness, (lacking, ticket)) in std::mem::take(&mut self.suspected) {
+        for (witness, (lacking, proof)) in std::mem::take(&mut self.suspected) {
             if !self.lacks(&lacking, replicas) {
                 continue;
             }
-            let ticket = ticket.unwrap_or_else(|| replicas.confirm());
-            if replicas.confirmed() < ticket && !planted!("loss-unconfirmed") {
-                self.suspected.insert(witness, (lacking, Some(ticket)));
+            let (confirmation, force) =
+                proof.unwrap_or_else(|| (replicas.confirm(), replicas.force()));
+            let is_proved = replicas.confirmed() >= confirmation
+                && (replicas.forced() >= force || planted!("loss-unforced"));
+            if !is_proved && !planted!("loss-unconfirmed") {
+                self.suspected.insert(witness, (lacking, Some((confirmation, force))));
                 continue;
             }
             out.count("losses_found");

@@ -789,6 +789,26 @@ fn a_ward_that_has_passed_the_gate_changes_to_the_branch_of_two_guardians() {
     }
 }
 
+/// Hosts 1 and 2 have the first history, of which host 1 lacks the end. Host 3 has as much of the second.
+#[test]
+fn a_ward_at_the_gate_takes_the_longest_copy_of_the_branch_that_two_guardians_have() {
+    let (mut stage, snapshot, server) = twins(|_, _| {});
+    for (lsn, missing) in [(0, &[3][..]), (1, &[1, 3])] {
+        cut_off(&mut stage, missing);
+        write(&mut stage, server, lsn..lsn + 1, TRUE);
+        stage.pass_ms(100);
+    }
+    cut_off(&mut stage, &[1, 2]);
+    stage.set_back(0, snapshot);
+    for lsn in 0..2 {
+        write(&mut stage, server, lsn..lsn + 1, FALSE);
+        stage.pass_ms(100);
+    }
+    stage.heal();
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "{}", stage.status(0).standing);
+}
+
 fn is_canvass(message: &Message) -> bool {
     matches!(message, Message::Replica(it) if matches!(it.body, Some(Body::Canvass(_))))
 }

@@ -539,7 +539,10 @@ impl Group {
         let (own, needed) = (Some(self.node.last()), self.others_needed(gate));
         let vouchers = self.others().filter(|&it| gate.is_current(it) && gate.last_of(it) <= own);
         let vouchers = vouchers.filter(|&seat| !self.could_change_to(seat));
-        let fork = self.others().find(|&it| gate.last_of(it).is_some() && self.could_change_to(it));
+        let forks =
+            self.others().filter(|&it| gate.last_of(it).is_some() && self.could_change_to(it));
+        // Only the longest copy of a branch lets all its holders vouch.
+        let fork = forks.max_by_key(|&seat| gate.last_of(seat));
         let best = self.others().max_by_key(|&seat| gate.last_of(seat));
         let is_matched = |seat: Seat| gate.answers[seat].is_some() && gate.last_of(seat) <= own;
         let matches_survivors = self
