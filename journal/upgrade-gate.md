@@ -29,3 +29,4 @@ after 0.4 s from format 4, and 1.0 s from format 7. That is one run of each, wit
 ## Logs that real builds wrote
 No test had a log that an earlier build had written. We built one commit of each format, killed four of its daemons after five commits, and kept the logs for `old_formats.rs`. Formats 2 to 7 opened.
 Format 1 did not, and had not since groups could change their members: its promises listed the members in a field that was dropped then. That field is read again.
+Nor did that build's certificates, whose serial numbers have 20 bytes. They now count as number 0. Real daemons then upgraded a cluster from each of the seven formats.

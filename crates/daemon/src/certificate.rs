@@ -53,7 +53,8 @@ impl Facts {
         let expires = parsed.validity().not_after.timestamp().try_into().ok()?;
         Some(Self {
             holder: Holder::named(name)?,
-            serial: (&parsed.serial).try_into().ok()?,
+            // Clusters from the time of log format 1 have long random ones. Any revocation voids those.
+            serial: (&parsed.serial).try_into().unwrap_or(0),
             expires: SystemTime::UNIX_EPOCH + Duration::from_secs(expires),
         })
     }
@@ -100,4 +101,20 @@ fn public_key(certificate: &[u8]) -> Option<Vec<u8>> {
 pub fn fingerprint(bytes: &[u8]) -> u64 {
     let hash = digest::digest(&digest::SHA256, bytes);
     u64::from_be_bytes(*hash.as_ref().first_chunk().expect("it has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::CertificateParams;
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_with_a_long_serial_number_counts_as_its_hosts_earliest() {
+        let mut params = CertificateParams::new([Holder::Host(3).name()]).unwrap();
+        params.serial_number = Some(vec![7; 20].into());
+        let certificate = params.self_signed(&KeyPair::generate().unwrap()).unwrap();
+        let facts = Facts::of(certificate.der()).unwrap();
+        assert_eq!((facts.holder, facts.serial), (Holder::Host(3), 0));
+    }
 }
