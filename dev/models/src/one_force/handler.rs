@@ -50,14 +50,12 @@ impl Handler {
         let wakes_at = workload::wake_time(call.txn, call.callee, env);
         let is_proxy =
             call.request.path.is_empty() && env.dice.one_in(env.scenario.hosts[call.callee].proxy);
-        Self {
-            call,
-            next: if is_proxy { Step::Call } else { Step::FirstAccess },
-            wakes_at,
-            awaited: None,
-            accesses: Vec::new(),
-            below: Vec::new(),
-        }
+        let next = match call.request.is_prepare {
+            true => Step::Return,
+            false if is_proxy => Step::Call,
+            false => Step::FirstAccess,
+        };
+        Self { call, next, wakes_at, awaited: None, accesses: Vec::new(), below: Vec::new() }
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -152,7 +150,13 @@ impl Handler {
         let laps =
             if env.has(Rule::NestedCallCarriesLaps) { self.call.laps } else { Laps::default() };
         let path = [&self.call.request.path[..], &[(self.call.id, self.call.caller)]].concat();
-        let request = Request { key, writes: workload::writes(txn, env), seen: self.seen(), path };
+        let request = Request {
+            key,
+            writes: workload::writes(txn, env),
+            seen: self.seen(),
+            path,
+            is_prepare: false,
+        };
         let call = caller.call(Parent { txn, terms, laps }, request, writer, env);
         branch.work.made.push(call.id);
         self.awaited = Some(call);

@@ -69,8 +69,10 @@ pub struct Call {
 }
 
 /// The part of a call that only handlers and judges read.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Request {
+    /// A `Prepare` accesses nothing. Its key only says which host it is for.
+    pub is_prepare: bool,
     pub key: usize,
     pub writes: bool,
     /// What the callers had seen when they made the call.
@@ -111,6 +113,8 @@ pub struct Ballot {
     pub work: Work,
     /// The redo is too large to travel, or lies in a database. A decision holds only the ballot's id.
     pub is_heavy: bool,
+    /// No decision may name it, until a `Prepare` has closed the branch and brought a later ballot.
+    pub needs_prepare: bool,
 }
 
 pub type Ballots = Vec<Rc<Ballot>>;

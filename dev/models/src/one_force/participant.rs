@@ -27,6 +27,7 @@ pub struct Branch {
     ballots: Ballots,
     /// A handler was stopped halfway, or the host has restarted. It casts no more ballots.
     has_failed: bool,
+    is_prepared: bool,
 }
 
 #[derive(Clone)]
@@ -74,15 +75,20 @@ impl Participant {
         if !self.arrived.insert(call.id) && env.has(Rule::CallRunsOnce) {
             return;
         }
-        let is_void = |branch: &Branch| branch.has_failed || writer.news.closes(&branch.terms);
+        let is_closed = |branch: &Branch| {
+            branch.has_failed
+                || branch.is_prepared && env.has(Rule::PreparedBranchTakesNoCalls)
+                || writer.news.closes(&branch.terms)
+        };
         if !is_open
             || is_orphan(call, &call.terms, writer)
-            || self.branches.get(&call.txn).is_some_and(is_void)
+            || self.branches.get(&call.txn).is_some_and(is_closed)
         {
             return refuse(call, writer, env);
         }
         let branch = self.branches.entry(call.txn).or_default();
         branch.work.taken.push(call.id);
+        branch.is_prepared |= call.request.is_prepare;
         branch.terms.add_all(&call.terms);
         self.handlers.push(Handler::new(call.clone(), env));
     }
@@ -143,16 +149,21 @@ impl Participant {
         env: &mut Env,
     ) {
         let Some(branch) = self.branches.get(&txn) else { return };
-        let mut committed = branch.ballots.iter().find(|ballot| named.contains(&ballot.id));
-        if committed.is_some_and(|ballot| ballot.work.redo != branch.work.redo) {
-            env.history.count(Event::LaterWorkUndone);
+        let mut committed =
+            branch.ballots.iter().find(|ballot| named.contains(&ballot.id)).cloned();
+        if committed.is_none() && !named.is_empty() && !env.has(Rule::UnnamedBranchIsUndone) {
+            committed = branch.ballots.last().cloned();
         }
-        if committed.is_some() && !env.has(Rule::LaterWorkIsUndone)
-            || committed.is_none() && !named.is_empty() && !env.has(Rule::UnnamedBranchIsUndone)
+        if let Some(ballot) =
+            committed.as_mut().filter(|ballot| ballot.work.redo != branch.work.redo)
         {
-            committed = branch.ballots.last();
+            if env.scenario.hosts[writer.host].cannot_undo || !env.has(Rule::LaterWorkIsUndone) {
+                *ballot = Rc::new(Ballot { work: branch.work.clone(), ..**ballot });
+            } else {
+                env.history.count(Event::LaterWorkUndone);
+            }
         }
-        self.end(txn, committed.cloned(), writer, env);
+        self.end(txn, committed, writer, env);
     }
 
     pub fn end(
@@ -209,15 +220,11 @@ impl Participant {
         let content =
             env.has(Rule::BallotIdHasChecksum).then_some((writer.log.checksum, &branch.work));
         let id = BallotId { position, checksum: Digest::of((writer.host, content)) };
-        let is_heavy =
-            env.scenario.hosts[writer.host].has_heavy_redo && !branch.work.redo.is_empty();
-        let ballot = Rc::new(Ballot {
-            id,
-            txn: call.txn,
-            host: writer.host,
-            work: branch.work.clone(),
-            is_heavy,
-        });
+        let (server, has_redo) = (env.scenario.hosts[writer.host], !branch.work.redo.is_empty());
+        let is_heavy = has_redo && server.has_heavy_redo;
+        let needs_prepare = has_redo && server.cannot_undo && !branch.is_prepared;
+        let (txn, host, work) = (call.txn, writer.host, branch.work.clone());
+        let ballot = Rc::new(Ballot { id, txn, host, work, is_heavy, needs_prepare });
         branch.ballots.push(ballot.clone());
         let reply = Some(Reply { accesses, ballot, below });
         writer.write(Record::Return { call: call.id, caller: call.caller, reply }, env);

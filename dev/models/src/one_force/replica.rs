@@ -20,6 +20,7 @@ pub struct Replica {
     group: HostId,
     member: Member,
     term: Term,
+    term_on_disk: Term,
     memory: Log,
     disk: Log,
     wants_sync: bool,
@@ -34,6 +35,7 @@ impl Replica {
             group,
             member,
             term: 0,
+            term_on_disk: 0,
             memory: log.clone(),
             disk: log,
             wants_sync: false,
@@ -46,7 +48,7 @@ impl Replica {
     }
 
     pub fn lose_memory(&mut self, env: &Env) {
-        self.memory = self.disk.clone();
+        (self.term, self.memory) = (self.term_on_disk, self.disk.clone());
         if self.member != 0 || env.has(Rule::WardCanBeBlank) {
             self.blank_through = self.blank_through.or(Some(self.term));
         }
@@ -63,6 +65,9 @@ impl Replica {
         }
         // A ward appends only once its term's first entry is forced, so that makes a replica whole.
         (self.term, self.blank_through) = (term, None);
+        if env.has(Rule::TermIsSyncedFirst) {
+            self.term_on_disk = term;
+        }
         if !self.memory.starts_with(log) {
             self.memory = log.clone();
         }
@@ -82,7 +87,8 @@ impl Replica {
         let host = &env.scenario.hosts[self.group];
         let odds = if self.wants_sync { host.sync } else { host.idle_sync };
         if (self.wants_sync || self.disk != self.memory) && env.dice.one_in(odds) {
-            (self.disk, self.wants_sync) = (self.memory.clone(), false);
+            (self.term_on_disk, self.disk, self.wants_sync) =
+                (self.term, self.memory.clone(), false);
             let synced =
                 Message::Synced { member: self.member, term: self.term, log: self.disk.clone() };
             env.post(self.group, None, synced);
@@ -96,8 +102,12 @@ impl Replica {
     }
 
     fn store(&mut self, opening: &Log) {
-        (self.term, self.memory, self.disk) =
-            (opening.position.term, opening.clone(), opening.clone());
+        self.vote(opening.position.term);
+        (self.memory, self.disk) = (opening.clone(), opening.clone());
+    }
+
+    fn vote(&mut self, term: Term) {
+        (self.term, self.term_on_disk) = (term, term);
     }
 }
 
@@ -165,7 +175,7 @@ impl<'a> Election<'a> {
         narrate!(env, "that election fails");
         let storing = [env.dice.below(MEMBERS), env.dice.below(MEMBERS)];
         for voter in self.voters {
-            voter.term = self.opening.position.term;
+            voter.vote(self.opening.position.term);
             match storing.contains(&voter.member) {
                 true if env.has(Rule::WholeOnlyOnceForced) => voter.store(&self.opening),
                 true => voter.open(&self.opening),

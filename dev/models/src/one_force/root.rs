@@ -7,7 +7,7 @@ use super::{
     env::{Env, narrate},
     history::{Told, View},
     log::{Log, Record},
-    message::{BallotId, Ballots, Call, Digest, Message, Reply, TxnId},
+    message::{BallotId, Ballots, Call, Digest, Message, Reply, Request, TxnId},
     news::{Laps, Terms},
     proofs::Proofs,
     rules::Rule,
@@ -25,6 +25,8 @@ pub struct Root {
     /// The latest ballot of each host.
     ballots: Ballots,
     view: View,
+    /// The owner has asked to commit.
+    is_committing: bool,
     decision: Option<Decision>,
 }
 
@@ -69,6 +71,7 @@ impl Root {
             calls: Vec::new(),
             ballots: Vec::new(),
             view,
+            is_committing: false,
             decision: None,
         }
     }
@@ -124,11 +127,15 @@ impl Root {
             self.abort(writer, env);
         } else if self.calls.iter().any(|call| matches!(call.state, CallState::Returned(_))) {
             self.try_to_show(proofs, writer, env);
+        } else if self.is_committing {
+            if !self.has_outstanding_calls() {
+                self.commit(writer, env);
+            }
         } else {
             match self.owner.wish(self.has_outstanding_calls(), env) {
                 Wish::Wait => {}
                 Wish::Call => self.call(caller, writer, env),
-                Wish::Commit => self.commit(writer, env),
+                Wish::Commit => self.prepare(caller, writer, env),
             }
         }
         true
@@ -152,6 +159,18 @@ impl Root {
         self.calls.push(RootCall { call, record, state: CallState::Outstanding });
     }
 
+    /// Most transactions need no `Prepare`. It needs no record, since the owner is shown nothing.
+    fn prepare(&mut self, caller: &mut Caller, writer: &mut Writer, env: &mut Env) {
+        self.is_committing = true;
+        for ballot in &self.ballots {
+            if ballot.needs_prepare && env.has(Rule::ServerWithoutUndoIsPrepared) {
+                let parent = Parent { txn: self.txn, terms: self.terms, laps: Laps::default() };
+                let call = caller.call(parent, Request::prepare(ballot.host), writer, env);
+                self.calls.push(RootCall { call, record: None, state: CallState::Outstanding });
+            }
+        }
+    }
+
     /// Shows a reply once every call that the ballots have taken is *accounted for*: a proved entry of
     /// its caller names it. Any other call may come from a history that a rollback has erased.
     fn try_to_show(&mut self, proofs: &Proofs, writer: &mut Writer, env: &mut Env) {
@@ -168,7 +187,10 @@ impl Root {
                         || self.ballots.iter().any(|ballot| ballot.work.made.contains(id))
                 }
             };
-        if !self.ballots.iter().flat_map(|ballot| &ballot.work.taken).all(is_accounted_for) {
+        let must_account = !self.is_committing || env.has(Rule::PrepareIsAccountedFor);
+        if must_account
+            && !self.ballots.iter().flat_map(|ballot| &ballot.work.taken).all(is_accounted_for)
+        {
             if !self.has_outstanding_calls() && self.calls.iter().all(is_recorded) {
                 self.abort(writer, env);
             }

@@ -20,6 +20,8 @@ rules! {
     Checksum,
     /// A blank replica rejects every term in which it may have acknowledged.
     BlankRejectsItsTerm,
+    /// So a replica has a term on its disk before it acknowledges anything in that term.
+    TermIsSyncedFirst,
     /// The ward's own replica is blank too, after it has lost its memory.
     WardCanBeBlank,
     /// A blank replica is whole again only once it holds a forced entry of a later term.
@@ -68,6 +70,12 @@ rules! {
     UnnamedBranchIsUndone,
     /// It undoes whatever it has done after that ballot.
     LaterWorkIsUndone,
+    /// A server that cannot undo a part of a branch gets one more call before the commit, `Prepare`.
+    ServerWithoutUndoIsPrepared,
+    /// Its branch takes no call after that.
+    PreparedBranchTakesNoCalls,
+    /// The ballot that answers it is accounted for like any other.
+    PrepareIsAccountedFor,
 
     // Decisions.
 

@@ -32,6 +32,8 @@ pub struct Traits {
     pub handler_stall: Odds,
     pub owner_stall: Odds,
     pub has_heavy_redo: bool,
+    /// Its server can commit only all of a branch.
+    pub cannot_undo: bool,
     /// It never hears the cancels and outcomes of slow transactions.
     pub misses_ends: bool,
     /// It gives up on a cancel.
@@ -151,6 +153,7 @@ impl Traits {
             handler_stall: dice.pick(&[0, 0, 10]),
             owner_stall: dice.pick(&[0, 0, 10]),
             has_heavy_redo: dice.one_in(8),
+            cannot_undo: dice.one_in(5),
             misses_ends: false,
             patience: dice.pick(&[2, 15, 60]),
             quit: dice.pick(&[0, 0, 0, 0, 20, 5]),

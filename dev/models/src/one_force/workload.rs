@@ -65,6 +65,10 @@ pub fn wake_time(txn: TxnId, host: HostId, env: &mut Env) -> Tick {
 }
 
 impl Request {
+    pub fn prepare(host: HostId) -> Self {
+        Self { is_prepare: true, key: host * KEYS_PER_HOST, ..Self::default() }
+    }
+
     pub fn host(&self) -> HostId {
         self.key / KEYS_PER_HOST
     }
@@ -136,7 +140,7 @@ impl Owner {
             Style::ReadThenWrite => self.calls > 0,
             _ => writes(self.txn, env),
         };
-        let request = Request { key, writes, seen: seen.to_vec(), path: Vec::new() };
+        let request = Request { key, writes, seen: seen.to_vec(), ..Request::default() };
         self.calls += 1;
         self.visited |= 1 << request.host();
         request
