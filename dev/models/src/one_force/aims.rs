@@ -12,7 +12,8 @@ use super::{
 type Chain = &'static [Fault];
 
 pub fn aim(scenario: &mut Scenario, dice: &mut Dice) {
-    scenario.network = Network { loss: 0, stall: dice.pick(&[0, 0, 0, 40]), ..scenario.network };
+    scenario.network =
+        Network { loss: 0, guardian_lag: 0, stall: dice.pick(&[0, 0, 0, 40]), ..scenario.network };
     if !dice.one_in(4) {
         scenario.hazards.clear();
     }
@@ -25,7 +26,13 @@ pub fn aim(scenario: &mut Scenario, dice: &mut Dice) {
         at_write_skew,
         at_voters_log,
         at_voters_log,
-        at_failed_elections,
+        at_masks,
+        at_masks,
+        at_closing,
+        at_stray_calls,
+        at_second_decisions,
+        at_forgotten_refusals,
+        at_repeated_calls,
         at_roots_log,
     ]);
     aim(scenario, dice);
@@ -56,7 +63,8 @@ fn slow_readers(scenario: &mut Scenario, dice: &mut Dice) {
             abort: 400,
             sync: 1,
             restart: 2,
-            has_heavy_redo: false,
+            wake: 1,
+            rest: 0,
             ..*host
         };
         (host.handler_stall, host.owner_stall) = (dice.pick(&[0, 1, 2]), dice.pick(&[0, 1]));
@@ -97,18 +105,12 @@ fn at_nested_orphans(scenario: &mut Scenario, dice: &mut Dice) {
 /// A reader aborts, a writer takes its locks, and the reader's hosts are rolled back to the middle of it.
 fn at_rolled_back_readers(scenario: &mut Scenario, dice: &mut Dice) {
     slow_readers(scenario, dice);
-    scenario.rollback_ticks = &[30, 60];
+    (scenario.rollback_ticks, scenario.compaction) = (&[30, 60], 0);
     scenario.hosts.iter_mut().for_each(|host| (host.handler_stall, host.owner_stall) = (0, 0));
     scenario.hosts[0] =
         Traits { abort: dice.pick(&[30, 15]), begin: 3, roots_max: 1, ..scenario.hosts[0] };
     scenario.hosts[0].owner_stall = dice.pick(&[0, 0, 2]);
-    add(
-        scenario,
-        0,
-        25,
-        &[&[WardRollback], &[RollbackWithLastHost], &[RollbackWithLastHost]],
-        dice,
-    );
+    add(scenario, 0, 25, &[&[WardRollback], &[RollbackWithLastHost]], dice);
 }
 
 /// A host that holds a reader's locks restarts, or loses them in a gap.
@@ -132,8 +134,17 @@ fn at_lost_read_locks(scenario: &mut Scenario, dice: &mut Dice) {
 /// Two transactions each read what the other will write, and then both servers restart.
 fn at_write_skew(scenario: &mut Scenario, dice: &mut Dice) {
     slow_readers(scenario, dice);
-    (scenario.nesting, scenario.overlap) = (0, 0);
-    let host = Traits { route: &[2, 3], handler_stall: 0, owner_stall: 1, ..scenario.hosts[2] };
+    (scenario.nesting, scenario.overlap, scenario.inquiry) = (0, 0, 1);
+    // Without witnesses a restart needs no fence, which would tell the roots of it.
+    let wake = dice.pick(&[0, 0, 1]);
+    let host = Traits {
+        route: &[2, 3],
+        wake,
+        is_store: true,
+        handler_stall: 0,
+        owner_stall: 1,
+        ..scenario.hosts[2]
+    };
     let birth = Traits { style: Style::ReadThenWrite, begin: 4, roots_max: 1, ..host };
     scenario.hosts = vec![birth, birth, host, host];
     for host in [2, 3] {
@@ -151,6 +162,13 @@ fn lazy_disks(scenario: &mut Scenario, dice: &mut Dice) {
         (host.restart, host.reelect) = (dice.pick(&[2, 8]), dice.pick(&[2, 2, 20]));
     }
     scenario.hosts[0].style = dice.pick(&[Style::None, Style::None, Style::None, Style::Mixed]);
+    scenario.hosts[0] = Traits {
+        is_store: !dice.one_in(8),
+        wake: 1,
+        rest: dice.pick(&[0, 0, 0, 40]),
+        sync: dice.pick(&[1, 1, 1, 8]),
+        ..scenario.hosts[0]
+    };
     scenario.hosts[1].route = dice.pick::<&[HostId]>(&[&[0], &[0, 2], &[0, 1, 2]]);
 }
 
@@ -178,14 +196,87 @@ fn at_voters_log(scenario: &mut Scenario, dice: &mut Dice) {
     add(scenario, 1, 30, &chains, dice);
 }
 
-/// A blank guardian stores the first entry of a term that never opens, and later settles a fork.
-fn at_failed_elections(scenario: &mut Scenario, dice: &mut Dice) {
+/// A guardian forgets an entry that the ward, being rolled back, has forgotten too.
+fn at_masks(scenario: &mut Scenario, dice: &mut Dice) {
     lazy_disks(scenario, dice);
-    (scenario.third_guardian, scenario.elections_wait, scenario.rollback_ticks) = (0, false, &[20]);
+    (scenario.third_guardian, scenario.rollback_ticks, scenario.inquiry) = (0, &[12, 20], 1);
+    (scenario.network.guardian_lag, scenario.guardians_rotate) =
+        (dice.pick(&[0, 15, 30]), !dice.one_in(4));
     scenario.hosts[0] =
-        Traits { reelect: 40, idle_sync: 1000, has_heavy_redo: false, ..scenario.hosts[0] };
-    scenario.hosts[1].sync = 1;
-    add(scenario, 0, 25, &[&[WardRollback, Reboot, FailedElection, Takeover]], dice);
+        Traits { reelect: dice.pick(&[3, 20]), idle_sync: 1000, rest: 0, ..scenario.hosts[0] };
+    scenario.hosts[1] = Traits { route: &[0], patience: 60, abort: 400, ..scenario.hosts[1] };
+    add(
+        scenario,
+        0,
+        25,
+        &[&[WardRollback, GuardianReboot], &[WardRollback, GuardianReboot, NewTerm]],
+        dice,
+    );
+}
+
+/// A ward that has been rolled back stops using proofs from memory.
+fn at_closing(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    scenario.hosts[0] = Traits { rest: 0, wake: 20, reelect: 8, ..scenario.hosts[0] };
+    add(scenario, 0, 30, &[&[WardRollback, Idle, GuardiansLosePower]], dice);
+}
+
+/// A root ends a transaction from memory, is rolled back, and commits the same id on its own disk alone.
+fn at_second_decisions(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    (scenario.rollback_ticks, scenario.nesting, scenario.write) = (&[16, 35], 0, 2);
+    let abort = dice.pick(&[400, 400, 8]);
+    (scenario.calls_max, scenario.network.stall) = (dice.pick(&[1, 1, 4]), dice.pick(&[0, 12]));
+    scenario.hosts[1] =
+        Traits { route: &[0], abort, wake: 1, rest: 0, reelect: 20, ..scenario.hosts[1] };
+    scenario.hosts.iter_mut().for_each(|host| {
+        (host.idle_sync, host.sync, host.is_store, host.quit) = (1000, 1, true, 0)
+    });
+    (scenario.hosts[1].begin, scenario.hosts[1].roots_max, scenario.overlap) =
+        (dice.pick(&[3, 8]), 1, 0);
+    add(scenario, 1, 40, &[&[WardRollback, GuardiansLosePower]], dice);
+}
+
+/// A root makes a call that its guardians never hear of, is rolled back, and commits without it.
+fn at_stray_calls(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    (scenario.rollback_ticks, scenario.nesting, scenario.storm_ticks) = (&[8, 16], 0, 250);
+    scenario.overlap = 0;
+    scenario.hosts[0].is_store = dice.one_in(3);
+    scenario.hosts[1] =
+        Traits { route: &[0], abort: 400, roots_max: 1, sync: 1, ..scenario.hosts[1] };
+    add(
+        scenario,
+        1,
+        10,
+        &[&[CutAllGuardians, WardRollback], &[WardRollback, CutAllGuardians]],
+        dice,
+    );
+}
+
+/// A cancel ends a reader's wait for a writer's lock. Then both the root and the callee are rolled back.
+fn at_forgotten_refusals(scenario: &mut Scenario, dice: &mut Dice) {
+    at_rolled_back_readers(scenario, dice);
+    scenario.hazards.clear();
+    (scenario.nesting, scenario.overlap, scenario.lock_timeout, scenario.rollback_ticks) =
+        (0, 0, 100, &[50]);
+    scenario.hosts.iter_mut().for_each(|host| {
+        (host.route, host.is_store, host.proxy, host.quit) = (&[1, 2], true, 0, 0)
+    });
+    scenario.hosts[0] =
+        Traits { begin: 20, abort: 20, patience: 60, owner_stall: 0, ..scenario.hosts[0] };
+    scenario.hosts[1].begin = 20;
+    add(scenario, 0, 15, &[&[RollbackWithLastHost]], dice);
+}
+
+/// A root is rolled back to before its call left, and sends it again to a callee that has restarted.
+fn at_repeated_calls(scenario: &mut Scenario, dice: &mut Dice) {
+    at_rolled_back_readers(scenario, dice);
+    scenario.hazards.clear();
+    (scenario.network.send, scenario.rollback_ticks, scenario.nesting) = (5, &[100], 0);
+    scenario.hosts[0] = Traits { abort: 400, begin: 15, owner_stall: 0, ..scenario.hosts[0] };
+    add(scenario, 0, 20, &[&[WardRollback]], dice);
+    add(scenario, 2, 60, &[&[Crash]], dice);
 }
 
 fn at_roots_log(scenario: &mut Scenario, dice: &mut Dice) {

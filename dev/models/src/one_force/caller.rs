@@ -1,71 +1,56 @@
-//! Making calls and giving up on them, which roots and handlers do alike.
+//! Makes a host's calls, and queues them for their links.
 
 use std::rc::Rc;
 
 use super::{
+    accounts::CallerId,
     env::{Env, narrate},
-    history::Event,
-    message::{Call, Digest, HostId, Message, Request, Term, TxnId},
-    news::{Laps, Terms},
-    rules::Rule,
+    message::{Call, Digest, Message, Request, TxnId},
+    news::Terms,
     writer::Writer,
 };
 
-/// Stamps a host's calls.
 #[derive(Clone, Default)]
 pub struct Caller {
     calls: u32,
-}
-
-/// What a new call inherits from the root or handler that makes it.
-pub struct Parent {
-    pub txn: TxnId,
-    pub terms: Terms,
-    pub laps: Laps,
+    /// A host that is rolled back to a moment when a call was in here sends it again.
+    queued: Vec<Rc<Call>>,
 }
 
 impl Caller {
-    /// A call leaves at once. It names the term and the lap in which it expects its callee.
+    /// A call waits for no entry and no proof.
     pub fn call(
         &mut self,
-        parent: Parent,
+        txn: TxnId,
+        made_by: CallerId,
+        terms: Terms,
         request: Request,
-        writer: &mut Writer,
+        writer: &Writer,
         env: &mut Env,
     ) -> Rc<Call> {
-        let Parent { txn, mut terms, mut laps } = parent;
-        let (caller, callee): (HostId, HostId) = (writer.host, request.host());
-        if env.greetings[callee] > writer.news.term(callee) && callee != caller {
-            Rc::make_mut(&mut writer.news).set_term(callee, env.greetings[callee]);
-        }
-        if env.has(Rule::CallNamesCalleesTerm) {
-            terms.add(callee, writer.news.term(callee));
-        }
-        if env.has(Rule::CallNamesCalleesLap) {
-            laps.add(callee, writer.news.lap(callee));
-        }
         self.calls += 1;
-        let stamp: (Term, u32) = (writer.term, self.calls);
+        let (caller, callee, stamp) = (writer.host, request.host(), (writer.term, self.calls));
         let mut call =
-            Call { id: Digest::default(), txn, caller, callee, stamp, terms, laps, request };
+            Call { id: Digest::default(), txn, caller, made_by, callee, stamp, terms, request };
         call.id = Digest::of(&call);
         narrate!(env, "host {caller} makes {call:?}");
         env.history.note_call(call.id, env.now);
         let call = Rc::new(call);
-        writer.send(callee, Message::Call(call.clone()), env);
+        self.queued.push(call.clone());
         call
     }
-}
 
-pub fn cancel(call: &Rc<Call>, writer: &Writer, env: &mut Env) {
-    writer.send(call.callee, Message::Cancel(call.clone()), env);
-}
+    pub fn cancel(&mut self, call: &Rc<Call>, writer: &Writer, env: &mut Env) {
+        self.queued.retain(|queued| queued.id != call.id);
+        writer.send(call.callee, Message::Cancel(call.clone()), env);
+    }
 
-/// Stops waiting for a cancelled call. It may still run, so the news must stop it.
-pub fn give_up(call: &Call, writer: &mut Writer, env: &mut Env) {
-    narrate!(env, "host {} gives up on call {:?}", writer.host, call.id);
-    env.history.count(Event::CallGivenUp);
-    if env.has(Rule::GivingUpIsNews) {
-        Rc::make_mut(&mut writer.news).give_up(call, env.scenario.dead_max);
+    /// A link leads to one run of a host, so only a rollback can bring a call to a second run.
+    pub fn flush(&mut self, writer: &Writer, env: &mut Env) {
+        if !self.queued.is_empty() && env.dice.one_in(env.scenario.network.send) {
+            for call in self.queued.drain(..) {
+                writer.send(call.callee, Message::Call { run: env.runs[call.callee], call }, env);
+            }
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! What surrounds the hosts: the clock, the dice, the network, and the record that the judges read.
 
-use std::{collections::VecDeque, rc::Rc};
+use std::collections::VecDeque;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
     history::History,
-    message::{HOSTS_MAX, HostId, Message, Packet, Term},
+    message::{HOSTS_MAX, HostId, Incarnation, Message, Packet, ToGuardian},
     news::News,
     rules::{Rule, Rules},
     scenario::Scenario,
@@ -59,8 +59,9 @@ pub struct Env {
     pub history: History,
     /// Until when the link from one host to another loses everything.
     pub cut_until: [[Tick; HOSTS_MAX]; HOSTS_MAX],
-    /// The term that a link to each host has last been greeted with.
-    pub greetings: [Term; HOSTS_MAX],
+    /// The run of each host that a link to it now leads to.
+    pub runs: [Incarnation; HOSTS_MAX],
+    last_incarnation: Incarnation,
     /// The packets that arrive in each of the coming ticks.
     in_flight: VecDeque<Vec<Packet>>,
 }
@@ -76,13 +77,19 @@ impl Env {
             dice,
             history: History::default(),
             cut_until: Default::default(),
-            greetings: Default::default(),
+            runs: Default::default(),
+            last_incarnation: 0,
             in_flight: vec![Vec::new(); DELAY_MAX].into(),
         }
     }
 
     pub fn has(&self, rule: Rule) -> bool {
         self.rules.has(rule)
+    }
+
+    pub fn new_incarnation(&mut self) -> Incarnation {
+        self.last_incarnation += 1;
+        self.last_incarnation
     }
 
     /// Moves the clock, and gives the packets that arrive.
@@ -103,7 +110,7 @@ impl Env {
     }
 
     /// The network loses, delays, reorders and repeats.
-    pub fn post(&mut self, to: HostId, news: Option<Rc<News>>, message: Message) {
+    pub fn post(&mut self, to: HostId, news: Option<News>, message: Message) {
         let (packet, network) = (Packet { to, news, message }, self.scenario.network);
         if self.dice.one_in(network.repeat) {
             let delay = self.dice.below(DELAY_MAX);
@@ -115,7 +122,12 @@ impl Env {
             } else {
                 self.dice.below(2)
             };
-            self.deliver_after(delay, packet);
+            let lags = to == 0
+                && matches!(
+                    packet.message,
+                    Message::ToGuardian { member: 3, request: ToGuardian::Append { .. }, .. }
+                );
+            self.deliver_after(delay + if lags { network.guardian_lag } else { 0 }, packet);
         }
     }
 

@@ -7,12 +7,10 @@ use super::{
     history::Event,
     host::{Host, Status},
     message::{HOSTS_MAX, HostId, Member, Message, Packet},
-    news::News,
     replica::{MEMBERS, Replica},
 };
 
 const AFTERSHOCK_TICKS: Tick = 12;
-const SNAPSHOTS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -25,10 +23,13 @@ pub enum Fault {
     FailedElection,
     /// The ward leads a new term, with no restart.
     NewTerm,
+    /// The ward stops using proofs from memory.
+    Idle,
     CutLink,
     CutGuardian,
     CutAllGuardians,
     Reboot,
+    GuardianReboot,
     WardLosesPower,
     /// Each machine of the group loses power, or does not.
     SomeLosePower,
@@ -90,15 +91,21 @@ struct Snapshot {
 pub struct Faults {
     zombies: [Option<Zombie>; HOSTS_MAX],
     snapshots: Vec<Snapshot>,
+    /// Of one group at a time. With more than one, a machine can also jump between its histories.
+    snapshots_max: usize,
     /// When each hazard last struck.
     struck_at: Vec<Option<Tick>>,
 }
 
 impl Faults {
+    pub fn new(dice: &mut Dice) -> Self {
+        Self { snapshots_max: dice.pick(&[1, 1, 1, 3]), ..Self::default() }
+    }
+
     pub fn note_delivery(&mut self, packet: &Packet) {
         for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.group == packet.to) {
             match &mut snapshot.image {
-                Image::Ward(_, since) if !matches!(packet.message, Message::Append { .. }) => {
+                Image::Ward(_, since) if !matches!(packet.message, Message::ToGuardian { .. }) => {
                     since.push(packet.clone())
                 }
                 _ => {}
@@ -142,9 +149,10 @@ impl Faults {
         match fault {
             Fault::Crash => group.ward.status = Status::Down,
             Fault::Pause => group.paused_until = env.now + env.dice.stall(),
-            Fault::Takeover => drop(group.elect(&News::default(), env)),
-            Fault::FailedElection => group.election(&News::default(), env).fail(env),
+            Fault::Takeover => group.take_over(env),
+            Fault::FailedElection => group.election(env).fail(env),
             Fault::NewTerm if group.ward.status != Status::Down => group.lead_again(env),
+            Fault::Idle => group.ward.writer.close_witnesses(env),
             Fault::CutLink => {
                 let from = env.dice.below(groups.len());
                 env.cut_until[from][host] = env.now + env.dice.stall();
@@ -159,6 +167,7 @@ impl Faults {
                 let members: Vec<_> = (0..MEMBERS).filter(|_| env.dice.one_in(2)).collect();
                 lose_power(group, members, env);
             }
+            Fault::GuardianReboot => lose_power(group, [guardian], env),
             Fault::WardLosesPower => lose_power(group, [0], env),
             Fault::GuardiansLosePower => lose_power(group, 1..MEMBERS, env),
             Fault::GroupLosesPower => lose_power(group, 0..MEMBERS, env),
@@ -196,8 +205,8 @@ impl Faults {
     }
 
     fn take_snapshot(&mut self, group: &Group, member: Member, restore_at: Tick, hazard: usize) {
-        if self.snapshots.len() < SNAPSHOTS_MAX && self.may_be(group.id, Zombie::RolledBack(member))
-        {
+        let pending = self.snapshots.iter().filter(|snapshot| snapshot.group == group.id).count();
+        if pending < self.snapshots_max && self.may_be(group.id, Zombie::RolledBack(member)) {
             let image = match member {
                 0 => Image::Ward(Box::new(group.ward.clone()), Vec::new()),
                 _ => Image::Guardian(member, group.guardians[member - 1].clone()),

@@ -1,16 +1,16 @@
 //! A host and its three guardians, which are machines of their own here.
 
-use std::{array, iter};
+use std::{array, iter, mem};
 
 use super::{
+    election::Election,
     env::{Env, Tick, narrate},
-    fence,
+    gap,
     host::{Host, Status},
     ledger::Ledger,
     log::Log,
     message::{HostId, Message, Packet},
-    news::News,
-    replica::{Election, MEMBERS, Replica},
+    replica::{Incarnations, MEMBERS, Replica},
 };
 
 pub struct Group {
@@ -24,57 +24,65 @@ pub struct Group {
     pub guardian_cut_until: [Tick; MEMBERS - 1],
     /// The ledger at the last election, from which guardians answer.
     elected: Ledger,
+    is_led_by_guardian: bool,
 }
 
 impl Group {
     pub fn new(id: HostId, env: &mut Env) -> Self {
         let mut own = Replica::new(id, 0);
         let mut guardians = array::from_fn(|index| Replica::new(id, index + 1));
-        let opening = Election::new(
-            iter::once(&mut own).chain(&mut guardians).collect(),
-            &News::default(),
-            env,
-        );
-        let opening = opening.complete();
+        let opening =
+            Election::new(iter::once(&mut own).chain(&mut guardians).collect(), env).complete();
         Self {
             id,
-            ward: Host::start(id, own, &opening, env),
+            ward: Host::start(own, &opening, Incarnations::default(), env),
             paused_until: 0,
             old_copy: None,
             guardians,
             guardian_cut_until: Default::default(),
             elected: Ledger::of(&opening, env.rules),
+            is_led_by_guardian: false,
         }
     }
 
-    pub fn election(&mut self, news: &News, env: &mut Env) -> Election<'_> {
-        Election::new(
-            iter::once(&mut self.ward.replica).chain(&mut self.guardians).collect(),
-            news,
-            env,
-        )
+    fn incarnations(&self) -> Incarnations {
+        let [first, second, third] = &self.guardians;
+        [&self.ward.replica, first, second, third].map(|replica| replica.incarnation)
     }
 
-    /// Opens a new term. Unless the ward then leads it, this is a takeover by a guardian.
-    pub fn elect(&mut self, news: &News, env: &mut Env) -> Log {
-        let opening = self.election(news, env).complete();
-        self.elected = Ledger::of(&opening, env.rules);
+    pub fn election(&mut self, env: &mut Env) -> Election<'_> {
+        Election::new(iter::once(&mut self.ward.replica).chain(&mut self.guardians).collect(), env)
+    }
+
+    fn elect(&mut self, env: &mut Env) -> Log {
+        let opening = self.election(env).complete();
+        (self.elected, self.is_led_by_guardian) = (Ledger::of(&opening, env.rules), false);
         opening
+    }
+
+    pub fn take_over(&mut self, env: &mut Env) {
+        narrate!(env, "a guardian of host {} takes over", self.id);
+        self.elect(env);
+        self.is_led_by_guardian = true;
+    }
+
+    pub fn lead_again(&mut self, env: &mut Env) {
+        let opening = self.elect(env);
+        self.ward.lead_again(&opening, self.incarnations(), env);
     }
 
     /// Starts the host on a new machine, from its guardians alone. The old machine runs on.
     pub fn replace_ward(&mut self, env: &mut Env) {
-        let opening =
-            Election::new(self.guardians.iter_mut().collect(), &News::default(), env).complete();
-        self.elected = Ledger::of(&opening, env.rules);
-        let successor = Host::start(self.id, Replica::new(self.id, 0), &opening, env);
-        self.old_copy = Some(std::mem::replace(&mut self.ward, successor));
+        let opening = Election::new(self.guardians.iter_mut().collect(), env).complete();
+        (self.elected, self.is_led_by_guardian) = (Ledger::of(&opening, env.rules), false);
+        let successor = Host::start(Replica::new(self.id, 0), &opening, self.incarnations(), env);
+        self.old_copy = Some(mem::replace(&mut self.ward, successor));
     }
 
     pub fn receive(&mut self, packet: &Packet, env: &mut Env) {
-        if let Message::Append { member, term, log, after, wants_sync } = &packet.message {
+        if let Message::ToGuardian { member, incarnation, term, request } = &packet.message {
             if self.guardian_cut_until[member - 1] <= env.now {
-                self.guardians[member - 1].append(*term, log, *after, *wants_sync, env);
+                self.guardians[member - 1].receive(*incarnation, *term, request, env);
             }
             return;
         }
@@ -84,48 +92,53 @@ impl Group {
             self.ward.receive(packet, env);
         }
         self.old_copy.iter_mut().for_each(|host| host.receive(packet, env));
-        self.answer_as_guardian(packet, env);
+        self.answer_as_guardian(&packet.message, env);
     }
 
-    /// Guardians answer for closed terms. While the ward is down, they force a fence's news themselves.
-    fn answer_as_guardian(&mut self, packet: &Packet, env: &mut Env) {
-        let (asker, answer) = match packet.message {
-            Message::Query { txn, from } if txn.term < self.elected.log.position.term => {
-                (from, self.elected.outcome(txn).map(|named| Message::Outcome { txn, named }))
+    /// A guardian that still leads after a fence has come need not log it: every root that could commit
+    /// one of the fenced ballots is of a closed term. `elected` is always the latest term, which stands
+    /// for the poll that shows that.
+    fn answer_as_guardian(&mut self, message: &Message, env: &mut Env) {
+        match *message {
+            Message::Query { txn, from } => {
+                self.elected.answer_query(txn, from, env);
             }
             Message::Fence { voter, term } => {
-                let is_new = self.elected.log.news.term(voter) < term;
-                if is_new && self.ward.status == Status::Down && env.dice.one_in(2) {
-                    narrate!(env, "a guardian of host {} takes over, for a fence", self.id);
-                    self.elect(packet.news.as_ref().expect("a fence brings news"), env);
+                if self.ward.status == Status::Down
+                    && !self.is_led_by_guardian
+                    && env.dice.one_in(2)
+                {
+                    self.take_over(env);
                 }
-                (voter, fence::answer(&self.elected, self.id, voter, term))
+                let news = self.elected.log.news;
+                if self.is_led_by_guardian || news.term(voter) >= term {
+                    env.post(
+                        voter,
+                        Some(news),
+                        gap::fence_answer(&self.elected, self.id, voter, term),
+                    );
+                }
             }
-            _ => return,
-        };
-        if let Some(answer) = answer.filter(|answer| !env.is_cut(self.id, asker, answer)) {
-            env.post(asker, Some(self.elected.log.news.clone()), answer);
+            _ => {}
         }
     }
 
     pub fn tick(&mut self, env: &mut Env) {
         self.guardians.iter_mut().for_each(|guardian| guardian.tick(env));
-        self.old_copy.iter_mut().for_each(|host| host.tick(env));
         let traits = env.scenario.hosts[self.id];
         match self.ward.status {
             _ if self.paused_until > env.now => {}
             Status::Down if env.dice.one_in(traits.restart) => {
-                let opening = self.elect(&News::default(), env);
-                self.ward = Host::start(self.id, self.ward.replica.clone(), &opening, env);
+                let opening = self.elect(env);
+                self.ward =
+                    Host::start(self.ward.replica.clone(), &opening, self.incarnations(), env);
             }
             Status::Down => {}
             Status::Deposed if env.dice.one_in(traits.reelect) => self.lead_again(env),
             Status::Deposed | Status::Leading => self.ward.tick(env),
         }
-    }
-
-    pub fn lead_again(&mut self, env: &mut Env) {
-        let opening = self.elect(&News::default(), env);
-        self.ward.lead_again(&opening, env);
+        if let Some(host) = self.old_copy.as_mut().filter(|_| env.dice.one_in(2)) {
+            host.tick(env);
+        }
     }
 }

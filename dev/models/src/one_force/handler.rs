@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use super::{
-    caller::{self, Caller, Parent},
+    caller::Caller,
     env::{Env, Tick, narrate},
     history::{Access, HandlerView, Value},
     message::{Ballots, Call, Digest, KEYS_PER_HOST, Lock, Reply, Request, TxnId},
-    news::{Laps, Terms},
+    news::Terms,
     participant::Branch,
     rules::Rule,
     workload,
@@ -36,6 +36,7 @@ enum Step {
     Call,
     SecondAccess,
     Return,
+    Cancel,
     Stopped,
 }
 
@@ -59,7 +60,7 @@ impl Handler {
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.next == Step::Stopped
+        matches!(self.next, Step::Cancel | Step::Stopped)
     }
 
     pub fn awaits(&self, id: Digest) -> bool {
@@ -70,17 +71,16 @@ impl Handler {
         (!self.is_stopped()).then_some((self.accesses, self.below))
     }
 
-    pub fn stop(&mut self, writer: &Writer, env: &mut Env) {
+    pub fn stop(&mut self) {
         if !self.is_stopped() {
-            self.next = Step::Stopped;
-            self.awaited.iter().for_each(|call| caller::cancel(call, writer, env));
+            self.next = Step::Cancel;
         }
     }
 
-    pub fn handle_return(&mut self, reply: Option<&Reply>, writer: &Writer, env: &mut Env) {
+    pub fn handle_return(&mut self, reply: Option<&Reply>, env: &mut Env) {
         self.awaited = None;
         let Some(reply) = reply.filter(|_| !self.is_stopped()) else {
-            return self.stop(writer, env);
+            return self.stop();
         };
         self.accesses.extend(&reply.accesses);
         self.below.extend(reply.ballots().cloned());
@@ -97,15 +97,19 @@ impl Handler {
     ) -> Progress {
         let host = env.scenario.hosts[writer.host];
         match (self.next, &self.awaited) {
+            (Step::Cancel, awaited) => {
+                awaited.iter().for_each(|call| caller.cancel(call, writer, env));
+                self.next = Step::Stopped;
+            }
             // A stopped call ends only after its own calls have, or with the news that they may still run.
-            (Step::Stopped, Some(call)) if env.has(Rule::HandlerAwaitsCancels) => {
+            (Step::Stopped, Some(_)) => {
                 if env.dice.one_in(host.patience) {
-                    caller::give_up(call, writer, env);
+                    writer.declare_dead(self.call.txn, Rule::HandlerPublishesGivingUp, env);
                     return Progress::Finished;
                 }
             }
             (Step::Stopped, _) | (Step::Return, None) => return Progress::Finished,
-            (_, Some(_)) if env.dice.one_in(host.abort) => self.stop(writer, env),
+            (_, Some(_)) if env.dice.one_in(host.abort) => self.stop(),
             (_, Some(_)) => {}
             _ if self.wakes_at > env.now => {}
             (Step::FirstAccess, None) => {
@@ -130,25 +134,14 @@ impl Handler {
             .push(HandlerView { call: self.call.clone(), accesses: self.seen() });
     }
 
-    fn call_below(
-        &mut self,
-        store: Store,
-        caller: &mut Caller,
-        writer: &mut Writer,
-        env: &mut Env,
-    ) {
+    fn call_below(&mut self, store: Store, caller: &mut Caller, writer: &Writer, env: &mut Env) {
         let goes_on = self.accesses.is_empty() || env.dice.one_in(4);
         self.next = if goes_on { Step::SecondAccess } else { Step::Return };
         let Some(key) = workload::nested_key(&self.call, env) else { return };
         let txn = self.call.txn;
         let branch = store.branches.get_mut(&txn).expect("a running handler has a branch");
-        let mut terms = Terms::default();
-        terms.add(txn.birth.into(), txn.term);
-        if env.has(Rule::NestedCallCarriesTerms) {
-            terms = branch.terms;
-        }
-        let laps =
-            if env.has(Rule::NestedCallCarriesLaps) { self.call.laps } else { Laps::default() };
+        let terms =
+            if env.has(Rule::NestedCallCarriesTerms) { branch.terms } else { Terms::of(txn) };
         let path = [&self.call.request.path[..], &[(self.call.id, self.call.caller)]].concat();
         let request = Request {
             key,
@@ -157,8 +150,8 @@ impl Handler {
             path,
             is_prepare: false,
         };
-        let call = caller.call(Parent { txn, terms, laps }, request, writer, env);
-        branch.work.made.push(call.id);
+        let call = caller.call(txn, writer.host, terms, request, writer, env);
+        branch.books.note_made(call.callee, call.id);
         self.awaited = Some(call);
     }
 
@@ -169,7 +162,7 @@ impl Handler {
         let mut locks = others.flat_map(|(_, branch)| &branch.work.locks);
         if locks.any(|lock| lock.key == key && (lock.is_exclusive || writes)) {
             if env.dice.one_in(env.scenario.lock_timeout) {
-                self.stop(writer, env);
+                self.stop();
             }
             return;
         }

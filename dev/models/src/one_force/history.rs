@@ -69,11 +69,12 @@ pub enum Event {
     LeadingAgain,
     RecordProposedAgain,
     Gap,
-    FenceByLiveWard,
+    GapClosedByEvidence,
+    GapClosedByFence,
+    GuardianUnmasked,
     RollbackFoundByFence,
     BallotRestored,
     LaterWorkUndone,
-    CallGivenUp,
 }
 
 pub type Counts = BTreeMap<Event, u64>;

@@ -1,11 +1,9 @@
-//! One running copy of a host. It joins the roots, the participant, the log's writer and the fence.
-
-use std::rc::Rc;
+//! One running copy of a host. It joins the roots, the participant, the log's writer and the gap.
 
 use super::{
     caller::Caller,
     env::{Env, narrate},
-    fence::{self, Fence},
+    gap::{self, Gap},
     history::Event,
     ledger::Ledger,
     log::{Log, Position, Record},
@@ -13,7 +11,7 @@ use super::{
     news::News,
     participant::Participant,
     proofs::Proofs,
-    replica::Replica,
+    replica::{Incarnations, Replica},
     root::Root,
     rules::Rule,
     workload::Owner,
@@ -38,23 +36,28 @@ pub struct Host {
     roots: Vec<Root>,
     last_serial: u16,
     participant: Participant,
-    fence: Option<Fence>,
+    gap: Option<Gap>,
     /// Its servers have been open since it started, so they can take no redo from elsewhere.
     has_served: bool,
 }
 
 impl Host {
-    /// A start asks no other group, unless the log has a gap.
-    pub fn start(id: HostId, mut replica: Replica, opening: &Log, env: &mut Env) -> Self {
-        narrate!(env, "host {id} starts at {opening:?}");
+    pub fn start(
+        mut replica: Replica,
+        opening: &Log,
+        mut incarnations: Incarnations,
+        env: &mut Env,
+    ) -> Self {
+        narrate!(env, "host {} starts at {opening:?}", replica.group);
+        replica.restart(env);
         replica.open(opening);
-        let mut writer = Writer::new(id, opening, env);
+        incarnations[0] = replica.incarnation;
+        let mut writer = Writer::new(replica.group, opening, incarnations, env);
+        let gap = Gap::of(&writer, replica.incarnation, env);
         if !env.has(Rule::NewsIsLogged) {
-            let mut news = News::default();
-            news.set_term(id, writer.term);
-            writer.news = Rc::new(news);
+            writer.news = News::default();
+            writer.news.add_term(writer.host, writer.term);
         }
-        let fence = writer.forced.has_gap.then(|| Fence::new(id, env));
         Self {
             status: Status::Leading,
             replica,
@@ -63,26 +66,24 @@ impl Host {
             roots: Vec::new(),
             last_serial: 0,
             participant: Participant::recover(&writer, env),
-            has_served: fence.is_none(),
-            fence,
+            has_served: gap.is_none(),
+            gap,
             writer,
         }
     }
 
-    /// The servers and their locks stay. The news of the new term ends all calls and undecided roots.
-    pub fn lead_again(&mut self, opening: &Log, env: &mut Env) {
+    /// The servers and their locks stay. The news of the new term dooms all that depends on the old one.
+    pub fn lead_again(&mut self, opening: &Log, incarnations: Incarnations, env: &mut Env) {
         narrate!(env, "host {} leads again at {opening:?}", self.writer.host);
-        let Some(writer) = self.writer.reopen(opening, env) else {
+        let Some(writer) = self.writer.reopen(opening, incarnations, env) else {
             return self.stop_as_rolled_back(env);
         };
         env.history.count(Event::LeadingAgain);
         self.replica.open(opening);
         (self.status, self.writer) = (Status::Leading, writer);
-        let must_fence = env.has(Rule::LiveWardFences) || !self.has_served;
-        self.fence =
-            (self.writer.forced.has_gap && must_fence).then(|| Fence::new(self.writer.host, env));
-        if self.writer.forced.has_gap && !must_fence {
-            self.writer.write(Record::Mended { term: self.writer.term }, env);
+        self.gap = Gap::of(&self.writer, self.replica.incarnation, env);
+        if self.has_served && !env.has(Rule::LiveWardHasGapsToo) {
+            self.gap = None;
         }
     }
 
@@ -91,85 +92,97 @@ impl Host {
         self.status = Status::Down;
     }
 
-    pub fn is_fencing(&self) -> bool {
-        self.fence.is_some()
-    }
-
     pub fn is_idle(&self) -> bool {
         self.status == Status::Leading
-            && !self.is_fencing()
+            && self.gap.is_none()
             && self.roots.is_empty()
             && self.participant.is_idle()
     }
 
     pub fn receive(&mut self, packet: &Packet, env: &mut Env) {
         let writer = &mut self.writer;
-        packet.news.iter().for_each(|news| writer.hear(news, env));
+        packet.news.iter().for_each(|news| writer.news.merge(news));
         match &packet.message {
-            Message::Synced { member, term, log } if *term == writer.term => {
-                writer.handle_synced(*member, log, env)
+            Message::Synced { member, incarnation, term, log } => {
+                if *term == writer.term && writer.witnesses.unmasked(*member) == Some(*incarnation)
+                {
+                    writer.handle_synced(*member, log, env);
+                }
+            }
+            Message::Restarted { member, incarnation } => {
+                if writer.handle_restart(*member, *incarnation, env).is_err() {
+                    self.status = Status::Deposed;
+                }
             }
             Message::Rejected { term } if *term == writer.term => self.status = Status::Deposed,
-            Message::Append { .. } | Message::Synced { .. } | Message::Rejected { .. } => {}
-            Message::Stored { member, entry } => {
+            Message::Polled { member, probe } => {
+                writer.witnesses.handle_poll_answer(*member, probe)
+            }
+            Message::Seen { member, entry } => {
                 self.proofs.add(entry, *member);
-                let is_heavy = matches!(&entry.record, Record::Return { reply: Some(reply), .. } if reply.ballot.is_heavy);
-                if self.proofs.has(entry, env) && !(is_heavy && env.has(Rule::HeavyBallotIsForced))
-                {
+                if self.proofs.has(entry, env) {
                     self.handle_proved(entry, env);
                 }
             }
             Message::Forced { entry } => self.handle_proved(entry, env),
-            Message::Call(call) => {
-                let is_open = self.fence.is_none() || !env.has(Rule::NoCallsInGap);
+
+            Message::Call { call, run } if *run == self.replica.incarnation => {
+                let is_open = self.gap.is_none() || !env.has(Rule::NoCallsInGap);
                 self.participant.handle_call(call, is_open, writer, env);
             }
             Message::Cancel(call) => self.participant.handle_cancel(call, writer, env),
             Message::Refused(call) => self.handle_return(*call, None, env),
             Message::Query { txn, from } => self.handle_query(*txn, *from, env),
-            Message::Outcome { txn, named } => {
-                self.participant.handle_outcome(*txn, named, writer, env)
+            Message::Outcome { txn, named, was_asked } => {
+                self.participant.handle_outcome(*txn, named, *was_asked, writer, env)
             }
             Message::Settled { voter, through, in_doubt } => {
                 self.release(*voter, *through, in_doubt, env)
             }
+
+            Message::Evidence { member, incarnation, term } if *term == writer.term => {
+                self.gap.iter_mut().for_each(|gap| gap.handle_evidence(*member, *incarnation, env));
+            }
             Message::Fence { voter, term } => self.handle_fence(*voter, *term, env),
             Message::Fenced { birth, term, committed } => {
                 if *term == writer.term || !env.has(Rule::FenceAnswerNamesTerm) {
-                    self.fence.iter_mut().for_each(|fence| fence.handle_answer(*birth, committed));
+                    self.gap.iter_mut().for_each(|gap| gap.handle_fenced(*birth, committed));
                 }
             }
+            // For a guardian, another run or another term.
+            Message::ToGuardian { .. }
+            | Message::Rejected { .. }
+            | Message::Call { .. }
+            | Message::Evidence { .. } => {}
         }
     }
 
     fn handle_proved(&mut self, entry: &Log, env: &mut Env) {
         if let Record::Return { call, reply, .. } = &entry.record {
-            self.writer.hear(&entry.news, env);
+            self.writer.news.merge(&entry.news);
             self.handle_return(*call, reply.as_ref(), env);
         }
     }
 
     fn handle_return(&mut self, call: Digest, reply: Option<&Reply>, env: &mut Env) {
         self.participant.handle_return(call, reply, &self.writer, env);
-        self.roots
-            .iter_mut()
-            .for_each(|root| root.handle_return(call, reply, &mut self.writer, env));
+        for root in &mut self.roots {
+            root.handle_return(call, reply, &mut self.caller, &mut self.writer, env);
+        }
     }
 
-    /// Only the forced ledger answers, and only once the root has finished with its cancels.
+    /// Only the forced ledger answers.
     fn handle_query(&mut self, txn: TxnId, from: HostId, env: &mut Env) {
-        if self.roots.iter().any(|root| root.txn == txn) {
+        if self.writer.forced.answer_query(txn, from, env)
+            || self.roots.iter().any(|root| root.txn == txn)
+        {
             return;
         }
-        if let Some(named) = self.writer.forced.outcome(txn) {
-            self.writer.send(from, Message::Outcome { txn, named }, env);
-        } else if txn.term == self.writer.term && txn.serial > self.last_serial {
-            // An erased history of this host issued the id. A new term aborts it.
-            if env.has(Rule::UnissuedIdEndsTerm) {
-                self.status = Status::Deposed;
-            }
-        } else {
+        if txn.term != self.writer.term || txn.serial <= self.last_serial {
             self.writer.force();
+        } else if env.has(Rule::UnissuedIdEndsTerm) {
+            // An erased history of this host issued the id. A new term aborts it.
+            self.status = Status::Deposed;
         }
     }
 
@@ -178,13 +191,12 @@ impl Host {
         if writer.log.news.term(voter) < term {
             writer.write(Record::News, env);
         }
-        let answer = match !env.has(Rule::FenceIsForced) {
-            true => fence::answer(&Ledger::of(&writer.log, env.rules), writer.host, voter, term),
-            false => fence::answer(&writer.forced, writer.host, voter, term),
-        };
-        match answer {
-            Some(answer) => writer.send(voter, answer, env),
-            None => writer.force(),
+        let unforced = (!env.has(Rule::FenceIsForced)).then(|| Ledger::of(&writer.log, env.rules));
+        let ledger = unforced.as_ref().unwrap_or(&writer.forced);
+        if ledger.log.news.term(voter) >= term {
+            writer.send(voter, gap::fence_answer(ledger, writer.host, voter, term), env);
+        } else {
+            writer.force();
         }
     }
 
@@ -193,14 +205,22 @@ impl Host {
         let unforced =
             (!env.has(Rule::SettledMeansForced)).then(|| Ledger::of(&self.writer.log, env.rules));
         let ledger = unforced.as_ref().unwrap_or(&self.writer.forced);
-        if !ledger.has_gap || !env.has(Rule::NothingSettlesInGap) {
+        let has_gap = if env.has(Rule::GapLastsUntilForced) {
+            ledger.gap().is_some()
+        } else {
+            self.gap.is_some()
+        };
+        if !has_gap || !env.has(Rule::NothingSettlesInGap) {
             let in_doubt = ledger.in_doubt.iter().map(|ballot| ballot.id).collect();
-            let settled = Message::Settled {
-                voter: self.writer.host,
-                through: ledger.log.position,
-                in_doubt,
-            };
-            self.writer.send(birth, settled, env);
+            self.writer.send(
+                birth,
+                Message::Settled {
+                    voter: self.writer.host,
+                    through: ledger.log.position,
+                    in_doubt,
+                },
+                env,
+            );
         }
     }
 
@@ -213,28 +233,47 @@ impl Host {
         }
     }
 
+    /// Keeps the host's own row of the news short, by declaring all ids dead that no longer run.
+    fn compact_news(&mut self) {
+        for txn in (1..=self.last_serial).map(|serial| self.txn_id(serial)).collect::<Vec<_>>() {
+            if self.roots.iter().all(|root| root.txn != txn) {
+                self.writer.news.add_dead(txn);
+            }
+        }
+    }
+
+    fn txn_id(&self, serial: u16) -> TxnId {
+        TxnId { birth: self.writer.host as u8, term: self.writer.term, serial }
+    }
+
     pub fn tick(&mut self, env: &mut Env) {
         let id = self.writer.host;
-        env.greetings[id] = self.writer.news.term(id);
-        if let Some(fence) = self.fence.take_if(|fence| fence.is_complete()) {
-            if fence.mend(self.has_served, &mut self.participant, &mut self.writer, env).is_err() {
+        env.runs[id] = self.replica.incarnation;
+        if let Some(gap) = self.gap.take_if(|gap| gap.can_close(env)) {
+            if gap.close(self.has_served, &mut self.participant, &mut self.writer, env).is_err() {
                 return self.stop_as_rolled_back(env);
             }
             self.has_served = true;
         }
-        self.fence.iter().for_each(|fence| fence.ask(&self.writer, env));
+        match &self.gap {
+            Some(gap) => gap.ask(&self.writer, env),
+            None => self.writer.tend_witnesses(&self.proofs, env),
+        }
         self.participant.step(&mut self.caller, &mut self.writer, env);
         self.roots.retain_mut(|root| {
             env.dice.one_in(4) || root.step(&mut self.caller, &self.proofs, &mut self.writer, env)
         });
         if Owner::arrives(id, self.roots.len(), env) {
             self.last_serial += 1;
-            let txn = TxnId { birth: id as u8, term: self.writer.term, serial: self.last_serial };
-            self.roots.push(Root::new(txn));
+            self.roots.push(Root::new(self.txn_id(self.last_serial)));
         }
         if env.dice.one_in(env.scenario.hosts[id].report) {
             self.report_settled(env.dice.below(env.scenario.hosts.len()), env);
         }
+        if env.dice.one_in(env.scenario.compaction) {
+            self.compact_news();
+        }
+        self.caller.flush(&self.writer, env);
         self.writer.flush(&mut self.replica, env);
         self.replica.tick(env);
     }

@@ -7,7 +7,7 @@ use super::{
     history::{Access, History, Told, Value, View},
     ledger::Ledger,
     log::Record,
-    message::TxnId,
+    message::{Digest, TxnId},
 };
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -39,6 +39,13 @@ struct Commit<'a> {
     accesses: &'a [Access],
     /// When an owner first heard of it.
     told_at: Tick,
+}
+
+/// A transaction, and for an owner the calls that it has made.
+#[derive(Clone, Copy, Debug)]
+struct Reader<'a> {
+    txn: TxnId,
+    made: Option<&'a [Digest]>,
 }
 
 /// Where some reads fall among the commits.
@@ -130,23 +137,28 @@ impl Judge<'_> {
         Ok(())
     }
 
-    /// The write of the same transaction that an access has read, and what that writer had seen.
-    fn own_write(&self, txn: TxnId, access: &Access) -> Option<&[Access]> {
-        self.history
-            .writers
-            .get(&access.saw)
-            .filter(|(writer, _)| *writer == txn)
-            .map(|(_, seen)| &seen[..])
+    /// The write of the same transaction that an access has read, and what that writer had seen. A commit
+    /// that only shares its id, from a history that a rollback has erased, is another transaction.
+    fn own_write(&self, reader: Reader, access: &Access) -> Option<&[Access]> {
+        let (writer, seen) =
+            self.history.writers.get(&access.saw).filter(|(writer, _)| *writer == reader.txn)?;
+        let write = seen.last().expect("the last access is the write");
+        let is_other_commit = reader.made.is_some_and(|made| !made.contains(&write.origin))
+            && self
+                .commits
+                .iter()
+                .any(|commit| commit.txn == *writer && commit.accesses.contains(write));
+        (!is_other_commit).then_some(seen)
     }
 
-    fn place(&self, txn: TxnId, accesses: &[Access]) -> Verdict<Place> {
+    fn place(&self, reader: Reader, accesses: &[Access]) -> Verdict<Place> {
         let mut place = Place::default();
-        for access in accesses.iter().filter(|access| self.own_write(txn, access).is_none()) {
+        for access in accesses.iter().filter(|access| self.own_write(reader, access).is_none()) {
             let mut later = self.versions.get(&access.key).map_or(&[][..], Vec::as_slice);
             if access.saw != Value::default() {
                 let seen = later.iter().position(|(value, _)| *value == access.saw);
                 let seen =
-                    seen.ok_or_else(|| (Violation::DirtyRead, format!("{txn:?} {access:?}")))?;
+                    seen.ok_or_else(|| (Violation::DirtyRead, format!("{reader:?} {access:?}")))?;
                 place.after |= 1 << later[seen].1;
                 later = &later[seen + 1..];
             }
@@ -164,7 +176,7 @@ impl Judge<'_> {
         let mut by_data: Vec<Set> = vec![0; self.commits.len()];
         let mut by_time = by_data.clone();
         for (index, commit) in self.commits.iter().enumerate() {
-            let place = self.place(commit.txn, commit.accesses)?;
+            let place = self.place(Reader { txn: commit.txn, made: None }, commit.accesses)?;
             let begun_at =
                 commit.accesses.iter().map(|access| self.history.made_at[&access.origin]).min();
             by_data[index] |= place.before & !(1 << index);
@@ -187,16 +199,16 @@ impl Judge<'_> {
     /// Even what an aborted transaction has seen must fit between two commits, and be fresh.
     fn check_view(
         &self,
-        txn: TxnId,
+        reader: Reader,
         accesses: &[Access],
         successors: &[Set],
         kinds: [Violation; 2],
     ) -> Verdict {
-        let place = self.place(txn, accesses)?;
+        let place = self.place(reader, accesses)?;
         let mut missed = (0..successors.len()).filter(|&commit| contains(place.before, commit));
         let is_mix = missed.any(|commit| (successors[commit] | 1 << commit) & place.after != 0);
         match [is_mix, place.is_stale].iter().position(|is_wrong| *is_wrong) {
-            Some(kind) => Err((kinds[kind], format!("{txn:?} {accesses:?}"))),
+            Some(kind) => Err((kinds[kind], format!("{reader:?} {accesses:?}"))),
             None => Ok(()),
         }
     }
@@ -204,8 +216,9 @@ impl Judge<'_> {
     /// A value that the owner's own transaction wrote must come from one of this owner's calls. It
     /// brings along all that its writer had seen.
     fn check_owner(&self, view: &View, successors: &[Set]) -> Verdict {
+        let reader = Reader { txn: view.txn, made: Some(&view.made) };
         let mut accesses = view.accesses.clone();
-        for seen in view.accesses.iter().filter_map(|access| self.own_write(view.txn, access)) {
+        for seen in view.accesses.iter().filter_map(|access| self.own_write(reader, access)) {
             let write = seen.last().expect("the last access is the write");
             let is_hidden = view.shown.contains(&write.origin) && !view.accesses.contains(write);
             if !view.made.contains(&write.origin) || is_hidden {
@@ -214,7 +227,7 @@ impl Judge<'_> {
             accesses.extend(seen);
         }
         self.check_view(
-            view.txn,
+            reader,
             &accesses,
             successors,
             [Violation::OwnerSawMix, Violation::OwnerSawStaleValue],
@@ -230,7 +243,12 @@ impl Judge<'_> {
                 .any(|host| self.history.was_zombie[host])
             {
                 let kinds = [Violation::HandlerSawMix, Violation::HandlerSawStaleValue];
-                self.check_view(view.call.txn, &view.accesses, successors, kinds)?;
+                self.check_view(
+                    Reader { txn: view.call.txn, made: None },
+                    &view.accesses,
+                    successors,
+                    kinds,
+                )?;
             }
         }
         Ok(())

@@ -3,9 +3,11 @@
 use std::{collections::BTreeSet, rc::Rc};
 
 use super::{
+    env::Env,
     history::Value,
     log::{Log, Position, Record},
-    message::{Ballot, BallotId, Ballots, HostId, KEYS_PER_HOST, TxnId},
+    message::{Ballot, BallotId, Ballots, HostId, KEYS_PER_HOST, Message, Term, TxnId, Vote},
+    replica::Incarnations,
     rules::{Rule, Rules},
 };
 
@@ -20,7 +22,8 @@ pub struct Ledger {
     decided: BTreeSet<TxnId>,
     /// The ballots that those decisions named, until their voters have forced their ends.
     custody: Ballots,
-    pub has_gap: bool,
+    witnesses: Option<(Term, Incarnations)>,
+    pub last_vote: Position,
     /// Up to here the log holds every ballot that any decision can name.
     mark: Position,
     /// The ballots beyond the mark that have committed here.
@@ -35,7 +38,8 @@ impl Ledger {
             in_doubt: Vec::new(),
             decided: BTreeSet::new(),
             custody: Vec::new(),
-            has_gap: false,
+            witnesses: None,
+            last_vote: Position::default(),
             mark: Position::default(),
             committed: Vec::new(),
         };
@@ -52,14 +56,22 @@ impl Ledger {
 
     fn apply(&mut self, entry: &Log, rules: Rules) {
         match &entry.record {
-            Record::Open { has_gap } => {
-                self.has_gap = *has_gap || self.has_gap && rules.has(Rule::GapLastsUntilMended);
+            Record::Witnesses { term, incarnations } => {
+                if *term == entry.position.term || !rules.has(Rule::WitnessesCountInTheirTerm) {
+                    self.witnesses =
+                        incarnations.map(|incarnations| (entry.position.term, incarnations));
+                }
             }
-            Record::Mended { term } => {
-                self.has_gap &=
-                    *term != entry.position.term && rules.has(Rule::MendedCountsInItsTerm);
+            Record::Return { reply: Some(reply), mark, .. } if reply.ballot.vote != Vote::None => {
+                self.in_doubt.push(reply.ballot.clone());
+                self.last_vote = self.last_vote.max(reply.ballot.id.position);
+                if rules.has(Rule::Mark) {
+                    self.mark = self.mark.max(*mark);
+                }
+                self.committed.retain(|id| {
+                    id.position > *mark && rules.has(Rule::CommitsBeyondMarkAreListed)
+                });
             }
-            Record::Return { reply: Some(reply), .. } => self.in_doubt.push(reply.ballot.clone()),
             Record::BranchEnd { txn, committed } => self.end_branch(*txn, committed.as_deref()),
             Record::Decision { txn, named, .. } => {
                 if txn.term == entry.position.term || !rules.has(Rule::DecisionCountsInItsTerm) {
@@ -68,18 +80,14 @@ impl Ledger {
                 }
             }
             Record::Released(ids) => self.custody.retain(|ballot| !ids.contains(&ballot.id)),
-            Record::Return { reply: None, .. }
-            | Record::Called { .. }
+            Record::Open
+            | Record::Closing
+            | Record::Probe(_)
             | Record::News
+            | Record::Root(_)
+            | Record::Return { .. }
             | Record::Calm => {}
         }
-        if rules.has(Rule::Mark) && !(self.has_gap && rules.has(Rule::MarkRestsInGap)) {
-            let mark = if rules.has(Rule::MarkIsForced) { entry.forced } else { entry.position };
-            self.mark = self.mark.max(mark);
-        }
-        let mark = if rules.has(Rule::Mark) { self.mark } else { entry.forced };
-        self.committed
-            .retain(|id| id.position > mark && rules.has(Rule::CommitsBeyondMarkAreListed));
     }
 
     fn end_branch(&mut self, txn: TxnId, committed: Option<&Ballot>) {
@@ -90,11 +98,25 @@ impl Ledger {
         }
     }
 
-    /// The ballots that commit, if the transaction has ended. A new term aborts the rest of the old one.
-    pub fn outcome(&self, txn: TxnId) -> Option<Vec<BallotId>> {
+    /// The witnesses of an earlier term, whose proofs the log may lack.
+    pub fn gap(&self) -> Option<(Term, Incarnations)> {
+        self.witnesses.filter(|(term, _)| *term < self.log.position.term)
+    }
+
+    /// Sends the outcome with the ledger's news, if there is one. A new term aborts the rest of the old one.
+    pub fn answer_query(&self, txn: TxnId, asker: HostId, env: &mut Env) -> bool {
         let has_ended = self.decided.contains(&txn) || txn.term < self.log.position.term;
-        let named = self.custody.iter().filter(|ballot| ballot.txn == txn);
-        has_ended.then(|| named.map(|ballot| ballot.id).collect())
+        let named = self
+            .custody
+            .iter()
+            .filter(|ballot| ballot.txn == txn)
+            .map(|ballot| ballot.id)
+            .collect();
+        let outcome = Message::Outcome { txn, named, was_asked: true };
+        if has_ended && !env.is_cut(txn.birth.into(), asker, &outcome) {
+            env.post(asker, Some(self.log.news), outcome);
+        }
+        has_ended
     }
 
     pub fn is_decided(&self, txn: TxnId) -> bool {

@@ -9,8 +9,9 @@ use std::{
 
 use super::{
     history::Access,
-    message::{Ballot, BallotId, Ballots, Digest, HostId, Reply, Term, TxnId},
+    message::{Ballot, BallotId, Ballots, Digest, HostId, Incarnation, Reply, Term, TxnId},
     news::News,
+    replica::Incarnations,
 };
 
 #[derive(Clone, Copy, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -27,16 +28,22 @@ impl Debug for Position {
 
 #[derive(Clone, Debug, Hash)]
 pub enum Record {
-    /// The first entry of a term. After a gap the log may lack entries that were proved.
-    Open { has_gap: bool },
-    /// The fence of this term is complete, and the log lacks no committed redo.
-    Mended { term: Term },
+    /// The first entry of a term.
+    Open,
+    /// Entries of this term may be proved from the memory of these replicas. With none, nothing that
+    /// was ever proved is missing from the log.
+    Witnesses { term: Term, incarnations: Option<Incarnations> },
+    /// The ward has stopped using proofs from memory.
+    Closing,
+    /// The ward has masked the guardian that has this new incarnation.
+    Probe(Incarnation),
     /// Holds only the news that every entry holds.
     News,
-    /// A root has made this call.
-    Called(Digest),
-    /// A call has ended. Without a reply it was refused or stopped.
-    Return { call: Digest, caller: HostId, reply: Option<Reply> },
+    /// A root has made this call, or got this reply.
+    Root(Digest),
+    /// A call has ended. Without a reply it was refused or stopped. `mark` is the position of the last
+    /// vote that the ward knew to be forced.
+    Return { call: Digest, caller: HostId, reply: Option<Reply>, mark: Position },
     /// A branch has committed up to this ballot, or else has been undone.
     BranchEnd { txn: TxnId, committed: Option<Rc<Ballot>> },
     /// A root's decision: the ballots that commit, with their redo. Aborts and readers name none.
@@ -54,9 +61,9 @@ pub struct Entry {
     pub checksum: Digest,
     /// Like `checksum`, but only of the records that wards wrote, in whichever terms they landed.
     pub records_checksum: Digest,
-    /// How far the writer knew the log to be forced.
-    pub forced: Position,
-    pub news: Rc<News>,
+    /// Replicas say that they have it in memory, to the host that waits for it.
+    pub has_listener: bool,
+    pub news: News,
     pub record: Record,
 }
 
@@ -71,9 +78,9 @@ impl Log {
             position: Position::default(),
             checksum: Digest::of(host),
             records_checksum: Digest::default(),
-            forced: Position::default(),
-            news: Rc::default(),
-            record: Record::Open { has_gap: false },
+            has_listener: false,
+            news: News::default(),
+            record: Record::Open,
         }))
     }
 
@@ -81,17 +88,17 @@ impl Log {
         Position { term, index: self.position.index + 1 }
     }
 
-    pub fn append(&self, term: Term, forced: Position, news: Rc<News>, record: Record) -> Self {
+    pub fn append(&self, term: Term, news: News, record: Record, has_listener: bool) -> Self {
         let content = Digest::of(&record);
         Self(Rc::new(Entry {
             previous: Some(self.clone()),
             position: self.next_position(term),
-            checksum: Digest::of((self.checksum, term, forced, &news, content)),
+            checksum: Digest::of((self.checksum, term, has_listener, news, content)),
             records_checksum: match record {
-                Record::Open { .. } => self.records_checksum,
+                Record::Open => self.records_checksum,
                 _ => Digest::of((self.records_checksum, content)),
             },
-            forced,
+            has_listener,
             news,
             record,
         }))

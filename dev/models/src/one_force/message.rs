@@ -9,9 +9,10 @@ use std::{
 use siphasher::sip::SipHasher13;
 
 use super::{
+    accounts::{Accounts, CallerId},
     history::Access,
     log::{Log, Position},
-    news::{Laps, News, Terms},
+    news::{News, Terms},
 };
 
 pub const HOSTS_MAX: usize = 4;
@@ -21,6 +22,8 @@ pub type HostId = usize;
 pub type Term = u16;
 /// A member of a host's group. Member 0 is the host's own replica, and the others are its guardians.
 pub type Member = usize;
+/// One run of a replica's daemon. No two runs have the same.
+pub type Incarnation = u32;
 
 /// A hash that is taken never to collide.
 #[derive(Clone, Copy, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -60,11 +63,11 @@ pub struct Call {
     pub id: Digest,
     pub txn: TxnId,
     pub caller: HostId,
+    pub made_by: CallerId,
     pub callee: HostId,
     /// The caller's term, and a count of its calls.
     pub stamp: (Term, u32),
     pub terms: Terms,
-    pub laps: Laps,
     pub request: Request,
 }
 
@@ -85,7 +88,7 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct BallotId {
     pub position: Position,
-    /// Covers the ballot and the log before it, so it tells two histories of one host apart.
+    /// Covers the ballot's content, so it tells two histories of one host apart.
     pub checksum: Digest,
 }
 
@@ -98,23 +101,35 @@ pub struct Lock {
 /// All that a branch has done so far.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Work {
-    pub taken: Vec<Digest>,
-    pub made: Vec<Digest>,
     pub locks: Vec<Lock>,
     pub redo: Vec<Access>,
 }
 
-/// A branch's vote for its work up to one return.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+pub enum Vote {
+    /// The branch must be asked with a `Prepare`.
+    None,
+    /// A store's vote. Its redo travels with it, and ends up in the decision.
+    WithRedo,
+    /// The answer to a `Prepare`. Its redo is only in the voter's own log.
+    Prepared,
+}
+
+/// The state of a branch at one return.
 #[derive(Debug, Hash)]
 pub struct Ballot {
     pub id: BallotId,
     pub txn: TxnId,
     pub host: HostId,
+    pub vote: Vote,
     pub work: Work,
-    /// The redo is too large to travel, or lies in a database. A decision holds only the ballot's id.
-    pub is_heavy: bool,
-    /// No decision may name it, until a `Prepare` has closed the branch and brought a later ballot.
-    pub needs_prepare: bool,
+    pub accounts: Accounts,
+}
+
+impl Ballot {
+    pub fn carries_redo(&self) -> bool {
+        self.vote == Vote::WithRedo
+    }
 }
 
 pub type Ballots = Vec<Rc<Ballot>>;
@@ -135,27 +150,49 @@ impl Reply {
 }
 
 #[derive(Clone, Debug)]
+pub enum ToGuardian {
+    /// The entries after index `after` are new.
+    Append { log: Log, after: u32, wants_sync: bool },
+    /// Asks for evidence that nothing of that term is lost.
+    Inquiry { witnessed_term: Term },
+    /// Sent only without [`super::rules::Rule::MaskEndsWithEntry`].
+    Poll { probe: Log },
+}
+
+#[derive(Clone, Debug)]
 pub enum Message {
-    /// To a guardian: the log, of which the entries after index `after` are new.
-    Append {
+    ToGuardian {
         member: Member,
+        incarnation: Incarnation,
         term: Term,
-        log: Log,
-        after: u32,
-        wants_sync: bool,
+        request: ToGuardian,
     },
-    /// From a guardian: this log is on its disk.
+    /// From a replica: this log is on its disk.
     Synced {
         member: Member,
+        incarnation: Incarnation,
         term: Term,
         log: Log,
     },
-    /// From a guardian: it takes no appends of this term.
+    /// From a replica: it takes no appends of this term.
     Rejected {
         term: Term,
     },
-    /// From any replica, straight to the host that waits for the entry: it is in that replica's memory.
-    Stored {
+    Restarted {
+        member: Member,
+        incarnation: Incarnation,
+    },
+    Evidence {
+        member: Member,
+        incarnation: Incarnation,
+        term: Term,
+    },
+    Polled {
+        member: Member,
+        probe: Log,
+    },
+    /// From a replica, straight to the host that waits for the entry: it is in that replica's memory.
+    Seen {
         member: Member,
         entry: Log,
     },
@@ -164,7 +201,10 @@ pub enum Message {
         entry: Log,
     },
 
-    Call(Rc<Call>),
+    Call {
+        call: Rc<Call>,
+        run: Incarnation,
+    },
     Cancel(Rc<Call>),
     /// Sent only without [`super::rules::Rule::RefusalIsProved`].
     Refused(Digest),
@@ -173,10 +213,11 @@ pub enum Message {
         txn: TxnId,
         from: HostId,
     },
-    /// The ballots that commit. All other work of the transaction is undone.
+    /// The votes that commit. All other work of the transaction is undone.
     Outcome {
         txn: TxnId,
         named: Vec<BallotId>,
+        was_asked: bool,
     },
     /// The ends of all the voter's ballots up to `through` are forced, except for those in doubt.
     Settled {
@@ -200,6 +241,6 @@ pub enum Message {
 #[derive(Clone, Debug)]
 pub struct Packet {
     pub to: HostId,
-    pub news: Option<Rc<News>>,
+    pub news: Option<News>,
     pub message: Message,
 }

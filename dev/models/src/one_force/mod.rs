@@ -8,27 +8,30 @@
 //! 3. The caller uses the return once it is *proved*: three of the callee's four replicas say that
 //!    they have it in memory.
 //! 4. The birth host forces one decision, which names the ballots that commit and holds their redo.
-//! 5. A group that may have lost proved entries has a *gap*. Its ward *fences*: it collects its
-//!    committed redo from every group before it serves again.
+//! 5. A new term may lack entries that were only in memory. Unless three replicas show that it does not,
+//!    the ward collects its committed redo from the birth groups before it serves again.
 //!
 //! | modules | what they hold |
 //! | --- | --- |
 //! | [`rules`] | every rule in a sentence |
-//! | [`root`], [`participant`], [`handler`], [`caller`], [`news`], [`proofs`], [`fence`], [`host`] | transactions |
-//! | [`log`], [`ledger`], [`writer`], [`replica`], [`group`] | the replicated log |
+//! | [`root`], [`participant`], [`handler`], [`caller`], [`accounts`], [`news`], [`host`] | transactions |
+//! | [`proofs`], [`witnesses`], [`gap`] | proofs from memory, and what follows when memory is lost |
+//! | [`log`], [`ledger`], [`writer`], [`replica`], [`election`], [`group`] | the replicated log |
 //! | [`world`], [`mod@env`], [`scenario`], [`aims`], [`workload`], [`faults`] | one seed's run |
 //! | [`history`], [`judge`] | the promises |
 //!
 //! An election is one step, guardians are machines of their own, and news travels whole. There are no
-//! bad disks, changes of members, volatile servers, tokens or deadlines. [`search`] says how to run
+//! bad disks, changes of members, calls during a `Prepare`, tokens or deadlines. [`search`] says how to run
 //! more seeds, and how to print the story of one.
 
+mod accounts;
 mod aims;
 mod caller;
 mod counterexamples;
+mod election;
 mod env;
 mod faults;
-mod fence;
+mod gap;
 mod group;
 mod handler;
 mod history;
@@ -45,6 +48,7 @@ mod root;
 mod rules;
 mod scenario;
 mod search;
+mod witnesses;
 mod workload;
 mod world;
 mod writer;

@@ -1,13 +1,9 @@
-//! One copy of a host's log, in memory and on disk, and the election that picks among four of them.
-
-use std::rc::Rc;
+//! One copy of a host's log, in memory and on disk.
 
 use super::{
-    env::{Env, narrate},
-    history::Event,
-    log::{Log, Position, Record},
-    message::{HostId, Member, Message, Term},
-    news::News,
+    env::Env,
+    log::{Log, Record},
+    message::{HostId, Incarnation, Member, Message, Term, ToGuardian},
     rules::Rule,
 };
 
@@ -15,17 +11,20 @@ pub const MEMBERS: usize = 4;
 /// Any two quorums share two members, so at least one that was not rolled back.
 pub const QUORUM: usize = 3;
 
+pub type Incarnations = [Incarnation; MEMBERS];
+
 #[derive(Clone)]
 pub struct Replica {
-    group: HostId,
-    member: Member,
-    term: Term,
+    pub group: HostId,
+    pub member: Member,
+    pub incarnation: Incarnation,
+    pub term: Term,
+    pub memory: Log,
     term_on_disk: Term,
-    memory: Log,
     disk: Log,
     wants_sync: bool,
-    /// It is *blank*: it may have forgotten what it acknowledged in this term, or before.
-    blank_through: Option<Term>,
+    /// The latest term in which it has acknowledged an entry that a later term has truncated.
+    truncated_term: Term,
 }
 
 impl Replica {
@@ -34,52 +33,97 @@ impl Replica {
         Self {
             group,
             member,
+            incarnation: 0,
             term: 0,
-            term_on_disk: 0,
             memory: log.clone(),
+            term_on_disk: 0,
             disk: log,
             wants_sync: false,
-            blank_through: None,
+            truncated_term: 0,
         }
     }
 
-    pub fn is_blank(&self) -> bool {
-        self.blank_through.is_some()
+    pub fn restart(&mut self, env: &mut Env) {
+        (self.incarnation, self.truncated_term) = (env.new_incarnation(), 0);
     }
 
-    pub fn lose_memory(&mut self, env: &Env) {
+    pub fn lose_memory(&mut self, env: &mut Env) {
         (self.term, self.memory) = (self.term_on_disk, self.disk.clone());
-        if self.member != 0 || env.has(Rule::WardCanBeBlank) {
-            self.blank_through = self.blank_through.or(Some(self.term));
+        self.restart(env);
+    }
+
+    /// A request is for one incarnation. Any other only says who it is.
+    pub fn receive(
+        &mut self,
+        incarnation: Incarnation,
+        term: Term,
+        request: &ToGuardian,
+        env: &mut Env,
+    ) {
+        let member = self.member;
+        if incarnation != self.incarnation {
+            env.post(
+                self.group,
+                None,
+                Message::Restarted { member, incarnation: self.incarnation },
+            );
+            if env.has(Rule::AppendNamesIncarnation) {
+                return;
+            }
+        }
+        match request {
+            ToGuardian::Append { log, after, wants_sync } => {
+                self.append(term, log, *after, *wants_sync, env)
+            }
+            ToGuardian::Poll { probe } if term >= self.term && probe.starts_with(&self.memory) => {
+                env.post(self.group, None, Message::Polled { member, probe: probe.clone() });
+            }
+            ToGuardian::Poll { .. } => env.post(self.group, None, Message::Rejected { term }),
+            ToGuardian::Inquiry { witnessed_term } => {
+                let has_followed =
+                    self.memory.position.term == term || !env.has(Rule::EvidenceIsOfNewTerm);
+                let has_kept = self.truncated_term < *witnessed_term
+                    || !env.has(Rule::TruncationVoidsEvidence);
+                if has_followed && has_kept {
+                    env.post(
+                        self.group,
+                        None,
+                        Message::Evidence { member, incarnation: self.incarnation, term },
+                    );
+                }
+            }
         }
     }
 
     /// Takes a log into memory, and tells the hosts that wait for its new entries.
     pub fn append(&mut self, term: Term, log: &Log, after: u32, wants_sync: bool, env: &mut Env) {
-        let has_forgotten = self.blank_through >= Some(term) && env.has(Rule::BlankRejectsItsTerm);
-        if term < self.term
-            || has_forgotten
-            || log.is_fork_of(&self.memory) && env.has(Rule::Checksum)
-        {
+        if term < self.term || log.is_fork_of(&self.memory) && env.has(Rule::Checksum) {
             return env.post(self.group, None, Message::Rejected { term });
         }
-        // A ward appends only once its term's first entry is forced, so that makes a replica whole.
-        (self.term, self.blank_through) = (term, None);
-        if env.has(Rule::TermIsSyncedFirst) {
-            self.term_on_disk = term;
-        }
+        self.term = term;
         if !self.memory.starts_with(log) {
-            self.memory = log.clone();
+            self.replace_memory(log);
         }
         self.wants_sync |= wants_sync;
-        for entry in log.after(after) {
-            let waiter = match &entry.record {
+        for entry in log
+            .after(after)
+            .into_iter()
+            .filter(|entry| entry.has_listener && entry.position.term == term)
+        {
+            let listener = match &entry.record {
                 Record::Return { caller, .. } => *caller,
-                Record::Called { .. } | Record::Decision { .. } => self.group,
-                _ => continue,
+                _ => self.group,
             };
-            env.post(waiter, None, Message::Stored { member: self.member, entry: entry.clone() });
+            env.post(listener, None, Message::Seen { member: self.member, entry: entry.clone() });
         }
+    }
+
+    fn replace_memory(&mut self, log: &Log) {
+        let kept = self.memory.common_prefix(log).position.index;
+        let truncated = self.memory.after(kept).into_iter().filter(|entry| entry.has_listener);
+        self.truncated_term =
+            truncated.map(|entry| entry.position.term).fold(self.truncated_term, Term::max);
+        self.memory = log.clone();
     }
 
     /// A disk syncs soon if it was asked to, and otherwise late or never.
@@ -89,98 +133,23 @@ impl Replica {
         if (self.wants_sync || self.disk != self.memory) && env.dice.one_in(odds) {
             (self.term_on_disk, self.disk, self.wants_sync) =
                 (self.term, self.memory.clone(), false);
-            let synced =
-                Message::Synced { member: self.member, term: self.term, log: self.disk.clone() };
-            env.post(self.group, None, synced);
+            let (member, incarnation, term) = (self.member, self.incarnation, self.term);
+            env.post(
+                self.group,
+                None,
+                Message::Synced { member, incarnation, term, log: self.disk.clone() },
+            );
         }
     }
 
-    /// Stores the first entry of a term, which is forced.
-    pub fn open(&mut self, opening: &Log) {
-        self.store(opening);
-        self.blank_through = None;
-    }
-
-    fn store(&mut self, opening: &Log) {
-        self.vote(opening.position.term);
-        (self.memory, self.disk) = (opening.clone(), opening.clone());
-    }
-
-    fn vote(&mut self, term: Term) {
+    pub fn vote(&mut self, term: Term) {
         (self.term, self.term_on_disk) = (term, term);
     }
-}
 
-/// An election, as one step. `replicas` lacks the ward's if its machine is lost.
-pub struct Election<'a> {
-    voters: Vec<&'a mut Replica>,
-    opening: Log,
-}
-
-impl<'a> Election<'a> {
-    /// Picks three voters and the log that the new term continues. Its first entry also holds `news`.
-    pub fn new(mut replicas: Vec<&'a mut Replica>, news: &News, env: &mut Env) -> Self {
-        let mut absent = None;
-        if replicas.len() == MEMBERS {
-            let blank = replicas.iter().position(|replica| replica.is_blank());
-            let index =
-                blank.filter(|_| env.scenario.elections_wait).unwrap_or(env.dice.below(MEMBERS));
-            absent = Some(replicas.remove(index));
-        }
-        let mut voters = replicas;
-        let logs = || voters.iter().map(|voter| &voter.memory);
-        let mut best = logs().max_by_key(|log| log.position).expect("there are voters").clone();
-        if logs().any(|log| log.is_fork_of(&best)) {
-            // The ward was rolled back. Whatever was proved or forced is on two of its guardians.
-            voters.extend(absent);
-            voters.retain(|voter| voter.member != 0);
-            let shared = |(a, b): (usize, usize)| voters[a].memory.common_prefix(&voters[b].memory);
-            let longest =
-                [(0, 1), (0, 2), (1, 2)].map(shared).into_iter().max_by_key(|log| log.position);
-            best = longest.expect("there are pairs").clone();
-        }
-
-        let group = voters[0].group;
-        let term = 1 + voters.iter().map(|voter| voter.term).max().expect("there are voters");
-        let whole = voters.iter().filter(|voter| !voter.is_blank()).count();
-        // One voter may have missed an entry, and one may have been rolled back. The third has it.
-        let has_gap = whole < if env.has(Rule::ThreeWholeVoters) { 3 } else { 2 };
-        let mut all_news = News::clone(&best.news);
-        all_news.merge(news, env.scenario.dead_max);
-        if env.has(Rule::NewTermIsNews) {
-            all_news.set_term(group, term);
-        }
-        let opening =
-            best.append(term, Position::default(), Rc::new(all_news), Record::Open { has_gap });
-        let members = voters.iter().map(|voter| voter.member);
-        narrate!(
-            env,
-            "group {group}: {:?} elect {best:?}, gap: {has_gap}",
-            members.collect::<Vec<_>>()
-        );
-        if has_gap {
-            env.history.count(Event::Gap);
-        }
-        Self { voters, opening }
-    }
-
-    /// All voters store the term's first entry, which is then forced.
-    pub fn complete(self) -> Log {
-        self.voters.into_iter().for_each(|voter| voter.open(&self.opening));
-        self.opening
-    }
-
-    /// All have voted, but at most two store the term's first entry.
-    pub fn fail(self, env: &mut Env) {
-        narrate!(env, "that election fails");
-        let storing = [env.dice.below(MEMBERS), env.dice.below(MEMBERS)];
-        for voter in self.voters {
-            voter.vote(self.opening.position.term);
-            match storing.contains(&voter.member) {
-                true if env.has(Rule::WholeOnlyOnceForced) => voter.store(&self.opening),
-                true => voter.open(&self.opening),
-                false => {}
-            }
-        }
+    /// Stores the first entry of a term on its disk.
+    pub fn open(&mut self, opening: &Log) {
+        self.vote(opening.position.term);
+        self.replace_memory(opening);
+        self.disk = opening.clone();
     }
 }

@@ -1,14 +1,15 @@
 //! A transaction at its birth host: what its owner may be shown, and how it is decided.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use super::{
-    caller::{self, Caller, Parent},
+    accounts::{Books, ROOT},
+    caller::Caller,
     env::{Env, narrate},
     history::{Told, View},
     log::{Log, Record},
-    message::{BallotId, Ballots, Call, Digest, Message, Reply, Request, TxnId},
-    news::{Laps, Terms},
+    message::{BallotId, Ballots, Call, Digest, Message, Reply, Request, TxnId, Vote},
+    news::{News, Terms},
     proofs::Proofs,
     rules::Rule,
     workload::{Owner, Wish},
@@ -19,36 +20,23 @@ use super::{
 pub struct Root {
     pub txn: TxnId,
     owner: Owner,
+    phase: Phase,
     /// Its own term, and the term of every ballot that has reached it.
     terms: Terms,
+    books: Books,
     calls: Vec<RootCall>,
+    /// Its latest entry. A proof of that shows that no other history has ended the transaction before it.
+    record: Option<Log>,
     /// The latest ballot of each host.
     ballots: Ballots,
     view: View,
-    /// The owner has asked to commit.
-    is_committing: bool,
-    decision: Option<Decision>,
 }
 
 #[derive(Clone)]
-struct RootCall {
-    call: Rc<Call>,
-    record: Option<Log>,
-    state: CallState,
-}
-
-#[derive(Clone)]
-enum CallState {
-    Outstanding,
-    Returned(Reply),
-    Done,
-}
-
-#[derive(Clone)]
-struct Decision {
-    told: Told,
-    named: Vec<BallotId>,
-    wait: Wait,
+enum Phase {
+    Active,
+    Preparing,
+    Decided { told: Told, named: Vec<BallotId>, wait: Wait },
 }
 
 /// What must happen to a decision before anybody hears of it.
@@ -59,20 +47,32 @@ enum Wait {
     Nothing,
 }
 
+#[derive(Clone)]
+struct RootCall {
+    call: Rc<Call>,
+    state: CallState,
+}
+
+#[derive(Clone)]
+enum CallState {
+    /// With the news at the time of the call.
+    Outstanding(News),
+    Returned(Reply),
+    Done,
+}
+
 impl Root {
     pub fn new(txn: TxnId) -> Self {
-        let mut terms = Terms::default();
-        terms.add(txn.birth.into(), txn.term);
-        let view = View { txn, ..View::default() };
         Self {
             txn,
             owner: Owner::new(txn),
-            terms,
+            phase: Phase::Active,
+            terms: Terms::of(txn),
+            books: Books::default(),
             calls: Vec::new(),
+            record: None,
             ballots: Vec::new(),
-            view,
-            is_committing: false,
-            decision: None,
+            view: View { txn, ..View::default() },
         }
     }
 
@@ -81,21 +81,30 @@ impl Root {
         &mut self,
         id: Digest,
         reply: Option<&Reply>,
+        caller: &mut Caller,
         writer: &mut Writer,
         env: &mut Env,
     ) {
-        let Some(call) =
-            self.calls.iter_mut().find(|call| call.call.id == id && call.is_outstanding())
-        else {
-            return;
-        };
+        let Some(call) = self.calls.iter_mut().find(|call| call.call.id == id) else { return };
+        let CallState::Outstanding(news) = call.state else { return };
         call.state = CallState::Done;
-        if self.decision.is_some() {
+        if matches!(self.phase, Phase::Decided { .. }) {
             return;
         }
-        let Some(reply) = reply else { return self.abort(writer, env) };
+        let Some(reply) = reply else { return self.abort(caller, writer, env) };
         call.state = CallState::Returned(reply.clone());
-        for ballot in reply.ballots() {
+        // The news may be of a restart, after which the callee can run a call a second time.
+        if news != writer.news && env.has(Rule::ReplyAfterNewsIsRecorded) {
+            self.record = Some(writer.write_for_proof(Record::Root(reply.ballot.id.checksum), env));
+        }
+        if !self.take_ballots(reply, env) && self.checks_accounts(env) {
+            self.abort(caller, writer, env);
+        }
+    }
+
+    /// Says whether the hosts have taken from the root only calls that it made.
+    fn take_ballots(&mut self, reply: &Reply, env: &Env) -> bool {
+        reply.ballots().all(|ballot| {
             let is_direct = ballot.host == reply.ballot.host;
             if env.has(if is_direct {
                 Rule::RootDependsOnTerms
@@ -109,7 +118,8 @@ impl Root {
                 Some(_) => {}
                 None => self.ballots.push(ballot.clone()),
             }
-        }
+            self.books.confirm(ROOT, ballot.host, &ballot.accounts)
+        })
     }
 
     /// Takes one step, and says whether the root is still needed.
@@ -120,80 +130,84 @@ impl Root {
         writer: &mut Writer,
         env: &mut Env,
     ) -> bool {
-        if self.decision.is_some() {
-            return !self.try_to_finish(proofs, writer, env);
-        }
-        if writer.news.closes(&self.terms) || self.owner.aborts(env) {
-            self.abort(writer, env);
-        } else if self.calls.iter().any(|call| matches!(call.state, CallState::Returned(_))) {
-            self.try_to_show(proofs, writer, env);
-        } else if self.is_committing {
-            if !self.has_outstanding_calls() {
-                self.commit(writer, env);
+        let has_reply = self.calls.iter().any(|call| matches!(call.state, CallState::Returned(_)));
+        let is_waiting = self.outstanding().next().is_some();
+        match self.phase {
+            Phase::Decided { .. } => return !self.try_to_finish(proofs, writer, env),
+            _ if writer.news.dooms(self.txn, &self.terms) || self.owner.aborts(env) => {
+                self.abort(caller, writer, env)
             }
-        } else {
-            match self.owner.wish(self.has_outstanding_calls(), env) {
+            Phase::Active if has_reply && self.balances(env) => {
+                self.try_to_show(proofs, writer, env)
+            }
+            Phase::Active if has_reply && !is_waiting => self.abort(caller, writer, env),
+            Phase::Active if has_reply => {}
+            Phase::Active => match self.owner.wish(is_waiting, env) {
                 Wish::Wait => {}
                 Wish::Call => self.call(caller, writer, env),
                 Wish::Commit => self.prepare(caller, writer, env),
-            }
+            },
+            Phase::Preparing if is_waiting => {}
+            Phase::Preparing if self.balances(env) => self.commit(writer, env),
+            Phase::Preparing => self.abort(caller, writer, env),
         }
         true
     }
 
-    fn has_outstanding_calls(&self) -> bool {
-        self.calls.iter().any(RootCall::is_outstanding)
+    fn outstanding(&self) -> impl Iterator<Item = &Rc<Call>> {
+        self.calls
+            .iter()
+            .filter(|call| matches!(call.state, CallState::Outstanding(_)))
+            .map(|call| &call.call)
+    }
+
+    fn balances(&self, env: &Env) -> bool {
+        self.books.balance(&self.ballots) || !self.checks_accounts(env)
+    }
+
+    fn checks_accounts(&self, env: &Env) -> bool {
+        env.has(if matches!(self.phase, Phase::Preparing) {
+            Rule::PrepareIsAccountedFor
+        } else {
+            Rule::Accounting
+        })
     }
 
     fn call(&mut self, caller: &mut Caller, writer: &mut Writer, env: &mut Env) {
-        let terms =
-            if env.has(Rule::CallCarriesTerms) { self.terms } else { Self::new(self.txn).terms };
-        let parent = Parent { txn: self.txn, terms, laps: Laps::default() };
-        let call = caller.call(parent, self.owner.request(&self.view.accesses, env), writer, env);
-        // A local call needs no record: its return lands in this same log.
-        let is_recorded = env.has(Rule::CallsAreRecorded)
-            && call.callee != writer.host
-            && (!self.calls.is_empty() || env.has(Rule::FirstCallIsRecorded));
-        let record = is_recorded.then(|| writer.write(Record::Called(call.id), env));
-        self.view.made.push(call.id);
-        self.calls.push(RootCall { call, record, state: CallState::Outstanding });
-    }
-
-    /// Most transactions need no `Prepare`. It needs no record, since the owner is shown nothing.
-    fn prepare(&mut self, caller: &mut Caller, writer: &mut Writer, env: &mut Env) {
-        self.is_committing = true;
-        for ballot in &self.ballots {
-            if ballot.needs_prepare && env.has(Rule::ServerWithoutUndoIsPrepared) {
-                let parent = Parent { txn: self.txn, terms: self.terms, laps: Laps::default() };
-                let call = caller.call(parent, Request::prepare(ballot.host), writer, env);
-                self.calls.push(RootCall { call, record: None, state: CallState::Outstanding });
+        let is_first = self.calls.is_empty();
+        for _ in 0..self.owner.calls_at_once(env) {
+            let request = self.owner.request(&self.view.accesses, env);
+            let id = self.send(request, caller, writer, env);
+            self.view.made.push(id);
+            if env.has(Rule::CallsAreRecorded)
+                && (!is_first || env.has(Rule::FirstCallsAreRecorded))
+            {
+                self.record = Some(writer.write_for_proof(Record::Root(id), env));
             }
         }
     }
 
-    /// Shows a reply once every call that the ballots have taken is *accounted for*: a proved entry of
-    /// its caller names it. Any other call may come from a history that a rollback has erased.
-    fn try_to_show(&mut self, proofs: &Proofs, writer: &mut Writer, env: &mut Env) {
-        let is_recorded = |call: &RootCall| {
-            (call.record.as_ref()).is_none_or(|record| {
-                proofs.has(record, env) || writer.forced.log.starts_with(record)
-            })
-        };
-        let is_accounted_for =
-            |id: &Digest| match self.calls.iter().find(|call| call.call.id == *id) {
-                Some(call) => is_recorded(call),
-                None => {
-                    !env.has(Rule::Accounting)
-                        || self.ballots.iter().any(|ballot| ballot.work.made.contains(id))
-                }
-            };
-        let must_account = !self.is_committing || env.has(Rule::PrepareIsAccountedFor);
-        if must_account
-            && !self.ballots.iter().flat_map(|ballot| &ballot.work.taken).all(is_accounted_for)
+    fn send(
+        &mut self,
+        request: Request,
+        caller: &mut Caller,
+        writer: &Writer,
+        env: &mut Env,
+    ) -> Digest {
+        let terms = if env.has(Rule::CallCarriesTerms) { self.terms } else { Terms::of(self.txn) };
+        let call = caller.call(self.txn, ROOT, terms, request, writer, env);
+        let id = call.id;
+        self.books.note_made(call.callee, id);
+        self.calls.push(RootCall { call, state: CallState::Outstanding(writer.news) });
+        id
+    }
+
+    fn try_to_show(&mut self, proofs: &Proofs, writer: &Writer, env: &mut Env) {
+        if self
+            .record
+            .as_ref()
+            .is_some_and(|record| !proofs.has(record, env) && !writer.is_forced(record))
         {
-            if !self.has_outstanding_calls() && self.calls.iter().all(is_recorded) {
-                self.abort(writer, env);
-            }
             return;
         }
         for call in &mut self.calls {
@@ -214,86 +228,82 @@ impl Root {
         }
     }
 
-    /// Names the latest ballot of each host that has changed something.
-    fn commit(&mut self, writer: &mut Writer, env: &mut Env) {
-        let named: Ballots =
-            self.ballots.iter().filter(|ballot| !ballot.work.redo.is_empty()).cloned().collect();
-        let ids: Vec<_> = named.iter().map(|ballot| ballot.id).collect();
-        let entry = writer.write(
-            Record::Decision { txn: self.txn, named, view: self.view.accesses.clone() },
-            env,
-        );
-        let wait = match ids.is_empty() {
-            true if env.has(Rule::ReadersDecisionIsProved) => Wait::Proof(entry),
-            true => Wait::Nothing,
-            false if env.has(Rule::WritersDecisionIsForced) => Wait::Force,
-            false => Wait::Proof(entry),
-        };
-        self.decide(Decision { told: Told::Committed, named: ids, wait }, writer);
+    /// Asks the hosts whose latest ballots are not votes. For most transactions there are none.
+    fn prepare(&mut self, caller: &mut Caller, writer: &Writer, env: &mut Env) {
+        self.phase = Phase::Preparing;
+        for ballot in self.ballots.clone() {
+            if ballot.vote == Vote::None && env.has(Rule::CommitNeedsEveryVote) {
+                self.send(Request::prepare(ballot.host), caller, writer, env);
+            }
+        }
     }
 
-    fn abort(&mut self, writer: &mut Writer, env: &mut Env) {
-        let entry = writer
-            .write(Record::Decision { txn: self.txn, named: Vec::new(), view: Vec::new() }, env);
-        let wait = if env.has(Rule::AbortIsForced) { Wait::Force } else { Wait::Proof(entry) };
-        self.decide(Decision { told: Told::Aborted, named: Vec::new(), wait }, writer);
+    /// Names the latest ballot of each host that has changed something.
+    fn commit(&mut self, writer: &mut Writer, env: &mut Env) {
+        let ballots: Ballots =
+            self.ballots.iter().filter(|ballot| !ballot.work.redo.is_empty()).cloned().collect();
+        let named: Vec<_> = ballots.iter().map(|ballot| ballot.id).collect();
+        let record =
+            Record::Decision { txn: self.txn, named: ballots, view: self.view.accesses.clone() };
+        let is_forced = !named.is_empty() && env.has(Rule::WritersDecisionIsForced);
+        let mut wait = write_decision(record, is_forced, writer, env);
+        if named.is_empty() && !env.has(Rule::ReadersDecisionIsProved) {
+            wait = Wait::Nothing;
+        }
+        self.phase = Phase::Decided { told: Told::Committed, named, wait };
+    }
+
+    fn abort(&mut self, caller: &mut Caller, writer: &mut Writer, env: &mut Env) {
+        let record = Record::Decision { txn: self.txn, named: Vec::new(), view: Vec::new() };
+        let wait = write_decision(record, env.has(Rule::AbortIsForced), writer, env);
+        self.phase = Phase::Decided { told: Told::Aborted, named: Vec::new(), wait };
         if !env.has(Rule::OwnerHearsOfAbortOnceForced) {
             env.history.tell(&self.view, Told::Aborted, env.now);
         }
-        for call in self.calls.iter().filter(|call| call.is_outstanding()) {
-            caller::cancel(&call.call, writer, env);
-        }
-    }
-
-    fn decide(&mut self, decision: Decision, writer: &mut Writer) {
-        if matches!(decision.wait, Wait::Force) {
-            writer.force();
-        }
-        self.decision = Some(decision);
+        self.outstanding().for_each(|call| caller.cancel(call, writer, env));
     }
 
     /// Tells the owner and the branches, once the decision stands and no call can still be running.
     fn try_to_finish(&mut self, proofs: &Proofs, writer: &mut Writer, env: &mut Env) -> bool {
-        let Some(Decision { mut told, mut named, wait }) = self.decision.clone() else {
-            return false;
-        };
+        let Phase::Decided { mut told, mut named, wait } = self.phase.clone() else { return false };
         let stands = match &wait {
             Wait::Force => writer.forced.is_decided(self.txn),
             Wait::Proof(entry) => proofs.has(entry, env) || writer.forced.is_decided(self.txn),
             Wait::Nothing => true,
         };
-        if !stands {
-            if writer.term == self.txn.term {
-                return false;
-            }
-            if env.has(Rule::RootAsksLedger) {
-                (told, named) = (Told::Aborted, Vec::new());
-            }
+        if !stands && writer.term == self.txn.term {
+            return false;
         }
-        if self.has_outstanding_calls() && env.has(Rule::RootAwaitsCancels) {
+        if !stands && env.has(Rule::RootAsksLedger) {
+            (told, named) = (Told::Aborted, Vec::new());
+        }
+        if self.outstanding().next().is_some() {
             if !env.dice.one_in(env.scenario.hosts[writer.host].patience) {
                 return false;
             }
-            for call in self.calls.iter().filter(|call| call.is_outstanding()) {
-                caller::give_up(&call.call, writer, env);
-            }
+            writer.declare_dead(self.txn, Rule::RootPublishesGivingUp, env);
         }
         narrate!(env, "host {} tells the owner of {:?}: {told:?}", writer.host, self.txn);
         env.history.tell(&self.view, told, env.now);
         let callees = self.calls.iter().map(|call| call.call.callee);
-        let mut hosts: Vec<_> =
-            callees.chain(self.ballots.iter().map(|ballot| ballot.host)).collect();
-        hosts.sort();
-        hosts.dedup();
-        for host in hosts {
-            writer.send(host, Message::Outcome { txn: self.txn, named: named.clone() }, env);
+        for host in
+            callees.chain(self.ballots.iter().map(|ballot| ballot.host)).collect::<BTreeSet<_>>()
+        {
+            writer.send(
+                host,
+                Message::Outcome { txn: self.txn, named: named.clone(), was_asked: false },
+                env,
+            );
         }
         true
     }
 }
 
-impl RootCall {
-    fn is_outstanding(&self) -> bool {
-        matches!(self.state, CallState::Outstanding)
+fn write_decision(record: Record, is_forced: bool, writer: &mut Writer, env: &mut Env) -> Wait {
+    if is_forced {
+        writer.write_and_force(record, env);
+        Wait::Force
+    } else {
+        Wait::Proof(writer.write_for_proof(record, env))
     }
 }

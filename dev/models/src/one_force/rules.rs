@@ -12,22 +12,26 @@ macro_rules! rules {
 }
 
 rules! {
-    // Proofs and elections.
+    // Proofs.
 
     /// An entry is proved once three of the four replicas have it in memory.
     ProofTakesThree,
     /// A replica rejects a log that forks from its own within one term.
     Checksum,
-    /// A blank replica rejects every term in which it may have acknowledged.
-    BlankRejectsItsTerm,
-    /// So a replica has a term on its disk before it acknowledges anything in that term.
-    TermIsSyncedFirst,
-    /// The ward's own replica is blank too, after it has lost its memory.
-    WardCanBeBlank,
-    /// A blank replica is whole again only once it holds a forced entry of a later term.
-    WholeOnlyOnceForced,
-    /// A term opens with a gap unless three of its voters are whole.
-    ThreeWholeVoters,
+    /// Memory proves nothing in a term until a `Witnesses` record of that term is forced.
+    WitnessesAreForcedFirst,
+    /// That record counts only in the term that wrote it, not when it is proposed again.
+    WitnessesCountInTheirTerm,
+    /// A ward forces a `Closing` record before it writes that it has no witnesses.
+    ClosingIsForcedFirst,
+    /// A guardian takes only appends that are meant for its present incarnation.
+    AppendNamesIncarnation,
+    /// The ward sends nothing to a guardian that has restarted, and does not count it.
+    RestartedGuardianIsMasked,
+    /// That lasts until the other two hold a new entry. A poll would not keep out an append that is late.
+    MaskEndsWithEntry,
+    /// Only then does the ward record the new incarnation as a witness.
+    WitnessesFollowMask,
 
     // Leading again without a restart.
 
@@ -42,40 +46,37 @@ rules! {
 
     // Calls and returns.
 
-    /// A host runs each call at most once in a term.
+    /// One run of a host runs each call at most once.
     CallRunsOnce,
-    /// A call is for one term of its callee.
-    CallNamesCalleesTerm,
-    /// The root writes a record of each call to another host, and shows no reply that depends on
-    /// the call until that record is proved.
+    /// The root writes a record of each call, and shows no reply until its latest record is proved.
     CallsAreRecorded,
-    /// That holds for the first call too.
-    FirstCallIsRecorded,
-    /// It shows no reply while a ballot has taken a call that no record and no other ballot names.
+    /// That holds for the calls of its first turn too.
+    FirstCallsAreRecorded,
+    /// It also writes one for a reply, if any news has come since the call.
+    ReplyAfterNewsIsRecorded,
+    /// It shows no reply while a branch has taken calls that their caller has not confirmed.
     Accounting,
-    /// A return whose redo cannot travel is used only once it is forced.
-    HeavyBallotIsForced,
-    /// A ballot's id covers its content and the log before it.
-    BallotIdHasChecksum,
+    /// A ballot's id covers its content.
+    BallotIdHasDigest,
 
-    // Branches.
+    // Votes.
 
-    /// A branch with a ballot keeps its locks until it hears the outcome.
-    VoterNeverEndsAlone,
-    /// So does a branch that has made a call.
-    CallerNeverEndsAlone,
-    /// After a restart it takes its read locks again too.
-    ReadLocksOutlastRestart,
-    /// It commits only if the outcome names one of its ballots.
-    UnnamedBranchIsUndone,
-    /// It undoes whatever it has done after that ballot.
-    LaterWorkIsUndone,
-    /// A server that cannot undo a part of a branch gets one more call before the commit, `Prepare`.
-    ServerWithoutUndoIsPrepared,
+    /// A host whose latest ballot is not a vote gets one more call before the commit, `Prepare`.
+    CommitNeedsEveryVote,
     /// Its branch takes no call after that.
     PreparedBranchTakesNoCalls,
     /// The ballot that answers it is accounted for like any other.
     PrepareIsAccountedFor,
+    /// That ballot is forced if it has redo, since the redo does not travel.
+    PreparedRedoIsForced,
+    /// A branch that has voted keeps its locks until it hears the outcome.
+    BoundBranchNeverEndsAlone,
+    /// After a restart it takes its read locks again too.
+    ReadLocksOutlastRestart,
+    /// It commits only if the outcome names one of its votes.
+    UnnamedBranchIsUndone,
+    /// A store undoes whatever it has done after that vote.
+    LaterWorkIsUndone,
 
     // Decisions.
 
@@ -87,11 +88,7 @@ rules! {
     AbortIsForced,
     /// The owner waits for that force too.
     OwnerHearsOfAbortOnceForced,
-    /// A root sends the outcome only once it has the returns of its cancelled calls, or has given up.
-    RootAwaitsCancels,
-    /// A stopped handler returns on the same terms.
-    HandlerAwaitsCancels,
-    /// The return of a refused or cancelled call needs a proof like any other.
+    /// A refused or cancelled call is over only once its return is proved.
     RefusalIsProved,
     /// A ward that is asked about an id that it has yet to issue ends its term.
     UnissuedIdEndsTerm,
@@ -100,60 +97,72 @@ rules! {
 
     /// The first entry of a term publishes that the earlier terms are closed.
     NewTermIsNews,
-    /// Whoever gives up on a cancel publishes that, in the callee's row.
-    GivingUpIsNews,
     /// Each entry holds the news, so a restart keeps it.
     NewsIsLogged,
+    /// A root that stops waiting for a cancelled call declares the transaction dead.
+    RootPublishesGivingUp,
+    /// So does a handler.
+    HandlerPublishesGivingUp,
+    /// So does a branch that learns its outcome by asking.
+    AskerPublishesEnd,
+    /// So does a branch that ends alone after a return.
+    QuitterWithReturnPublishes,
+    /// So does one that ends alone after it has made a call.
+    QuitterWithCallPublishes,
     /// A root aborts when the term of a callee's ballot closes.
     RootDependsOnTerms,
     /// That holds for the ballots that come from further below too.
     RootDependsOnTermsBelow,
-    /// A handler stops when the term of a ballot that has reached it closes.
+    /// A branch's handlers stop when the term of its own host closes.
+    BranchDependsOnOwnTerm,
+    /// They also stop when the term of a ballot that has reached one of them closes.
     HandlerDependsOnTerms,
     /// A root's call carries the terms that the root depends on.
     CallCarriesTerms,
     /// A handler's call carries those of its branch.
     NestedCallCarriesTerms,
-    /// A call is for one lap of its callee.
-    CallNamesCalleesLap,
-    /// A handler's call also carries the laps of the calls above it.
-    NestedCallCarriesLaps,
 
     // Custody.
 
-    /// A decision holds the redo of the ballots that it names.
+    /// A decision holds the redo of the votes that it names.
     DecisionHoldsRedo,
-    /// A voter reports a ballot as settled only once the end of its branch is forced.
+    /// A voter reports a vote as settled only once the end of its branch is forced.
     SettledMeansForced,
-    /// It reports nothing from a ledger that has a gap.
+    /// It reports nothing in a gap.
     NothingSettlesInGap,
+    /// For that, the gap lasts until the record that closes it is forced.
+    GapLastsUntilForced,
 
-    // The fence.
+    // Gaps.
 
-    /// A gap stays in the ledger through later terms, until a fence has mended it.
-    GapLastsUntilMended,
-    /// The record of that counts only in the term that wrote it, not when it is proposed again.
-    MendedCountsInItsTerm,
     /// In a gap the ward takes no calls.
     NoCallsInGap,
-    /// A ward that never stopped fences too, since it may have been rolled back.
-    LiveWardFences,
-    /// A fence asks every group, even the ward's own.
+    /// A ward that never stopped has gaps too, since it may have been rolled back.
+    LiveWardHasGapsToo,
+    /// Evidence closes a gap if three replicas give it.
+    EvidenceTakesThree,
+    /// Each must be the incarnation that the ledger names.
+    EvidenceIsFromWitnesses,
+    /// A guardian gives it only once its log ends in the new term.
+    EvidenceIsOfNewTerm,
+    /// It gives none if an entry that it acknowledged has been truncated.
+    TruncationVoidsEvidence,
+    /// A fence asks only the hosts in the forced news, so returns for any other birth host are forced.
+    UnknownBirthHostGetsForce,
+    /// It asks the ward's own group too.
     FenceAsksOwnGroup,
-    /// A group answers only once it has forced the news of the ward's new term.
+    /// A ward answers only once it has forced the news of the asker's new term.
     FenceIsForced,
     /// An answer counts only for the term that asked.
     FenceAnswerNamesTerm,
     /// The missing redo is applied in the order of its first positions.
     RedoInOrder,
-    /// A ballot at or below the ledger's mark is not missing, unless it is in doubt.
+    /// A vote at or below the ledger's mark is not missing, unless it is in doubt.
     Mark,
-    /// The ledger lists the ballots beyond the mark that have committed. They are not missing either.
+    /// The ledger lists the votes beyond the mark that have committed. They are not missing either.
     CommitsBeyondMarkAreListed,
-    /// The mark is a position that was known to be forced.
+    /// The mark is the position of a vote that was known to be forced.
     MarkIsForced,
-    /// It does not move while the ledger has a gap.
-    MarkRestsInGap,
 }
 
 /// All rules, less those that a test has removed.

@@ -9,11 +9,15 @@ use super::{
     workload::Style,
 };
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Network {
+    /// A queued call leaves.
+    pub send: Odds,
     pub loss: Odds,
     pub stall: Odds,
     pub repeat: Odds,
+    /// The extra delay of each append to the last guardian of host 0.
+    pub guardian_lag: usize,
 }
 
 /// How one host and its group behave. Odds are for each tick.
@@ -31,9 +35,11 @@ pub struct Traits {
     /// Its handlers, or its owners, stall in slow transactions.
     pub handler_stall: Odds,
     pub owner_stall: Odds,
-    pub has_heavy_redo: bool,
-    /// Its server can commit only all of a branch.
-    pub cannot_undo: bool,
+    /// Its server votes with each return, and can undo a part of a branch. Others need a `Prepare`.
+    pub is_store: bool,
+    /// The ward turns proofs from memory on, and off.
+    pub wake: Odds,
+    pub rest: Odds,
     /// It never hears the cancels and outcomes of slow transactions.
     pub misses_ends: bool,
     /// It gives up on a cancel.
@@ -61,6 +67,8 @@ pub struct Hazard {
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub hosts: Vec<Traits>,
+    /// Each begins with news of the others.
+    pub hosts_have_met: bool,
     pub keys_per_host: usize,
     pub network: Network,
     pub hazards: Vec<Hazard>,
@@ -68,17 +76,19 @@ pub struct Scenario {
     pub storm_ticks: Tick,
     /// Bounds on how far back a rollback goes.
     pub rollback_ticks: &'static [usize],
-    /// The most dead transactions in a row of the news.
-    pub dead_max: usize,
-    /// An election waits for three whole voters, if there are three.
-    pub elections_wait: bool,
-    /// A fence ends by undoing the branches that have not committed.
-    pub fence_undoes_branches: bool,
+    /// A host compacts its row of the news.
+    pub compaction: Odds,
+    /// A ward in a gap asks a guardian for evidence.
+    pub inquiry: Odds,
     /// A first append also goes to the third guardian.
     pub third_guardian: Odds,
+    /// Which guardian that is changes with each append, and not only with the term.
+    pub guardians_rotate: bool,
     /// A handler calls another host.
     pub nesting: Odds,
     pub depth_max: usize,
+    /// The most calls that an owner makes one after another.
+    pub calls_max: u8,
     /// An owner calls while other calls are outstanding.
     pub overlap: Odds,
     /// An access of a mixed transaction writes.
@@ -91,20 +101,24 @@ impl Scenario {
         let host_count = dice.pick(&[2, 2, 3, 3, 4]);
         let mut scenario = Self {
             hosts: (0..host_count).map(|_| Traits::draw(dice)).collect(),
+            hosts_have_met: !dice.one_in(5),
             keys_per_host: dice.pick(&[1, KEYS_PER_HOST]),
             network: Network {
+                send: dice.pick(&[1, 1, 1, 3]),
                 loss: dice.pick(&[0, 0, 0, 0, 200, 40]),
                 stall: dice.pick(&[0, 0, 0, 100, 30, 12]),
+                guardian_lag: dice.pick(&[0, 0, 0, 0, 15]),
                 repeat: dice.pick(&[0, 0, 30, 6]),
             },
             hazards: Vec::new(),
             storm_ticks: dice.pick(&[100, 250]),
             rollback_ticks: &[4, 12, 40, 100],
-            dead_max: dice.pick(&[0, 1, 4]),
-            elections_wait: dice.one_in(2),
-            fence_undoes_branches: dice.one_in(2),
+            compaction: dice.pick(&[0, 0, 0, 30]),
+            inquiry: dice.pick(&[0, 1, 1, 4]),
+            guardians_rotate: dice.one_in(4),
             third_guardian: dice.pick(&[0, 8, 1]),
             nesting: dice.pick(&[0, 0, 1, 2, 5]),
+            calls_max: 4,
             depth_max: dice.pick(&[2, 2, 3]),
             overlap: dice.pick(&[0, 0, 1, 8]),
             write: dice.pick(&[1, 2, 4]),
@@ -131,12 +145,13 @@ impl Scenario {
 
     /// After the storm everything works, and every lock must be freed.
     pub fn calm(&mut self) {
-        self.network = Network::default();
+        self.network = Network { send: 1, loss: 0, stall: 0, repeat: 0, guardian_lag: 0 };
         self.hazards.clear();
         for host in &mut self.hosts {
             (host.style, host.misses_ends, host.handler_stall, host.owner_stall) =
                 (Style::None, false, 0, 0);
             (host.abort, host.patience, host.sync, host.reelect, host.restart) = (30, 10, 1, 2, 2);
+            host.rest = 0;
         }
     }
 }
@@ -152,8 +167,9 @@ impl Traits {
             proxy: dice.pick(&[0, 0, 2]),
             handler_stall: dice.pick(&[0, 0, 10]),
             owner_stall: dice.pick(&[0, 0, 10]),
-            has_heavy_redo: dice.one_in(8),
-            cannot_undo: dice.one_in(5),
+            is_store: !dice.one_in(5),
+            wake: dice.pick(&[1, 1, 1, 20]),
+            rest: dice.pick(&[0, 0, 100, 15]),
             misses_ends: false,
             patience: dice.pick(&[2, 15, 60]),
             quit: dice.pick(&[0, 0, 0, 0, 20, 5]),

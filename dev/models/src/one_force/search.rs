@@ -6,7 +6,7 @@
 //! SEEDS=1234 WITHOUT=Accounting cargo test ...             # the story of one seed
 //! ```
 
-use std::{env, ops::Range};
+use std::{env, ops::Range, thread};
 
 use super::{
     history::Counts,
@@ -61,10 +61,13 @@ fn chosen_seeds_keep_every_promise() {
 #[test]
 #[ignore = "prints the table of counterexamples anew, which takes a minute or two"]
 fn a_search_finds_a_counterexample_for_every_rule() {
-    for &rule in rules::ALL {
-        let failures = search(0..1_000_000, Rules::default().without(rule), 1).failures;
+    let first_failure =
+        |rule| search(0..1_000_000, Rules::default().without(rule), 1).failures.pop();
+    let searches: Vec<_> =
+        rules::ALL.iter().map(|&rule| (rule, thread::spawn(move || first_failure(rule)))).collect();
+    for (rule, search) in searches {
         let (seed, violation) =
-            failures.first().unwrap_or_else(|| panic!("no seed needs {rule:?}"));
+            search.join().unwrap().unwrap_or_else(|| panic!("no seed needs {rule:?}"));
         println!("    ({rule:?}, {seed}, {violation:?}),");
     }
 }

@@ -122,8 +122,9 @@ impl Owner {
         }
         let wants_more = match (self.calls, style(self.txn, env)) {
             (0, _) => true,
+            (calls, _) if calls >= env.scenario.calls_max => false,
             (1, Style::Writers) => true,
-            (_, Style::Writers) | (4.., _) => false,
+            (_, Style::Writers) => false,
             (1, _) => !env.dice.one_in(3),
             _ => !has_outstanding_calls && env.dice.one_in(3),
         };
@@ -132,6 +133,11 @@ impl Owner {
             (false, true) => Wish::Wait,
             (false, false) => Wish::Commit,
         }
+    }
+
+    /// How many calls it makes in one turn.
+    pub fn calls_at_once(&self, env: &mut Env) -> usize {
+        if self.calls == 0 && env.dice.one_in(env.scenario.overlap * 2) { 2 } else { 1 }
     }
 
     pub fn request(&mut self, seen: &[Access], env: &mut Env) -> Request {

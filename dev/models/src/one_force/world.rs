@@ -22,8 +22,14 @@ struct World {
 pub fn play(seed: u64, rules: Rules, narrates: bool) -> (Verdict, Counts) {
     let mut env = Env::new(seed, rules, narrates);
     narrate!(env, "{:?}", env.scenario);
-    let groups = (0..env.scenario.hosts.len()).map(|id| Group::new(id, &mut env)).collect();
-    let mut world = World { env, groups, faults: Faults::default() };
+    let hosts = 0..env.scenario.hosts.len();
+    let mut groups: Vec<_> = hosts.clone().map(|id| Group::new(id, &mut env)).collect();
+    if env.scenario.hosts_have_met {
+        groups.iter_mut().for_each(|group| {
+            hosts.clone().for_each(|host| group.ward.writer.news.add_term(host, 1))
+        });
+    }
+    let mut world = World { faults: Faults::new(&mut env.dice), env, groups };
     world.storm();
     let verdict = world.calm().and_then(|()| {
         let ledgers: Vec<_> = world.groups.iter().map(|group| &group.ward.writer.forced).collect();
@@ -73,11 +79,9 @@ impl World {
         for _ in 0..CALM_TICKS_MAX {
             self.groups.iter_mut().for_each(|group| group.ward.writer.force());
             self.tick();
-            if self
-                .groups
-                .iter()
-                .all(|group| group.ward.is_idle() && group.ward.writer.is_all_forced())
-            {
+            if self.groups.iter().all(|group| {
+                group.ward.is_idle() && group.ward.writer.forced.log == group.ward.writer.log
+            }) {
                 return Ok(());
             }
         }

@@ -1,16 +1,17 @@
 //! A ward's side of its own log in one term: it writes entries, and counts the disks that have them.
 
-use std::{array, cmp::Reverse, rc::Rc};
+use std::{array, cmp::Reverse};
 
 use super::{
     env::{Env, narrate},
     history::Event,
     ledger::Ledger,
     log::{Log, Record},
-    message::{HostId, Member, Message, Term},
+    message::{HostId, Member, Message, Term, ToGuardian, TxnId},
     news::News,
-    replica::{MEMBERS, QUORUM, Replica},
+    replica::{Incarnations, MEMBERS, QUORUM, Replica},
     rules::Rule,
+    witnesses::Witnesses,
 };
 
 #[derive(Clone)]
@@ -21,20 +22,22 @@ pub struct Writer {
     /// The ledger of the part of `log` that is forced.
     pub forced: Ledger,
     /// All that the host has heard. Each entry holds it.
-    pub news: Rc<News>,
+    pub news: News,
+    pub witnesses: Witnesses,
     sent_index: u32,
     wanted_index: u32,
     synced: [Log; MEMBERS],
 }
 
 impl Writer {
-    pub fn new(host: HostId, opening: &Log, env: &Env) -> Self {
+    pub fn new(host: HostId, opening: &Log, incarnations: Incarnations, env: &Env) -> Self {
         Self {
             host,
             term: opening.position.term,
             log: opening.clone(),
             forced: Ledger::of(opening, env.rules),
-            news: opening.news.clone(),
+            news: opening.news,
+            witnesses: Witnesses::new(incarnations),
             sent_index: opening.position.index,
             wanted_index: 0,
             synced: array::from_fn(|_| opening.clone()),
@@ -43,16 +46,15 @@ impl Writer {
 
     /// Goes on in a new term, and proposes again what the election dropped. Gives nothing if the
     /// elected log has records that this ward does not know, which means that it was rolled back.
-    pub fn reopen(&self, opening: &Log, env: &mut Env) -> Option<Self> {
+    pub fn reopen(&self, opening: &Log, incarnations: Incarnations, env: &mut Env) -> Option<Self> {
         let kept = self.log.prefixes().find(|log| log.records_checksum == opening.records_checksum);
         if kept.is_none() && env.has(Rule::ElectedLogIsOwn) {
             return None;
         }
-        let mut next = Self::new(self.host, opening, env);
-        next.hear(&self.news, env);
-        let dropped = self.log.after(kept.unwrap_or(&self.log).position.index);
-        for entry in dropped {
-            if env.has(Rule::TailIsProposedAgain) && !matches!(entry.record, Record::Open { .. }) {
+        let mut next = Self::new(self.host, opening, incarnations, env);
+        next.news.merge(&self.news);
+        for entry in self.log.after(kept.unwrap_or(&self.log).position.index) {
+            if env.has(Rule::TailIsProposedAgain) && !matches!(entry.record, Record::Open) {
                 env.history.count(Event::RecordProposedAgain);
                 next.write(entry.record.clone(), env);
             }
@@ -60,25 +62,49 @@ impl Writer {
         Some(next)
     }
 
-    pub fn hear(&mut self, news: &Rc<News>, env: &Env) {
-        if self.news != *news {
-            Rc::make_mut(&mut self.news).merge(news, env.scenario.dead_max);
+    /// Sends a message with the news ahead of it.
+    pub fn send(&self, to: HostId, message: Message, env: &mut Env) {
+        let needs_no_news = matches!(
+            message,
+            Message::Cancel(_)
+                | Message::Query { .. }
+                | Message::Settled { .. }
+                | Message::Refused(_)
+        );
+        if !env.is_cut(self.host, to, &message) {
+            env.post(to, (!needs_no_news).then_some(self.news), message);
         }
     }
 
-    /// Sends a message with the news ahead of it.
-    pub fn send(&self, to: HostId, message: Message, env: &mut Env) {
-        let has_news = !matches!(
-            message,
-            Message::Cancel(_) | Message::Query { .. } | Message::Settled { .. }
-        );
-        if !env.is_cut(self.host, to, &message) {
-            env.post(to, has_news.then(|| self.news.clone()), message);
+    /// Publishes that the transaction may have lost locks, while some part of it runs on.
+    pub fn declare_dead(&mut self, txn: TxnId, because: Rule, env: &mut Env) {
+        if env.has(because) {
+            narrate!(env, "host {} declares {txn:?} dead: {because:?}", self.host);
+            self.news.add_dead(txn);
         }
     }
 
     pub fn write(&mut self, record: Record, env: &mut Env) -> Log {
-        self.log = self.log.append(self.term, self.forced.log.position, self.news.clone(), record);
+        self.write_entry(record, false, env)
+    }
+
+    /// Writes an entry that somebody waits for. Unless memory may prove it, it is forced.
+    pub fn write_for_proof(&mut self, record: Record, env: &mut Env) -> Log {
+        if self.witnesses.prove_from_memory() {
+            self.write_entry(record, true, env)
+        } else {
+            self.write_and_force(record, env)
+        }
+    }
+
+    pub fn write_and_force(&mut self, record: Record, env: &mut Env) -> Log {
+        let entry = self.write(record, env);
+        self.force();
+        entry
+    }
+
+    fn write_entry(&mut self, record: Record, has_listener: bool, env: &mut Env) -> Log {
+        self.log = self.log.append(self.term, self.news, record, has_listener);
         narrate!(env, "host {} writes {:?}: {:?}", self.host, self.log, self.log.record);
         self.log.clone()
     }
@@ -88,29 +114,57 @@ impl Writer {
         self.wanted_index = self.log.position.index;
     }
 
-    pub fn is_all_forced(&self) -> bool {
-        self.forced.log == self.log
+    pub fn is_forced(&self, entry: &Log) -> bool {
+        self.forced.log.starts_with(entry)
+    }
+
+    fn wants_sync(&self) -> bool {
+        self.wanted_index > self.forced.log.position.index
     }
 
     /// Sends the new entries to two guardians or all three, and now and then all that is unforced.
     pub fn flush(&mut self, own: &mut Replica, env: &mut Env) {
-        let forced_index = self.forced.log.position.index;
-        let repeats = !self.is_all_forced() && env.dice.one_in(16);
+        let repeats = self.forced.log != self.log && env.dice.one_in(16);
         if self.sent_index == self.log.position.index && !repeats {
             return;
         }
-        let after = if repeats && env.dice.one_in(4) { forced_index } else { self.sent_index };
-        let (term, wants_sync) = (self.term, self.wanted_index > forced_index);
-        own.append(term, &self.log, after, wants_sync, env);
-        let lazy = 1 + (self.host + usize::from(term)) % (MEMBERS - 1);
+        let after = if repeats && env.dice.one_in(4) {
+            self.forced.log.position.index
+        } else {
+            self.sent_index
+        };
+        own.append(self.term, &self.log, after, self.wants_sync(), env);
+        let is_masked = |member: &Member| self.witnesses.unmasked(*member).is_none();
+        let turn = match env.scenario.guardians_rotate {
+            true => env.dice.below(MEMBERS - 1),
+            false => self.host + usize::from(self.term),
+        };
+        let lazy = (1..MEMBERS).find(is_masked).unwrap_or(1 + turn % (MEMBERS - 1));
         for member in 1..MEMBERS {
             if member != lazy || repeats || env.dice.one_in(env.scenario.third_guardian) {
-                let append =
-                    Message::Append { member, term, log: self.log.clone(), after, wants_sync };
-                env.post(self.host, None, append);
+                self.append_to(member, after, env);
             }
         }
         self.sent_index = self.log.position.index;
+    }
+
+    pub fn append_to(&self, member: Member, after: u32, env: &mut Env) {
+        self.request(
+            member,
+            ToGuardian::Append { log: self.log.clone(), after, wants_sync: self.wants_sync() },
+            env,
+        );
+    }
+
+    /// A masked guardian is sent nothing.
+    pub fn request(&self, member: Member, request: ToGuardian, env: &mut Env) {
+        if let Some(incarnation) = self.witnesses.unmasked(member) {
+            env.post(
+                self.host,
+                None,
+                Message::ToGuardian { member, incarnation, term: self.term, request },
+            );
+        }
     }
 
     /// Advances the forced ledger, and tells callers whose returns are now forced.
