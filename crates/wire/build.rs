@@ -39,6 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute("FromDetector.kind", from)
         .type_attribute("Change.kind", from)
         .type_attribute(".amalgam.replica.Position", ordered)
+        .type_attribute(".amalgam.replica.Point", ordered)
         .type_attribute(".amalgam.replica.Place", ordered)
         .type_attribute("GroupMessage.body", from)
         .type_attribute(".amalgam.replica.Frame.content", from)

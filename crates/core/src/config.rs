@@ -192,36 +192,21 @@ pub struct Config {
     pub outcome_retention: Duration,
     /// A guardian that has been silent for this long, or up to twice as long, is replaced.
     pub grace: Duration,
-    /// Whether servers may use the coordinator log, which also takes [`Self::machines_are_never_set_back`].
-    /// If not, every commit is plain two-phase commit, which takes three round trips instead of one,
-    /// and no restart waits for another group.
+    /// Whether stores may vote with their returns, and leave their redo to the birth host's decision. If not,
+    /// every commit is plain two-phase commit, which takes three round trips and two forces instead of one
+    /// of each, and no restart waits for another group.
     ///
-    /// The daemon leaves it off with one replica, where the loss of a birth host would close the
-    /// stores of others for ever. Its gain there was not measured; turn it on only if no host is
-    /// ever lost or removed. See `journal/coordinator-log.md` and `journal/bugs/one-replica-removal.md`.
+    /// The daemon leaves it off with one replica, where it gains nothing. See `journal/one-force.md`.
     pub coordinator_log: bool,
-    /// A birth host that has had no implicit vote from this host for so long is no longer trusted.
+    /// A host that has had no call for so long records that all its votes are on disk. Its next call then takes
+    /// a force, and after a loss of power it waits for no other group.
     pub trust_idle: Duration,
-    /// The site's word that no machine is ever frozen with its clock, as a paused virtual machine is.
-    /// Calls are then served under a lease, which saves each a round trip to the guardians. If the word is
-    /// false, a machine that was replaced while it was frozen gives stale replies when it wakes.
+    /// The site's word that no machine is ever reverted to a snapshot with its memory. A majority of five or
+    /// seven replicas is then a quorum, so such a group bears one more dead host, and a reopening needs no
+    /// word from the operator about that. If the word is false, one such revert can lose a commit.
     ///
-    /// In single simulated runs of 16 hosts, made before there were pledges, the lease took p50
-    /// from 18 to 8 ms and p99 from 50 to 23. Its gain was not measured on real machines. It is off
-    /// because no host can tell that it was frozen. Turn it on only if no machine is ever paused or
-    /// moved while it runs. See `journal/bugs/frozen-clock.md`, and `journal/cost-of-the-fixes.md`
-    /// for the runs.
-    pub machines_never_freeze: bool,
-    /// The site's word that no machine is ever reverted to a snapshot with its memory. A host may then
-    /// promise what it has not logged, so a call takes no force, and a commit one instead of three. If the word is false,
-    /// one such revert can lose a commit, or commit half-done work.
-    ///
-    /// With 8 hosts at 3,000 transactions a second it took p50 from 26 to 30 ms down to 6 to 7, and
-    /// p99 from 2.4 to 4.5 s down to about 14 ms. It is off because data comes before time, and a
-    /// host cannot count on being told of a revert. Turn it on, for all hosts alike, on bare
-    /// machines and wherever no memory is ever resumed. See
-    /// `journal/bugs/set-back-forgets-what-was-not-logged.md`, and `journal/cost-of-the-fixes.md`
-    /// for the runs.
+    /// It makes no commit faster. It is off because a host cannot count on being told of a revert. Turn it on,
+    /// for all hosts alike, only where no memory is ever resumed. See `journal/bugs/set-back-with-five-replicas.md`.
     pub machines_are_never_set_back: bool,
     /// No host is ever started from a backup, a snapshot or a copy of its directory. A replica at the
     /// gate then waits only 1.5 s for a silent one, so a group opens by itself after a power loss that
@@ -255,20 +240,9 @@ impl Config {
             outcome_retention: Duration::from_secs(24 * 3600),
             grace: Duration::from_secs(600),
             coordinator_log: true,
-            trust_idle: Duration::from_secs(900),
-            machines_never_freeze: false,
+            trust_idle: Duration::from_secs(10),
             machines_are_never_set_back: false,
             disks_are_never_restored: false,
         }
-    }
-
-    /// Whether this host may vote implicitly.
-    pub fn uses_coordinator_log(&self) -> bool {
-        self.coordinator_log && self.machines_are_never_set_back
-    }
-
-    /// Whether it forces a pledge of each promise. Without guardians that would be set back too.
-    pub fn makes_pledges(&self) -> bool {
-        !self.machines_are_never_set_back && !self.placement.guardians(self.host).is_empty()
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     Config, Outbox, Recipient, SessionId, Time,
     comparison::Comparison,
     contention::MarkTable,
-    fencing::{Fences, Trust},
+    news::Newsfeed,
     peers::Peers,
     replica::{Replicas, Ticket},
     servers::{ServerId, Servers},
@@ -28,8 +28,7 @@ pub(crate) struct Context {
     pub servers: Servers,
     pub peers: Peers,
     pub comparison: Comparison,
-    pub trust: Trust,
-    pub fences: Fences,
+    pub news: Newsfeed,
     pub strain: Strain,
     pub marks: MarkTable,
     /// Messages from this host to itself, which are handled within the turn.
@@ -39,10 +38,11 @@ pub(crate) struct Context {
 impl Context {
     /// Sends to any host, this one included.
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
-        let message = message.into();
+        let mut message = message.into();
         if to == self.config.host {
             self.loopback.push_back(message);
         } else {
+            message.news_mut().into_iter().for_each(|it| *it = Some(self.news.update_for(to)));
             self.comparison.introduce(to, &message, &self.replicas, &mut self.out);
             self.out.send(to, message);
         }
@@ -112,6 +112,11 @@ impl<T> Default for Awaiting<T> {
 impl<T> Awaiting<T> {
     pub fn push(&mut self, ticket: Ticket, item: T) {
         self.0.push_back((ticket, item));
+    }
+
+    /// The same, for a ticket that may be earlier than others.
+    pub fn insert(&mut self, ticket: Ticket, item: T) {
+        self.0.insert(self.0.partition_point(|(other, _)| *other <= ticket), (ticket, item));
     }
 
     pub fn pop_done(&mut self, done: Ticket) -> Option<T> {

@@ -20,6 +20,7 @@ mod host;
 mod inspect;
 pub mod ledger;
 pub mod log;
+mod news;
 mod outbox;
 mod peers;
 pub mod replica;

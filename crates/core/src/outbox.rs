@@ -100,6 +100,7 @@ impl Outbox {
     pub fn send(&mut self, to: HostId, message: impl Into<Message>) {
         let mut message = message.into();
         if let Message::Abort(peer::Abort { abort, .. })
+        | Message::Cancel(peer::Cancel { abort, .. })
         | Message::Return(Return {
             result: CallResult { answer: Some(Answer::Aborted(abort)), .. },
             ..
@@ -113,10 +114,12 @@ impl Outbox {
             | Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_) => "messages_calls",
-            Message::Fence(_) | Message::Fenced(_) | Message::AskLogged(_) | Message::Logged(_) => {
-                "messages_fencing"
-            }
-            Message::Vouch(_) | Message::Vouched(_) => "messages_vouchers",
+            Message::Fence(_)
+            | Message::Fenced(_)
+            | Message::AskSettled(_)
+            | Message::Settled(_) => "messages_fencing",
+            Message::Witnessed(_) | Message::Prove(_) => "messages_proofs",
+            Message::News(_) | Message::AskNews(_) => "messages_news",
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
             Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
             Message::Watermarks(_) => "messages_watermarks",

@@ -149,10 +149,7 @@ impl Peers {
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
         let was_down = self.health(host) == Health::Down;
         let (peer, (since, answers)) = (&mut self.peers[host as usize], &mut self.answers);
-        if matches!(
-            message,
-            Message::Pong(_) | Message::Return(_) | Message::Voted(_) | Message::Vouched(_)
-        ) {
+        if matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_)) {
             if matches!(message, Message::Pong(_)) && peer.unanswered > 0 {
                 self.round_trip.note(now.since(peer.pinged_at));
             }

@@ -3,6 +3,7 @@
 
 mod abort;
 mod bounds;
+mod commit;
 mod decrees;
 pub mod frame;
 mod histogram;

@@ -3,8 +3,7 @@
 use std::{ops::Add, time::Duration};
 
 /// Microseconds on a clock that never goes back while the daemon runs, and starts near the wall
-/// clock. It schedules and orders, and it measures leases. For their sake it goes on while the
-/// machine sleeps, and the time of an input is read after that input.
+/// clock. It schedules and orders, and no answer depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u64);
 

@@ -43,9 +43,6 @@ pub struct Args {
     slow_cpu_us: f64,
     // It is off so that a run measures the defaults. Turn it on to measure a site that has the
     // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
-    /// Serve calls under leases, as the setting of this name does
-    #[arg(long)]
-    machines_never_freeze: bool,
     // It is off so that a run measures the defaults. Turn it on to measure a site that has the
     // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
     /// Commit with the coordinator log, as the setting of this name does
@@ -84,7 +81,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         fsync: ms(args.fsync_ms)?,
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
-        machines_never_freeze: args.machines_never_freeze,
         machines_are_never_set_back: args.machines_are_never_set_back,
         drain: Duration::from_secs(args.drain),
     };

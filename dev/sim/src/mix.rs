@@ -134,7 +134,6 @@ impl Mix {
         self.config.placement = Placement::ring(hosts, replicas);
         self.config.grace = Config::new(0, self.config.placement.clone()).grace;
         // A site that uses leases has said that no running machine is ever paused or moved.
-        self.config.machines_never_freeze = false;
         let noise = if dice.chance(300) { self.weather.noise } else { Noise::default() };
         self.weather = Weather { noise, ..Weather::default() };
         let workload = &mut self.workload;
@@ -206,7 +205,6 @@ fn draw_config(dice: &mut Dice, hosts: u32) -> Config {
     if hosts < 16 && dice.chance(300) {
         config.outcome_retention = dice.span(ms(200), ms(4000));
     }
-    config.machines_never_freeze = dice.chance(300);
     config
 }
 

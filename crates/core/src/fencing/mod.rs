@@ -1,29 +1,51 @@
-//! What makes implicit votes safe.
+//! What makes a vote safe that only memory holds.
 //!
-//! With the coordinator log a host votes before it has forced anything, and the birth host logs its
-//! redo with the decision. If the voter then crashes or is replaced, its successor may know neither of
-//! the redo nor of the locks. So it must know where to ask:
+//! The birth host logs the redo of such a vote with its decision. If the voter's replicas then lose their memory,
+//! as when a site loses power, the voter's log has a *gap*: it may lack that redo, and all trace of the vote's locks.
 //!
-//! 1. A host votes implicitly only to birth hosts that its own log names. That is its [`Trust`].
-//! 2. A host that starts *fences* its earlier runs at each of those, and collects their committed
-//!    redo. That is its [`Restart`], and until it is done the servers that vote this way stay closed.
-//! 3. A birth host counts no vote that is behind one of its [`Fences`]. As a [`Custodian`] it hands the
-//!    redo over when asked, and drops it once the voter's own log has it.
+//! 1. A host votes from memory only to birth hosts that its ledger knows of.
+//! 2. A host that opens with a [`Gap`] keeps its stores closed. If enough of its replicas still
+//!    [remember](crate::replica::Memory), that is over in a moment. Otherwise it *fences* its earlier terms at each
+//!    of those birth hosts, and collects the parts that they have committed.
+//! 3. A birth host counts no ballot of a term that is fenced. As a [`Custodian`] it hands the parts over when
+//!    asked, and drops each once its voter has forced the end.
 //!
-//! So every implicit vote of an earlier run has either been decided, and its redo collected, or never
-//! will count. That includes read-only votes, whose locks the successor does not know of, and the
-//! votes of an old copy of the host that is still running.
+//! So every vote of an earlier term has either been decided, and its redo collected, or never will count. That
+//! includes the votes of readers, and of an old copy of the host that is still running.
 
 mod custodian;
-mod restart;
-mod trust;
+mod gap;
+mod restore;
 
-pub(crate) use self::{
-    custodian::{Custodian, Fences},
-    restart::{Collected, Restart},
-    trust::{Trust, Trusted},
-};
+use amalgam_wire::{HostId, TxnId, peer::Settled};
 
-/// A host votes implicitly only while no more than this waits for its own log. That bounds what
-/// others hold for it, and the gaps that a restart has to fill.
+pub(crate) use self::{custodian::Custodian, gap::Gap};
+use crate::context::Context;
+
+/// A host votes from memory only while no more than this waits for its own log. That bounds what others hold for it.
 const UNLOGGED_BYTES_MAX: usize = 4 << 20;
+
+/// With more exceptions than this, what is [`settled`] does not ride a ballot. The birth host asks for it.
+pub(crate) const EXCEPTIONS_MAX: usize = 64;
+
+/// Whether this host would get a vote back from that birth host, after a gap.
+pub(crate) fn would_collect(cx: &Context, birth: HostId) -> bool {
+    let is_known =
+        cx.replicas.own_ledger().news().term(birth) > 0 || planted!("vote-to-a-stranger");
+    is_known && cx.replicas.backlog_bytes() <= UNLOGGED_BYTES_MAX
+}
+
+/// Which of this host's parts that birth host need no longer hold. Only a ledger without a gap can tell.
+pub(crate) fn settled(cx: &Context, birth: HostId) -> Option<Settled> {
+    let ledger = cx.replicas.own_ledger();
+    let born_there =
+        ledger.open().range(TxnId::none_at(birth)..).take_while(|(txn, _)| txn.birth == birth);
+    let in_doubt = born_there.filter(|(_, open)| open.prepared && !planted!("release-in-doubt"));
+    let settled = Settled {
+        birth,
+        position: ledger.ballots().last(),
+        except: in_doubt.map(|(&txn, _)| txn).collect(),
+    };
+    (birth != cx.config.host && (!ledger.has_gap() || planted!("release-in-a-gap")))
+        .then_some(settled)
+}

@@ -23,7 +23,7 @@ use crate::{
     contention::Contention,
     context::Context,
     deadlock::Detector,
-    fencing::{Custodian, Restart},
+    fencing::{Custodian, Gap},
     gossip::Gossip,
     inspect::Inspector,
     log::Storage,
@@ -38,7 +38,7 @@ use crate::{
 pub struct Host {
     cx: Context,
     txns: Manager,
-    restart: Restart,
+    gap: Gap,
     custodian: Custodian,
     admission: Admission,
     contention: Contention,
@@ -78,7 +78,7 @@ impl Host {
         Ok(Self {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
-            restart: Restart::default(),
+            gap: Gap::default(),
             custodian: Custodian::default(),
             admission: Admission::new(seed),
             contention: Contention::default(),
@@ -96,8 +96,7 @@ impl Host {
                 servers: Servers::default(),
                 peers: Peers::new(&config),
                 comparison: Comparison::new(config.host),
-                trust: Default::default(),
-                fences: Default::default(),
+                news: Default::default(),
                 strain: Default::default(),
                 marks: Default::default(),
                 loopback: Default::default(),
@@ -190,22 +189,18 @@ impl Host {
         // What one part flushes can give another more to flush.
         loop {
             self.compare();
-            let Self {
-                cx, txns, restart, custodian, admission, contention, streams, detector, ..
-            } = self;
+            let Self { cx, txns, gap, custodian, admission, contention, streams, detector, .. } =
+                self;
             contention.flush(cx, txns.table(), detector);
             admission.flush(cx);
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
+            gap.flush(cx, txns);
             txns.flush(cx);
-            restart.flush(cx);
             custodian.flush(cx);
             streams.flush(cx, txns.table());
-            if txns.intake() == Intake::Nothing && cx.replicas.has_gathered() {
-                // It is about to stop, so no later force will take them along.
-                cx.replicas.force();
-            }
+            cx.replicas.set_stopping(txns.intake() == Intake::Nothing);
             cx.replicas.flush(now, &mut cx.out);
             if !self.settle() {
                 break;
@@ -215,7 +210,7 @@ impl Host {
             let replicas = &self.cx.replicas;
             let is_stalled = replicas.standing() != Standing::Open
                 || !replicas.is_caught_up()
-                || !self.cx.trust.has_begun();
+                || replicas.own_ledger().has_gap();
             self.gossip.flush(&mut self.cx, self.txns.is_unanswered(now) || is_stalled);
         }
         self.cx.strain.note_turn(now, self.txns.watch_at());
@@ -235,7 +230,7 @@ impl Host {
 
     /// Whether it could stop now, and leave nobody waiting and nothing to recover.
     pub fn is_drained(&self) -> bool {
-        self.txns.len() == 0 && self.cx.replicas.backlog_bytes() == 0
+        self.txns.len() == 0 && self.cx.replicas.is_all_forced()
     }
 
     /// Says how much the driver keeps of a damaged log, for an operator to see.
@@ -263,7 +258,7 @@ impl Host {
         let times = [
             self.txns.wake_at(),
             self.streams.wake_at(),
-            self.restart.wake_at(),
+            self.gap.wake_at(&self.cx),
             self.custodian.wake_at(),
             self.admission.wake_at(),
             self.contention.wake_at(),
@@ -273,7 +268,6 @@ impl Host {
             self.cx.replicas.look_at(),
             self.cx.servers.wake_at(),
             self.cx.peers.wake_at(),
-            self.cx.trust.wake_at(),
             self.cx.comparison.wake_at(),
         ];
         times.into_iter().flatten().min()

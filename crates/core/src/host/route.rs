@@ -4,13 +4,18 @@ use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
     local::{HandOver, Refused, Request, Status, Welcome},
-    peer::{Call, Fenced, Logged, Message, Ping, Pong},
+    peer::{Ballot, Call, Fenced, Message, Ping, Pong},
 };
 
 use super::{Host, View, planted};
 use crate::{
-    Fatal, Output, Placement, SessionId, State, Time, context::Violation, gossip::Gossip,
-    log::DiskReply, replica::Event, txn,
+    Fatal, Output, Placement, SessionId, State, Time,
+    context::{Context, Violation},
+    fencing::{self, Custodian},
+    gossip::Gossip,
+    log::DiskReply,
+    replica::Event,
+    txn,
 };
 
 /// One thing that happened outside.
@@ -43,9 +48,7 @@ impl Host {
         match input {
             Input::Request(session, request) => {
                 if let Err(Violation(why)) = self.handle_request(session, request) {
-                    self.cx.notify(session, Refused { tag: 0, why });
-                    self.cx.out.push(Output::Close(session));
-                    self.handle_disconnected(session);
+                    self.close(session, why);
                 }
             }
             Input::Disconnected(session) => self.handle_disconnected(session),
@@ -56,12 +59,18 @@ impl Host {
                 }
                 cx.comparison.note_message(from, &message);
                 self.detector.note_link(from, true);
-                self.handle_message(from, message);
+                if let Some(message) =
+                    cx.news.admit(now, (from, message), &mut cx.replicas, &mut cx.out)
+                {
+                    self.txns.heed_news(cx);
+                    self.handle_message(from, message);
+                }
             }
             Input::LinkLost(peer) if is_peer(peer) => {
                 self.detector.note_link(peer, false);
                 cx.peers.link_lost(now, peer);
                 cx.comparison.handle_link_lost(peer);
+                cx.news.handle_link_lost(peer);
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);
                 self.inspector.handle_link_lost(cx, peer);
@@ -80,7 +89,6 @@ impl Host {
             cx.out.push(Output::Stop(Fatal::Removed));
         } else if map.hosts() >= cx.config.placement.hosts() {
             cx.peers.grow_to(map.hosts());
-            cx.trust.handle_map(cx.now);
             self.detector.grow_to(map.hosts());
             cx.replicas.handle_map(cx.now, map.clone(), &mut cx.out);
             cx.config.placement = map;
@@ -197,11 +205,11 @@ impl Host {
                     }
                     admission.time_round_trip(cx, from);
                 }
-                custodian.handle_ballots(cx, &returned.ballots);
+                hear_settled(cx, custodian, &returned.ballots);
                 txns.handle_message(cx, from, message);
             }
             Message::Voted(ref voted) => {
-                custodian.handle_ballots(cx, &voted.ballots);
+                hear_settled(cx, custodian, &voted.ballots);
                 txns.handle_message(cx, from, message);
             }
             Message::Blocking(blocking) => {
@@ -212,39 +220,36 @@ impl Host {
             Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_)
-            | Message::Vouch(_)
-            | Message::Vouched(_)
+            | Message::Witnessed(_)
+            | Message::Prove(_)
             | Message::Prepare(_)
             | Message::Commit(_)
-            | Message::Dismiss(_)
+            | Message::Cancel(_)
             | Message::Abort(_)
             | Message::Objection(_)
             | Message::Heard(_)
             | Message::Finish(_)
             | Message::Inquire(_)
             | Message::Verdicts(_)
-            | Message::Stored(_)
             | Message::MayForget(_)
             | Message::NoDoubts(_) => txns.handle_message(cx, from, message),
 
-            Message::Fence(fence) => {
-                let is_deciding = txns.table().is_deciding_for(fence.host);
-                custodian.handle_fence(cx, from, fence, is_deciding);
-            }
+            Message::AskNews(_) => cx.out.send(from, cx.news.all_for(from)),
+            Message::News(all) => cx.news.handle_all(cx.now, from, all, &mut cx.replicas),
+
+            Message::Fence(fence) => custodian.handle_fence(cx, from, fence),
             Message::Fenced(fenced) => self.handle_fenced(fenced),
-            Message::AskLogged(_) => {
-                if let Some(position) = cx.trust.logged(&cx.replicas) {
-                    cx.send(from, Logged { position });
-                }
+            Message::AskSettled(_) => {
+                fencing::settled(cx, from).into_iter().for_each(|it| cx.send(from, it))
             }
-            Message::Logged(logged) => custodian.handle_logged(cx, from, logged.position),
+            Message::Settled(settled) => custodian.handle_settled(cx, from, &settled),
 
             Message::Mark(mark) => self.succession.handle_mark(cx, txns.table(), from, mark),
             Message::Marked(marked) => self.succession.handle_marked(cx, from, marked),
 
             Message::Asked(asked) => {
                 let mut answer = self.inspector.answer(cx, txns.table(), detector, asked);
-                answer.report.summary.awaited_groups = self.restart.awaited();
+                answer.report.summary.awaited_groups = self.gap.awaited();
                 cx.send(from, answer);
             }
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
@@ -269,18 +274,19 @@ impl Host {
     }
 
     fn handle_fenced(&mut self, fenced: Fenced) {
-        let Self { cx, txns, restart, .. } = self;
-        let host = fenced.fence.host;
-        if host != cx.config.host {
+        let (cx, host) = (&mut self.cx, fenced.fence.host);
+        if host == cx.config.host {
+            self.gap.handle_fenced(cx, fenced);
+        } else if host < cx.config.placement.hosts() {
             // This host passed the fence on, as a guardian.
-            if host < cx.config.placement.hosts() {
-                cx.send(host, fenced);
-            }
-        } else if let Some(collected) = restart.handle_fenced(cx, fenced) {
-            txns.expect_collected(cx, &collected);
-            restart.log(cx, &collected);
-            txns.commit_collected(cx, &collected);
+            cx.send(host, fenced);
         }
+    }
+
+    fn close(&mut self, session: SessionId, why: String) {
+        self.cx.notify(session, Refused { tag: 0, why });
+        self.cx.out.push(Output::Close(session));
+        self.handle_disconnected(session);
     }
 
     fn handle_disconnected(&mut self, session: SessionId) {
@@ -297,23 +303,38 @@ impl Host {
     }
 
     fn handle_event(&mut self, event: Event) {
-        let Self { cx, txns, restart, custodian, streams, .. } = self;
+        let Self { cx, txns, streams, .. } = self;
         match event {
             Event::Opened(term) => self.handle_opened(term),
             Event::Deposed => self.handle_deposed(),
             Event::Forced(ticket) => {
-                restart.handle_forced(cx, ticket);
                 txns.handle_forced(cx, ticket);
-                custodian.handle_forced(cx, ticket);
                 streams.handle_forced(cx, ticket);
                 self.succession.handle_forced(cx, ticket);
             }
+            Event::Proposed(ticket, proof) => txns.handle_proposed(cx, ticket, proof),
             Event::Confirmed(ticket) => txns.handle_confirmed(cx, ticket),
             Event::Advanced(group) => txns.handle_advanced(cx, group),
             // A guardian's map may lack a host that its ward knows.
-            Event::Stored(to, _) if to >= cx.config.placement.hosts() => {}
-            Event::Stored(to, stored) => cx.send(to, stored),
+            Event::Witnessed(to, _) if to >= cx.config.placement.hosts() => {}
+            Event::Witnessed(to, it) if to == cx.config.host => cx.loopback.push_back(it.into()),
+            Event::Witnessed(to, it) => cx.out.send(to, it),
             Event::Read(token, records) => streams.handle_read(cx, token, records),
+        }
+    }
+
+    fn handle_txn_event(&mut self, event: txn::Event) {
+        let Self { cx, admission, contention, detector, .. } = self;
+        match event {
+            txn::Event::Aborted { txn, age, abort } => {
+                admission.handle_ended(cx.now, txn, age, Some(&abort))
+            }
+            txn::Event::Ended { txn, age, owner, abort } => {
+                contention.handle_ended(cx, detector, txn, owner, abort.as_ref());
+                if txn.birth == cx.config.host && abort.is_none() {
+                    admission.handle_ended(cx.now, txn, age, None);
+                }
+            }
         }
     }
 
@@ -321,6 +342,7 @@ impl Host {
     pub(super) fn settle(&mut self) -> bool {
         let mut any = false;
         loop {
+            self.txns.heed_news(&mut self.cx);
             if let Some(cycle) = self.detector.poll_victim() {
                 let victim = cycle[0].waiter;
                 let detail = format!("it was in a cycle of {} waits", cycle.len());
@@ -335,19 +357,13 @@ impl Host {
                 self.handle_event(event);
             } else if let Some(message) = self.cx.loopback.pop_front() {
                 self.handle_message(self.cx.config.host, message);
-            } else if let Some(txn::Event::Ended { txn, age, owner, abort }) =
-                self.txns.poll_event()
-            {
-                self.contention.handle_ended(
-                    &mut self.cx,
-                    &mut self.detector,
-                    txn,
-                    owner,
-                    abort.as_ref(),
-                );
-                if txn.birth == self.cx.config.host {
-                    self.admission.handle_ended(self.cx.now, txn, age, abort.as_ref());
-                }
+            } else if let Some((from, message)) = self.cx.news.poll_released() {
+                self.handle_message(from, message);
+            } else if let Some(session) = self.cx.servers.poll_evicted() {
+                let why = "a host that was rolled back has left work here that must be undone, so start again";
+                self.close(session, why.into());
+            } else if let Some(event) = self.txns.poll_event() {
+                self.handle_txn_event(event);
             } else if let Some((txn, begin, asked_at, record)) =
                 self.admission.poll(&mut self.cx, &mut self.txns, &self.contention.records)
             {
@@ -357,5 +373,12 @@ impl Host {
             }
             any = true;
         }
+    }
+}
+
+/// What a ballot says is settled comes from its host's ledger, and so needs no proof.
+fn hear_settled(cx: &mut Context, custodian: &mut Custodian, ballots: &[Ballot]) {
+    for (host, settled) in ballots.iter().filter_map(|it| Some((it.host, it.settled.as_ref()?))) {
+        custodian.handle_settled(cx, host, settled);
     }
 }

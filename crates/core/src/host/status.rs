@@ -28,7 +28,7 @@ impl Host {
             transactions: self.txns.len() as u64,
             in_doubt: self.txns.table().in_doubt(cx.now).take(IN_DOUBT_SHOWN_MAX).collect(),
             counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
-            awaited_groups: self.restart.awaited(),
+            awaited_groups: self.gap.awaited(),
             caught_up: Some(cx.replicas.is_caught_up()),
         }
     }
@@ -38,12 +38,12 @@ impl Host {
     pub fn depends_on(&self) -> BTreeSet<HostId> {
         let logged = self.cx.replicas.own_ledger().open().keys().map(|txn| txn.birth);
         let running = self.txns.table().births();
-        logged.chain(running).chain(self.restart.awaited()).collect()
+        logged.chain(running).chain(self.gap.awaited()).collect()
     }
 
     /// The hosts that have not said that their own logs have the commits which this one holds.
     pub fn holds_redo_of(&self) -> BTreeSet<HostId> {
-        self.cx.replicas.own_ledger().held().iter().map(|redo| redo.host).collect()
+        self.cx.replicas.own_ledger().held().iter().map(|part| part.host).collect()
     }
 
     /// It refuses to serve, since the logs of these hosts lack commits.

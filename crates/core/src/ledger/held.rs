@@ -1,56 +1,67 @@
-//! The redo of other hosts that was logged here with a decision, until their own logs have it.
+//! The parts that other hosts have in the commits decided here, until those hosts have forced their ends.
 
 use std::{collections::BTreeMap, ops::Bound};
 
-use amalgam_wire::{HostId, Stamp, TxnId, record::Redo};
+use amalgam_wire::{
+    HostId, TxnId,
+    record::{Part, Released},
+};
 use bytes::Bytes;
 use prost::Message;
 
-/// Committed redo, by host and then in the order of that host's log.
+/// Committed parts, by host and then by transaction.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Held {
-    redo: BTreeMap<Key, Redo>,
+    parts: BTreeMap<(HostId, TxnId), Part>,
     bytes: usize,
 }
 
-type Key = (HostId, Stamp, TxnId);
-
-fn key(redo: &Redo) -> Key {
-    (redo.host, redo.position, redo.txn)
-}
-
 impl Held {
-    /// All of it.
-    pub fn iter(&self) -> impl Iterator<Item = &Redo> {
-        self.redo.values()
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = &Part> {
+        self.parts.values()
     }
 
-    /// One host's, from the start or from just after some.
-    pub fn of(&self, host: HostId, after: Option<&Redo>) -> impl Iterator<Item = &Redo> {
-        let first = Bound::Included((host, Stamp::default(), TxnId::default()));
-        let start = after.map_or(first, |after| Bound::Excluded(key(after)));
-        let rest = self.redo.range((start, Bound::Unbounded)).map(|(_, redo)| redo);
-        rest.take_while(move |redo| redo.host == host)
+    /// One host's, from the start or from just after some transaction.
+    pub fn of_host(&self, host: HostId, after: Option<TxnId>) -> impl Iterator<Item = &Part> {
+        let first = Bound::Included((host, TxnId::default()));
+        let start = after.map_or(first, |after| Bound::Excluded((host, after)));
+        let rest = self.parts.range((start, Bound::Unbounded)).map(|(_, part)| part);
+        rest.take_while(move |part| part.host == host)
     }
 
-    /// Its encoded size.
+    /// One transaction's.
+    pub fn of_txn(&self, txn: TxnId) -> impl Iterator<Item = &Part> {
+        let host_from = |host| Some(self.parts.range((host, TxnId::default())..).next()?.0.0);
+        let hosts = std::iter::successors(host_from(0), move |it| host_from(it.checked_add(1)?));
+        hosts.filter_map(move |host| self.parts.get(&(host, txn)))
+    }
+
+    /// The transactions whose parts this record would release.
+    pub fn released_by(&self, it: &Released) -> impl Iterator<Item = TxnId> {
+        let is_settled =
+            |part: &&Part| part.position <= it.position && !it.except.contains(&part.txn);
+        self.of_host(it.host, None).filter(is_settled).map(|part| part.txn)
+    }
+
+    /// Their encoded size.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub(super) fn insert(&mut self, mut redo: Redo) {
+    pub(super) fn insert(&mut self, mut part: Part) {
         // A slice would keep its whole batch in memory.
-        for record in &mut redo.records {
+        for record in &mut part.redo {
             record.data = Bytes::copy_from_slice(&record.data);
         }
-        self.bytes += redo.encoded_len();
-        self.bytes -= self.redo.insert(key(&redo), redo).map_or(0, |old| old.encoded_len());
+        self.bytes += part.encoded_len();
+        let old = self.parts.insert((part.host, part.txn), part);
+        self.bytes -= old.map_or(0, |old| old.encoded_len());
     }
 
-    pub(super) fn release(&mut self, host: HostId, position: Stamp) {
-        let logged = self.of(host, None).take_while(|redo| redo.position <= position);
-        for key in Vec::from_iter(logged.map(key)) {
-            self.bytes -= self.redo.remove(&key).map_or(0, |redo| redo.encoded_len());
+    pub(super) fn release(&mut self, released: &Released) {
+        for txn in Vec::from_iter(self.released_by(released)) {
+            self.bytes -= self.parts.remove(&(released.host, txn)).map_or(0, |it| it.encoded_len());
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringTreemap;
 
-use super::{Decisions, Held, Ledger, Open, Stream, Watermarks};
+use super::{Ballots, Decisions, Held, Ledger, News, Open, Stream, Watermarks};
 
 /// A bitmap takes 28 bytes before its first member, and a host that flaps has many short terms.
 const LISTED_MAX: u64 = 16;
@@ -29,6 +29,7 @@ impl Ledger {
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
             prepared: open.prepared,
+            branch: open.branch,
             records: open
                 .records
                 .iter()
@@ -47,7 +48,9 @@ impl Ledger {
             committed: committed.collect(),
             milestones: self.decisions.milestones.clone(),
             forgotten_below: self.decisions.forgotten_below,
-            ceiling: Some(self.ceiling),
+            ballots: Some(self.ballots.encode()),
+            news: self.news.rows().collect(),
+            witnesses: self.witnesses.clone(),
             trusted: trusted.collect(),
             held: self.held.iter().cloned().collect(),
             watermarks: self.watermarks.encode(),
@@ -65,20 +68,29 @@ impl Ledger {
             let terms = stream.term_ends.into_iter().zip(stream.terms).collect();
             (server, Stream { tail, next, bytes, kept_bytes, aborted, terms, coordinator_log })
         });
-        let open = image.open.into_iter().map(|OpenImage { txn, prepared, records, closed }| {
-            let mut open =
-                Open { prepared, closed: closed.into_iter().collect(), ..Open::default() };
-            for RecordName { server, lsn } in records {
-                open.records.entry(server).or_default().push_back(lsn);
-            }
-            (txn, open)
-        });
+        let open =
+            image.open.into_iter().map(|OpenImage { txn, prepared, records, closed, branch }| {
+                let mut open = Open {
+                    prepared,
+                    branch,
+                    closed: closed.into_iter().collect(),
+                    ..Open::default()
+                };
+                for RecordName { server, lsn } in records {
+                    open.records.entry(server).or_default().push_back(lsn);
+                }
+                (txn, open)
+            });
         let mut held = Held::default();
-        image.held.into_iter().for_each(|redo| held.insert(redo));
+        image.held.into_iter().for_each(|part| held.insert(part));
+        let mut news = News::default();
+        image.news.iter().for_each(|row| _ = news.merge(row));
         let committed = image.committed.into_iter().map(decode_term);
         Some(Self {
             term: image.term,
-            ceiling: image.ceiling.unwrap_or(0),
+            ballots: image.ballots.map(Ballots::decode).unwrap_or_default(),
+            news,
+            witnesses: image.witnesses,
             streams: streams.collect(),
             open: open.collect(),
             trusted: image.trusted.iter().map(|trust| (trust.birth, trust.term())).collect(),

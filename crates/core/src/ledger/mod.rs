@@ -2,24 +2,28 @@
 //!
 //! The ledger is small, and every replica keeps it in memory. It says which of each server's
 //! records are still needed and what became of them, which transactions this host is in doubt
-//! about, and which of those born here committed. The records themselves stay on disk. For the
-//! coordinator log it also names the birth hosts that this host trusts, and holds the redo of others.
+//! about, and which of those born here committed. The records themselves stay on disk. It also
+//! holds the parts that other hosts have in those commits, and the news that this host has heard.
 
+mod ballots;
 mod decisions;
 mod held;
 mod image;
+mod news;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
-    HostId, Lsn, Outcome, TxnId,
-    record::{Data, Decided, Record, Tail, Trust},
+    HostId, Lsn, Outcome, Stamp, TxnId,
+    record::{Data, Decided, Prepared, Record, Tail, Trust, Voided, Witnesses},
 };
 
 pub use self::{
+    ballots::Ballots,
     decisions::Decisions,
     held::Held,
+    news::News,
     watermarks::{Seen, Watermarks},
 };
 
@@ -47,6 +51,8 @@ pub struct Stream {
 pub struct Open {
     /// This host may have voted to commit it.
     pub prepared: bool,
+    /// The branch that voted. Formats before 8 do not say.
+    pub branch: Option<Stamp>,
     /// What it wrote at each server, in order. Of those that a tail has passed, at most the last is kept.
     pub records: BTreeMap<String, VecDeque<Lsn>>,
     /// The servers that must not start again until it has ended.
@@ -60,7 +66,9 @@ pub struct Ledger {
     streams: BTreeMap<String, Stream>,
     open: BTreeMap<TxnId, Open>,
     decisions: Decisions,
-    ceiling: u64,
+    ballots: Ballots,
+    news: News,
+    witnesses: Option<Witnesses>,
     trusted: BTreeMap<HostId, u64>,
     held: Held,
     watermarks: Watermarks,
@@ -76,16 +84,12 @@ impl Ledger {
             match record {
                 Record::Data(data) => self.append(data),
                 Record::Tail(tail) => self.move_tail(tail),
-                Record::Prepared(prepared) => {
-                    let open = self.open.entry(prepared.txn).or_default();
-                    open.prepared = true;
-                    open.closed.extend(prepared.closed.iter().cloned());
-                }
+                Record::Prepared(prepared) => self.prepare(prepared),
+                Record::Voided(voided) => self.void(voided),
                 Record::Ended(ended) => self.end(ended.txn, ended.committed),
                 Record::Decided(decided) => self.decide(decided),
                 Record::Milestone(milestone) => self.decisions.mark(*milestone),
                 Record::Forget(forget) => self.decisions.forget(forget.below),
-                Record::Ceiling(ceiling) => self.ceiling = self.ceiling.max(ceiling.era),
                 Record::Enrolled(enrolled) => {
                     let stream = self.streams.entry(enrolled.server.clone()).or_default();
                     stream.coordinator_log = enrolled.coordinator_log;
@@ -94,8 +98,10 @@ impl Ledger {
                     self.trusted.insert(birth, term);
                 }
                 Record::Trust(withdrawal) => drop(self.trusted.remove(&withdrawal.birth)),
-                Record::Released(released) => self.held.release(released.host, released.position),
-                Record::Pledge(_) => {}
+                Record::Released(released) => self.held.release(released),
+                Record::News(row) => _ = self.news.merge(row),
+                Record::Witnesses(witnesses) => self.set_witnesses(witnesses),
+                Record::Pledge(_) | Record::Ceiling(_) => {}
                 Record::Run(run) => self.watermarks.begin_run(run),
                 Record::Seen(mark) => self.watermarks.see(*mark),
                 Record::Loss(loss) => self.watermarks.note_loss(*loss),
@@ -158,9 +164,24 @@ impl Ledger {
         self.term
     }
 
-    /// The latest era for which its host may have vouched.
-    pub fn ceiling(&self) -> u64 {
-        self.ceiling
+    /// Which of its host's votes the log holds.
+    pub fn ballots(&self) -> &Ballots {
+        &self.ballots
+    }
+
+    /// The news that its host has logged.
+    pub fn news(&self) -> &News {
+        &self.news
+    }
+
+    /// The replicas whose memory may have proved entries that follow this ledger's.
+    pub fn witnesses(&self) -> Option<&Witnesses> {
+        self.witnesses.as_ref()
+    }
+
+    /// Whether the log may lack entries of an earlier term that were proved. See [`crate::fencing`].
+    pub fn has_gap(&self) -> bool {
+        self.witnesses.as_ref().is_some_and(|it| it.term < self.term) || !self.trusted.is_empty()
     }
 
     /// Every server that ever attached, by name.
@@ -194,12 +215,12 @@ impl Ledger {
         &self.decisions
     }
 
-    /// The birth hosts that may hold implicit votes of this host, and up to which of their terms.
+    /// The birth hosts that may hold unlogged votes which this host gave under a format before 8.
     pub fn trusted(&self) -> &BTreeMap<HostId, u64> {
         &self.trusted
     }
 
-    /// The committed redo of other hosts.
+    /// The parts that other hosts have in the commits decided here.
     pub fn held(&self) -> &Held {
         &self.held
     }
@@ -233,6 +254,34 @@ impl Ledger {
         }
     }
 
+    fn prepare(&mut self, prepared: &Prepared) {
+        let open = self.open.entry(prepared.txn).or_default();
+        open.prepared = true;
+        open.closed.extend(prepared.closed.iter().cloned());
+        if let Some(name) = prepared.name {
+            open.branch = Some(name.branch);
+            self.ballots.insert(name);
+        }
+        self.ballots.complete(prepared.complete_through.unwrap_or_default());
+    }
+
+    fn void(&mut self, Voided { txn, server, from }: &Voided) {
+        let lsns = self.open.get_mut(txn).and_then(|open| open.records.get_mut(server));
+        if let Some((lsns, stream)) = lsns.zip(self.streams.get_mut(server)) {
+            let voided = lsns.split_off(lsns.partition_point(|lsn| lsn < from));
+            stream.aborted.extend(voided.into_iter().filter(|&lsn| lsn >= stream.tail));
+        }
+    }
+
+    /// One that was proposed again in a later term knows nothing of the gap before that term.
+    fn set_witnesses(&mut self, witnesses: &Witnesses) {
+        if witnesses.term == self.term || planted!("witnesses-of-an-old-term") {
+            self.witnesses = Some(witnesses.clone()).filter(|it| !it.incarnations.is_empty());
+            self.trusted.clear();
+            self.ballots.complete(Stamp { term: self.term, sequence: 0 });
+        }
+    }
+
     fn move_tail(&mut self, tail: &Tail) {
         let stream = self.streams.entry(tail.server.clone()).or_default();
         stream.tail = tail.lsn;
@@ -252,11 +301,11 @@ impl Ledger {
     }
 
     /// In a later term a guardian may already have answered "aborted", so the decision is void.
-    fn decide(&mut self, &Decided { txn, ref redo, .. }: &Decided) {
+    fn decide(&mut self, &Decided { txn, ref parts }: &Decided) {
         let committed = txn.term == self.term || planted!("commit-in-later-term");
         if committed {
             self.decisions.insert(txn.stamp());
-            redo.iter().for_each(|redo| self.held.insert(redo.clone()));
+            parts.iter().for_each(|part| self.held.insert(part.clone()));
         }
         self.end(txn, committed);
     }

@@ -61,6 +61,9 @@ impl Limits {
     }
 }
 
+/// A ward forces its lazy entries sooner than this, unless it has died.
+const LAZINESS_MAX: Duration = Duration::from_secs(1);
+
 /// Whom records are read for.
 #[derive(Clone, Copy)]
 pub enum Reader {
@@ -102,6 +105,10 @@ pub struct Disk {
     bulk_steps: VecDeque<(Location, usize)>,
     bulk_at: Time,
     has_news: bool,
+    /// Writes ask for no sync while this is set.
+    is_lazy: bool,
+    /// Where the frames begin for which no sync has been asked, and when one must be.
+    unasked: Option<(Location, Time)>,
     cramped_since: Option<Time>,
     /// The room beyond the reserve that somebody waits for.
     wanted_bytes: usize,
@@ -123,6 +130,8 @@ impl Disk {
             bulk_steps: VecDeque::new(),
             bulk_at: Time::default(),
             has_news: false,
+            is_lazy: false,
+            unasked: None,
             ends: EndKeeper::default(),
             cramped_since: None,
             wanted_bytes: 0,
@@ -132,10 +141,37 @@ impl Disk {
     /// Appends a frame, and asks for it to become durable.
     pub fn write(&mut self, frame: &Frame) -> Location {
         let location = self.log.append(&frame.encode_to_vec());
-        self.log.sync();
+        if !self.is_lazy {
+            self.sync();
+        }
         self.has_news = true;
         self.ends.note_written(frame.group);
         location
+    }
+
+    /// The frames that `write` appends become durable with the next sync, and ask for none unless that is late.
+    pub fn lazily(&mut self, now: Time, write: impl FnOnce(&mut Self)) {
+        self.unasked.get_or_insert((self.log.end(), now + LAZINESS_MAX));
+        self.is_lazy = true;
+        write(self);
+        self.is_lazy = false;
+    }
+
+    /// Somebody waits for this frame to become durable.
+    pub fn hurry(&mut self, frame: Option<Location>) {
+        if self.unasked.is_some_and(|(first, _)| Some(first) <= frame) {
+            self.sync();
+        }
+    }
+
+    /// When [`Self::flush`] will ask for a sync of lazy frames.
+    pub fn sync_at(&self) -> Option<Time> {
+        self.unasked.map(|(_, at)| at)
+    }
+
+    fn sync(&mut self) {
+        self.unasked = None;
+        self.log.sync();
     }
 
     /// Whether a frame has been written since [`Self::take_news`].
@@ -190,6 +226,9 @@ impl Disk {
 
     /// Called at the end of every turn.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if self.sync_at().is_some_and(|at| at <= now) {
+            self.sync();
+        }
         if self.log.is_force_due(now) {
             self.ends.write(&mut self.log);
         }

@@ -1,8 +1,12 @@
 //! What the replicas tell the rest of the host.
 
-use amalgam_wire::{HostId, peer::Stored, record::Data};
+use amalgam_wire::{
+    HostId,
+    peer::{Proof, Witnessed},
+    record::Data,
+};
 
-/// Names a force or a confirmation. Later ones compare greater, and several may share a ticket.
+/// Names a force, a proof or a confirmation. Later ones compare greater, and several may share a ticket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
@@ -20,8 +24,10 @@ pub enum Event {
     Confirmed(Ticket),
     /// The ledger of this guarded group has moved on, or this group, guarded or not, is dissolved.
     Advanced(HostId),
-    /// A decision is on this disk, and this learner is to be told.
-    Stored(HostId, Stored),
+    /// The records up to this ticket are in an entry that is on its way to the guardians.
+    Proposed(Ticket, Proof),
+    /// This host has witnessed an entry of a group that it guards, and this listener is to be told.
+    Witnessed(HostId, Witnessed),
     /// The records that were asked for under this token, in order and without gaps.
     Read(u64, Vec<Data>),
 }

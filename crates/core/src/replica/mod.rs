@@ -18,7 +18,6 @@ mod ends;
 mod event;
 mod group;
 mod inspect;
-mod lease;
 mod marker;
 mod operator;
 mod parts;
@@ -28,6 +27,7 @@ mod scrubber;
 mod store;
 mod turn;
 mod ward;
+mod witnessing;
 mod writer;
 
 use std::{collections::VecDeque, time::Duration};
@@ -47,6 +47,7 @@ use self::{
     store::Indexer,
     turn::{Shared, Turn},
     ward::Read,
+    witnessing::Witnessing,
     writer::Writer,
 };
 pub use self::{
@@ -55,6 +56,7 @@ pub use self::{
     inspect::Examined,
     operator::Report,
     store::rescue::{Rescue, Rescued},
+    witnessing::Memory,
 };
 use crate::{
     Config, Fatal, Outbox, Output, Time,
@@ -82,6 +84,7 @@ const LINGER: Duration = Duration::from_millis(750);
 pub struct Replicas {
     groups: Vec<Group>,
     writer: Writer,
+    witnessing: Witnessing,
     /// The host's reads that have run into a gap.
     stalled_reads: Vec<Read>,
     cleaner: Cleaner,
@@ -109,6 +112,15 @@ pub struct Replicas {
     objection: Option<Standing>,
     /// What the driver keeps of a damaged log.
     pub(crate) kept_bytes: u64,
+}
+
+/// A poll by a guardian that leads its group.
+#[derive(Clone, Copy)]
+pub struct Takeover {
+    group: HostId,
+    epoch: u64,
+    term: u64,
+    round: u64,
 }
 
 fn find(groups: &mut [Group], ward: HostId) -> Option<&mut Group> {
@@ -154,6 +166,7 @@ impl Replicas {
                 .map(|store| Group::recovered(store, &disk, &directory, now))
                 .collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
+            witnessing: Witnessing::new(config),
             stalled_reads: Vec::new(),
             cleaner: Cleaner::new(config),
             scrubber: Scrubber::new(config, now),
@@ -202,6 +215,26 @@ impl Replicas {
         if let Some(group) = find(&mut self.groups, group) {
             group.doubt(&mut self.shared.turn(now, out));
         }
+    }
+
+    /// If this host leads a group in its ward's place, asks a majority afresh whether it still does.
+    pub fn confirm_takeover(
+        &mut self,
+        now: Time,
+        group: HostId,
+        out: &mut Outbox,
+    ) -> Option<Takeover> {
+        let group = find(&mut self.groups[OWN + 1..], group)?;
+        let (term, epoch) = (group.open_term()?, group.roster().epoch);
+        let round = group.poll_all(&mut self.shared.turn(now, out));
+        Some(Takeover { group: group.store.group, epoch, term, round })
+    }
+
+    /// Whether a majority has said yes. None if this host has lost that lead.
+    pub fn is_confirmed(&self, it: Takeover) -> Option<bool> {
+        let group = self.groups.iter().find(|group| group.store.group == it.group)?;
+        let leads = (group.roster().epoch, group.open_term()) == (it.epoch, Some(it.term));
+        leads.then(|| group.confirmed_round() >= it.round)
     }
 
     /// Says how slow answers are at present. Hosts that are short of CPU would otherwise depose each
@@ -325,6 +358,7 @@ impl Replicas {
         self.outbid_rivals(now, out);
         std::mem::take(&mut self.stalled_reads).into_iter().for_each(|read| self.start_read(read));
         let turn = &mut self.shared.turn(now, out);
+        self.witnessing.flush(self.forced, &mut self.writer, &mut self.groups[OWN], turn);
         self.writer.flush(&mut self.groups[OWN], turn);
         self.groups.iter_mut().for_each(|group| group.flush(turn));
         self.groups.iter_mut().for_each(|group| group.store.repeat_promises(turn.disk));
@@ -344,7 +378,13 @@ impl Replicas {
     /// When [`Self::flush`] should be called even if all is idle, to look for dead guardians, or
     /// to put the log to rest.
     pub fn look_at(&self) -> Option<Time> {
-        let log = [self.cleaner.look_at(), self.scrubber.look_at(), self.shared.disk.log.mark_at()];
+        let log = [
+            self.cleaner.look_at(),
+            self.scrubber.look_at(),
+            self.witnessing.look_at(),
+            self.shared.disk.sync_at(),
+            self.shared.disk.log.mark_at(),
+        ];
         self.groups
             .iter()
             .filter(|_| self.put_off.is_none())
@@ -369,7 +409,12 @@ impl Replicas {
         let groups = self.groups.iter().map(|group| group.wake_at(disk));
         let groups =
             groups.chain(self.groups.iter().map(|it| it.dismissal_at(self.shared.directory.grace)));
-        let others = [self.writer.wake_at(), self.cleaner.wake_at(disk), disk.log.wake_at()];
+        let others = [
+            self.writer.wake_at(),
+            self.witnessing.wake_at(),
+            self.cleaner.wake_at(disk),
+            disk.log.wake_at(),
+        ];
         groups.filter(|_| self.put_off.is_none()).chain(others).flatten().min()
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{HostId, Lsn, record::Record};
+use amalgam_wire::{HostId, Lsn, record::Record, replica::Point};
 
 use super::{Event, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
 use crate::{Outbox, Time, ledger::Ledger};
@@ -21,6 +21,11 @@ impl Replicas {
     /// next force, or after a short while.
     pub fn write(&mut self, record: Record) {
         self.writer.write(record);
+    }
+
+    /// The same for a few small records, which reach the ledger together or not at all.
+    pub fn write_together(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.writer.write_together(records);
     }
 
     /// Appends this ahead of the next record, if there ever is one. Until then a later one about the
@@ -62,9 +67,39 @@ impl Replicas {
         self.forced
     }
 
-    /// Whether any record has yet to join a batch.
-    pub fn has_gathered(&self) -> bool {
-        self.writer.has_gathered()
+    /// Notes that a proof is wanted, and says whether the replicas' memory may give it. If not, it takes a force.
+    pub fn can_prove(&mut self, now: Time) -> bool {
+        self.witnessing.takes_proof(now, self.writer.open_term())
+    }
+
+    /// Has the guardians tell `listener` when they hold the last record, if [`Self::can_prove`] allowed that.
+    /// [`Event::Proposed`] says which entry that is, unless an [`Event::Forced`] covers the ticket first.
+    pub fn prove(&mut self, listener: HostId) -> Ticket {
+        self.writer.prove(listener)
+    }
+
+    /// A proof is late: sends to the guardians that rest too, and forces.
+    pub fn hedge(&mut self, now: Time, out: &mut Outbox) -> Ticket {
+        self.groups[OWN].hedge(&mut self.shared.turn(now, out));
+        self.force()
+    }
+
+    /// Whether this host has written that entry, in the term in which it is open.
+    pub fn has_entry(&self, entry: Point) -> bool {
+        self.writer.open_term() == Some(entry.position.term) && self.groups[OWN].has_entry(entry)
+    }
+
+    /// A host that is about to stop forces all that it writes, so that its next start has no gap.
+    pub fn set_stopping(&mut self, is_stopping: bool) {
+        self.witnessing.is_stopping = is_stopping;
+        if is_stopping && self.writer.has_unforced() {
+            self.force();
+        }
+    }
+
+    /// Whether all records are in the ledger, and that says so.
+    pub fn is_all_forced(&self) -> bool {
+        self.backlog_bytes() == 0 && self.witnessing.is_off()
     }
 
     /// The number of the batch that holds this run's last record.
@@ -83,7 +118,6 @@ impl Replicas {
     }
 
     /// Asks a majority, afresh, whether this copy of the host is the current one. Writes nothing.
-    /// Just after a start, it first waits for the leases of earlier copies to run out.
     pub fn confirm(&mut self) -> Ticket {
         self.writer.confirm()
     }
@@ -106,16 +140,6 @@ impl Replicas {
     /// Whether its own log has other replicas.
     pub fn has_guardians(&self) -> bool {
         self.groups[OWN].has_guardians()
-    }
-
-    /// Whether no other copy of the host can be serving at `now`, if clocks keep their pace.
-    pub fn is_leased(&self, now: Time) -> bool {
-        !self.writer.lease_left(&self.groups[OWN], now).is_zero()
-    }
-
-    /// A call has come. That keeps the lease alive on a host that forces little, and sets its length.
-    pub fn note_call(&mut self, now: Time) {
-        self.writer.note_call(&self.groups[OWN], now);
     }
 
     /// Reads some of a server's records in this host's ledger, starting at `from`: at least one if

@@ -1,5 +1,6 @@
 //! The ward's side of its own log: it gathers records into batches, keeps each batch until it is in
-//! the ledger, and tells when forces and confirmations are done.
+//! the ledger, and tells when forces and confirmations are done. A batch that is sealed only for a
+//! [proof](super::witnessing) is *lazy*: it reaches the disks with the next force.
 //!
 //! Batches are proposed only while the ward is *open*: it leads, lacks no record, and has applied
 //! an entry of its own term. By then the fate of every earlier entry is settled, so the last batch in
@@ -12,22 +13,22 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    record::{Data, Ended, Record, RecordFrame},
+    peer::Proof,
+    record::{Data, Ended, Pledge, Record, RecordFrame},
     replica::{Batch, BatchId},
 };
 use bytes::Bytes;
 use prost::Message;
 
-use super::{
-    Event, LINGER, Ticket, Turn,
-    group::Group,
-    lease::{Lease, RENEWAL},
-};
+use super::{Event, LINGER, Ticket, Turn, group::Group};
 use crate::{Fatal, Output, Time};
 
 /// How long a record that is no part of a commit waits for a force. A scan may look for it, or it may
 /// free space.
 const LINGER_BRIEFLY: Duration = Duration::from_millis(50);
+
+/// Raft stops sending when many appends have no answer, and lazy ones get none.
+const LAZY_BATCHES_MAX: u64 = 24;
 
 #[derive(Default)]
 pub struct Writer {
@@ -39,13 +40,17 @@ pub struct Writer {
     closed_at: Option<Time>,
     /// The last batch of earlier runs, known once the ward has been open.
     inherited: Option<BatchId>,
-    lease: Lease,
 
     /// Records that wait for another to take them along, each under the host that it is about.
     riders: BTreeMap<HostId, Record>,
     gathered: Vec<RecordFrame>,
     gathered_bytes: usize,
-    gathered_until: Option<Time>,
+    /// Those whom the guardians are to tell of the batch that is being gathered.
+    listeners: Vec<HostId>,
+    /// When the records so far are forced, even if nobody asks for that.
+    force_at: Option<Time>,
+    /// The last batch that is not lazy.
+    last_forced: u64,
     /// The batches after the first `settled`, which are in the ledger.
     sealed: VecDeque<Bytes>,
     sealed_bytes: usize,
@@ -56,6 +61,8 @@ pub struct Writer {
     last_ticket: Ticket,
     /// With the number of the batch that each waits for.
     forces: VecDeque<(Ticket, u64)>,
+    /// With the number of the batch whose entry each waits for.
+    proofs: VecDeque<(Ticket, u64)>,
     /// With the round of polls that each waits for.
     confirmations: VecDeque<(Ticket, u64)>,
     /// The last confirmation that has no round yet.
@@ -97,6 +104,16 @@ impl Writer {
         self.has_written += 1;
     }
 
+    pub fn write_together(&mut self, records: impl IntoIterator<Item = Record>) {
+        let mut records = records.into_iter();
+        records.next().into_iter().for_each(|first| self.write(first));
+        // A frame has room for a little more than a batch.
+        for record in records {
+            self.gathered_bytes += record.encoded_len();
+            self.gathered.push(RecordFrame { record: Some(record) });
+        }
+    }
+
     pub fn write_with_next(&mut self, about: HostId, record: Record) {
         self.riders.insert(about, record);
     }
@@ -104,14 +121,20 @@ impl Writer {
     fn gather(&mut self, record: Record) {
         let frame = RecordFrame { record: Some(record) };
         let bytes = frame.encoded_len();
-        if self.gathered_bytes + bytes > self.batch_bytes_max {
+        if self.gathered_bytes + bytes + 5 * self.listeners.len() > self.batch_bytes_max {
             self.seal();
+            // Only a force makes room for more.
+            self.last_forced = self.last_sealed();
         }
         self.gathered.push(frame);
         self.gathered_bytes += bytes;
     }
 
     pub fn force(&mut self) -> Ticket {
+        if self.gathered.is_empty() && self.last_forced.max(self.settled) < self.last_sealed() {
+            // Replicas sync only for an entry, so lazy ones need one more after them.
+            self.gather(Pledge::default().into());
+        }
         let batch = self.last_batch();
         let ticket = self.next_ticket();
         self.forces.pop_back_if(|&mut (_, awaited)| awaited == batch);
@@ -120,16 +143,34 @@ impl Writer {
         ticket
     }
 
-    pub fn has_gathered(&self) -> bool {
-        !self.gathered.is_empty()
+    /// To be called right after a record is written. A force with this ticket or a later one covers it too.
+    pub fn prove(&mut self, listener: HostId) -> Ticket {
+        assert!(!self.gathered.is_empty(), "a proof is of a record");
+        if !self.listeners.contains(&listener) {
+            self.listeners.push(listener);
+        }
+        let (batch, ticket) = (self.last_batch(), self.next_ticket());
+        self.proofs.pop_back_if(|&mut (_, awaited)| awaited == batch);
+        self.proofs.push_back((ticket, batch));
+        ticket
     }
 
-    pub fn last_batch(&self) -> u64 {
-        self.last_sealed() + u64::from(!self.gathered.is_empty())
+    /// The term in which the ward is open.
+    pub fn open_term(&self) -> Option<u64> {
+        self.open
+    }
+
+    /// Whether some record has no force that is asked for.
+    pub fn has_unforced(&self) -> bool {
+        self.last_forced.max(self.settled) < self.last_batch()
     }
 
     pub fn settled(&self) -> u64 {
         self.settled
+    }
+
+    pub fn last_batch(&self) -> u64 {
+        self.last_sealed() + u64::from(!self.gathered.is_empty())
     }
 
     pub fn confirm(&mut self) -> Ticket {
@@ -137,35 +178,32 @@ impl Writer {
         *self.unpolled.insert(ticket)
     }
 
-    pub fn note_call(&mut self, group: &Group, now: Time) {
-        self.lease.note_call(now);
-        if !group.is_polling() && self.lease_left(group, now) < RENEWAL {
-            self.confirm();
-        }
-    }
-
-    pub fn lease_left(&self, group: &Group, now: Time) -> Duration {
-        let answered = group.answered(now).filter(|_| self.lease.begins_at <= now);
-        answered.map_or(Duration::ZERO, |at| self.lease.end(at, self.settled).since(now))
-    }
-
     pub fn flush(&mut self, group: &mut Group, turn: &mut Turn) {
-        self.lease.note_time(turn.now);
         if self.has_written > 0 {
             turn.out.add("records", std::mem::take(&mut self.has_written));
             let is_news = std::mem::take(&mut self.has_written_news);
             let until = turn.now + if is_news { LINGER_BRIEFLY } else { LINGER };
-            self.gathered_until = self.gathered_until.into_iter().chain([until]).min();
+            self.force_at = self.force_at.into_iter().chain([until]).min();
         }
-        let is_forced = std::mem::take(&mut self.has_forced);
-        if is_forced || self.gathered_until.is_some_and(|until| until <= turn.now) {
-            turn.out.count(if is_forced { "forces" } else { "forces_unasked" });
-            self.gather_late_riders();
+        let is_asked = self.has_forced;
+        let is_due = self.force_at.is_some_and(|at| at <= turn.now)
+            || !self.listeners.is_empty()
+                && (self.last_batch() > self.last_forced + LAZY_BATCHES_MAX
+                    || self.backlog_bytes() > self.batch_bytes_max);
+        if is_asked || is_due {
+            turn.out.count(if is_asked { "forces" } else { "forces_unasked" });
+            if !is_asked {
+                self.force();
+            }
+            self.seal();
+            (self.last_forced, self.force_at, self.has_forced) = (self.last_sealed(), None, false);
+        } else if !self.listeners.is_empty() {
+            turn.out.count("lazy_batches");
             self.seal();
         }
         if self.open.is_some() {
             self.propose(group, turn);
-            if let Some(ticket) = self.unpolled.take_if(|_| self.lease.begins_at <= turn.now) {
+            if let Some(ticket) = self.unpolled.take() {
                 turn.out.count("confirmations");
                 self.confirmations.push_back((ticket, group.poll_all(turn)));
             }
@@ -195,10 +233,7 @@ impl Writer {
         }
         let Some(term) = open_term else { return };
         if self.open.replace(term).is_none() {
-            if self.inherited.is_none() {
-                self.inherited = Some(last_batch);
-                self.lease.inherit(last_batch, group.forerunner_at);
-            }
+            self.inherited.get_or_insert(last_batch);
             if !self.proposed.is_empty() {
                 turn.out.add(
                     "batches_proposed_again",
@@ -219,11 +254,11 @@ impl Writer {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        if self.has_written > 0 || self.has_forced {
+        let must_poll = self.open.is_some() && self.unpolled.is_some();
+        if self.has_written > 0 || self.has_forced || must_poll {
             return Some(Time::default());
         }
-        let must_poll = self.open.is_some() && self.unpolled.is_some();
-        self.gathered_until.into_iter().chain(must_poll.then_some(self.lease.begins_at)).min()
+        self.force_at
     }
 
     /// Whether this run wrote that batch before its machine was set back.
@@ -242,27 +277,16 @@ impl Writer {
         self.settled + self.sealed.len() as u64
     }
 
-    /// A learner hears of a commit before the watermark that covers it. No batch is made for that.
-    fn gather_late_riders(&mut self) {
-        while let Some(rider) = self.riders.first_entry()
-            && !self.gathered.is_empty()
-            && self.gathered_bytes + rider.get().encoded_len() <= self.batch_bytes_max
-        {
-            let record = rider.remove();
-            self.gather(record);
-        }
-    }
-
     fn seal(&mut self) {
         if self.gathered.is_empty() {
             return;
         }
         let number = self.last_sealed() + 1;
-        let long_lease = self.lease.announce(number).then_some(true);
-        let id = BatchId { run: self.run, number, long_lease };
-        let records = std::mem::take(&mut self.gathered);
-        let batch = Batch { id, records, heard: None }.encode_to_vec();
-        (self.gathered_bytes, self.gathered_until) = (0, None);
+        let id = BatchId { run: self.run, number };
+        let (records, listeners) =
+            (std::mem::take(&mut self.gathered), std::mem::take(&mut self.listeners));
+        let batch = Batch { id, records, heard: None, listeners }.encode_to_vec();
+        self.gathered_bytes = 0;
         self.sealed_bytes += batch.len();
         self.sealed.push_back(batch.into());
     }
@@ -282,8 +306,17 @@ impl Writer {
             has_room
         });
         let batches: Vec<_> = waiting.cloned().collect();
-        if !batches.is_empty() {
-            self.proposed.extend(group.propose(batches, turn));
+        if batches.is_empty() {
+            return;
+        }
+        let first = self.settled + self.proposed.len() as u64 + 1;
+        let guardians = group.quorum() as u32 - 1;
+        for (number, entry) in (first..).zip(group.propose(batches, first > self.last_forced, turn))
+        {
+            self.proposed.push_back(entry.checksum);
+            if let Some(ticket) = take_done(&mut self.proofs, number) {
+                turn.events.push_back(Event::Proposed(ticket, Proof { entry, guardians }));
+            }
         }
     }
 
@@ -301,6 +334,11 @@ impl Writer {
             let unanswered = self.confirmations.drain(..).next_back();
             self.unpolled = self.unpolled.or(unanswered.map(|(ticket, _)| ticket));
             self.closed_at = Some(turn.now);
+            // The next term has other witnesses, so a force takes the place of the proofs that are left.
+            self.proofs.clear();
+            if self.has_unforced() {
+                self.force();
+            }
             turn.out.count("depositions");
             turn.events.push_back(Event::Deposed);
         }
@@ -314,6 +352,9 @@ fn is_part_of_a_commit(record: &Record) -> bool {
         Record::Data(Data { txn: Some(_), void: false, .. })
             | Record::Ended(Ended { committed: true, .. })
             | Record::Released(_)
+            | Record::Prepared(_)
+            | Record::Pledge(_)
+            | Record::News(_)
     )
 }
 

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
     Style,
-    local::{Attach, Bequeath, End, Invoke},
+    local::{Attach, End, Invoke, Notice},
 };
 use rustc_hash::FxHashMap;
 
@@ -33,6 +33,7 @@ pub(crate) struct Server {
     pub name: String,
     pub style: Style,
     pub can_bequeath: bool,
+    pub can_interrupt: bool,
     pub coordinator_log: bool,
     pub prepares_when_asked: bool,
     presence: Presence,
@@ -46,6 +47,9 @@ pub(crate) struct Server {
     ends: Vec<End>,
     /// When it must hear them at the latest.
     ends_due: Time,
+    /// For how many reasons it is told nothing, and what it is to be told afterwards.
+    pauses: usize,
+    unheard: Vec<Notice>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,6 +72,8 @@ pub(crate) struct Servers {
     vacant: Vec<ServerId>,
     /// Those that were left with ends, in order of `ends_due`. Most have been called since.
     lingering: VecDeque<(Time, ServerId)>,
+    /// The sessions that the host must close.
+    evicted: Vec<SessionId>,
 }
 
 impl std::ops::Index<ServerId> for Servers {
@@ -91,6 +97,11 @@ impl Server {
         !matches!(self.presence, Presence::Absent)
     }
 
+    /// Whether a process has begun to recover under its name.
+    pub fn has_started(&self) -> bool {
+        matches!(self.presence, Presence::Recovering(_) | Presence::Ready(_))
+    }
+
     pub fn has_room_for(&self, payload_bytes: usize) -> bool {
         room::fits(payload_bytes + CALL_OVERHEAD_BYTES, self.unanswered_bytes, UNANSWERED_BYTES_MAX)
     }
@@ -100,8 +111,16 @@ impl Server {
     }
 
     fn hear_ends(&mut self, out: &mut Outbox) {
-        if let Some(session) = self.ready() {
-            self.ends.drain(..).for_each(|end| out.notify(session, end));
+        if self.ready().is_some() {
+            std::mem::take(&mut self.ends).into_iter().for_each(|end| self.hear(end.into(), out));
+        }
+    }
+
+    fn hear(&mut self, notice: Notice, out: &mut Outbox) {
+        match self.ready() {
+            Some(_) if self.pauses > 0 => self.unheard.push(notice),
+            Some(session) => out.notify(session, notice),
+            None => {}
         }
     }
 }
@@ -152,7 +171,8 @@ impl Servers {
             return Err(format!("another process is already the server {name:?}"));
         };
         (server.style, server.ends_can_wait) = (attach.style(), attach.ends_can_wait());
-        server.can_bequeath = attach.can_bequeath();
+        (server.can_bequeath, server.can_interrupt) =
+            (attach.can_bequeath(), attach.can_interrupt());
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
         server.prepares_when_asked = attach.prepares_when_asked();
         server.presence = Presence::Claimed(session);
@@ -200,7 +220,7 @@ impl Servers {
         let id = self.by_session.remove(&session)?;
         let server = &mut self.servers[id.0];
         let (name, closures) = (std::mem::take(&mut server.name), server.closures);
-        *server = Server { name, closures, ..Server::default() };
+        *server = Server { name, closures, pauses: server.pauses, ..Server::default() };
         self.vacant.extend(server.name.is_empty().then_some(id));
         Some(id)
     }
@@ -208,14 +228,16 @@ impl Servers {
     /// Calls a server that is ready. The call sees every commit that came before it.
     pub fn invoke(&mut self, id: ServerId, invoke: Invoke, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
-        let Some(session) = server.ready() else { return };
+        if server.ready().is_none() {
+            return;
+        }
         let bytes = invoke.payload.len() + CALL_OVERHEAD_BYTES;
         server.unanswered.insert(invoke.call, bytes);
         server.unanswered_bytes += bytes;
         if !planted!("call-overtakes-ends") {
             server.hear_ends(out);
         }
-        out.notify(session, invoke);
+        server.hear(invoke.into(), out);
     }
 
     pub fn note_reply(&mut self, id: ServerId, call: u64) {
@@ -238,11 +260,33 @@ impl Servers {
         }
     }
 
-    /// Never waits, since the heir may be asked to vote without being called.
-    pub fn bequeath(&mut self, id: ServerId, bequest: Bequeath, out: &mut Outbox) {
-        if let Some(session) = self[id].ready() {
-            out.notify(session, bequest);
+    /// Tells a server that is ready, without waiting for a call to take the notice along.
+    pub fn notify(&mut self, id: ServerId, notice: impl Into<Notice>, out: &mut Outbox) {
+        self.servers[id.0].hear(notice.into(), out);
+    }
+
+    /// The server hears nothing of transactions until as many calls of [`Self::resume`] have followed.
+    pub fn pause(&mut self, id: ServerId) {
+        self.servers[id.0].pauses += 1;
+    }
+
+    pub fn resume(&mut self, id: ServerId, out: &mut Outbox) {
+        let server = &mut self.servers[id.0];
+        server.pauses -= 1;
+        std::mem::take(&mut server.unheard).into_iter().for_each(|it| server.hear(it, out));
+    }
+
+    /// The server must start again from its records, if it has read them. It hears nothing more.
+    pub fn evict(&mut self, id: ServerId) {
+        let server = &mut self.servers[id.0];
+        if let Presence::Recovering(session) | Presence::Ready(session) = server.presence {
+            server.presence = Presence::Claimed(session);
+            self.evicted.push(session);
         }
+    }
+
+    pub fn poll_evicted(&mut self) -> Option<SessionId> {
+        self.evicted.pop()
     }
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {

@@ -13,7 +13,7 @@ use amalgam_wire::{
     local::{Follow, Followed},
     peer::{Mark, Marked, Subject},
     plain_name,
-    record::{Ceiling, Data},
+    record::{Data, Pledge},
 };
 
 use super::ServerId;
@@ -123,7 +123,7 @@ impl Succession {
         }
         unmarked.iter().for_each(|&server| cx.servers.keep_closed(server));
         // This changes nothing. But an old copy of this host, which may find nothing to mark, cannot force it.
-        cx.replicas.write(Ceiling { era: cx.replicas.own_ledger().ceiling() }.into());
+        cx.replicas.write(Pledge { checksum: id as u32 }.into());
         self.markings.push(cx.replicas.force(), Marking { asker: from, id, subject, unmarked });
     }
 

@@ -1,114 +1,106 @@
 //! The ballots that a branch has received. The root keeps each host's latest, and the others pass them on.
 
-use amalgam_wire::{HostId, Vote, peer::Ballot, record::Redo};
+use amalgam_wire::{HostId, TxnId, Vote, peer::Ballot, record::Part};
 use prost::Message;
 
-use super::pledges::Traffic;
-use crate::{Config, fencing::Fences};
+use super::accounts::{Accounts, is_confirmed};
+use crate::Config;
 
 /// So much redo fits one decision.
 const REDO_BYTES_MAX: usize = 64 << 10;
 
+/// At most one of each host.
 #[derive(Default)]
-pub(super) struct Ballots {
-    /// At most one of each host.
-    ballots: Vec<Ballot>,
-    /// How many of its own the branch has sent.
-    sent: u32,
-}
+pub(super) struct Ballots(Vec<Ballot>);
 
 impl Ballots {
-    /// The error is a host that has lost an earlier branch, and the work that was done there.
-    pub fn merge(&mut self, config: &Config, ballots: Vec<Ballot>) -> Result<(), HostId> {
-        for ballot in ballots {
-            match self.ballots.iter_mut().find(|known| known.host == ballot.host) {
-                Some(known) if known.branch != ballot.branch => return Err(known.host),
-                Some(known)
-                    if planted!("earlier-ballot-counts")
-                        && known.vote.is_some()
-                        && ballot.vote.is_none() => {}
-                Some(known) if known.serial < ballot.serial || planted!("last-ballot-counts") => {
-                    *known = ballot
-                }
-                Some(_) => {}
-                None => self.ballots.push(ballot),
+    /// Keeps the later of two ballots of one branch. False if its host has had another branch, and lost that.
+    pub fn merge(&mut self, ballot: Ballot) -> bool {
+        match self.0.iter_mut().find(|known| known.host == ballot.host) {
+            Some(known) if known.branch != ballot.branch => return false,
+            Some(_) if planted!("earlier-ballot-counts") => {}
+            Some(known) if known.position < ballot.position || planted!("last-ballot-counts") => {
+                *known = ballot
             }
+            Some(_) => {}
+            None => self.0.push(ballot),
         }
-        // A vote without its redo is none. That host will be asked, and will then force its own.
-        let mut room = REDO_BYTES_MAX.min(config.segment_bytes as usize / 4);
-        for ballot in &mut self.ballots {
-            match room.checked_sub(ballot.redo.as_ref().map_or(0, Redo::encoded_len)) {
-                Some(rest) => room = rest,
-                None if planted!("vote-without-redo") => ballot.redo = None,
-                None => (ballot.vote, ballot.implicit, ballot.redo) = (None, None, None),
-            }
-        }
-        Ok(())
+        true
     }
 
-    /// Gives them all up, together with the branch's own.
-    pub fn send_with(&mut self, own: Ballot) -> Vec<Ballot> {
-        self.sent += 1;
-        let mut ballots = std::mem::take(&mut self.ballots);
-        ballots.push(Ballot { serial: self.sent, ..own });
-        ballots
+    /// Drops the votes whose redo does not fit a decision. Those hosts will be asked, and then force their own.
+    pub fn limit_redo(&mut self, config: &Config) {
+        let mut room = REDO_BYTES_MAX.min(config.segment_bytes as usize / 4);
+        for ballot in &mut self.0 {
+            match room.checked_sub(ballot.redo.iter().map(Message::encoded_len).sum()) {
+                Some(rest) => room = rest,
+                None if planted!("vote-without-redo") => ballot.redo.clear(),
+                None => (ballot.vote, ballot.redo) = (None, Vec::new()),
+            }
+        }
+    }
+
+    /// Gives them all up, to be sent.
+    pub fn take(&mut self) -> Vec<Ballot> {
+        std::mem::take(&mut self.0)
+    }
+
+    /// At the root: whether every call that a branch has taken is [confirmed](super::accounts) by its caller.
+    pub fn are_accounted_for(&self, root: HostId, own: &Accounts) -> bool {
+        let confirmed_by = |caller| match self.0.iter().find(|it| it.host == caller) {
+            _ if caller == root => &own.confirmed[..],
+            ballot => ballot.map_or(&[][..], |it| &it.confirmed),
+        };
+        let mut all = self.0.iter().map(|it| (it.host, &it.taken)).chain([(root, &own.taken)]);
+        all.all(|(callee, taken)| {
+            taken.iter().all(|&it| is_confirmed(confirmed_by(it.host), callee, it))
+        }) || planted!("no-accounting")
     }
 
     /// The hosts whose ballots are wanted, and all between them and the root.
     pub fn paths_to(&self, is_wanted: impl Fn(&Ballot) -> bool) -> Vec<HostId> {
         let mut hosts = Vec::new();
-        for wanted in self.ballots.iter().filter(|ballot| is_wanted(ballot)) {
+        for wanted in self.0.iter().filter(|ballot| is_wanted(ballot)) {
             let mut step = Some(wanted);
             while let Some(ballot) = step.filter(|ballot| !hosts.contains(&ballot.host)) {
                 hosts.push(ballot.host);
-                step = self.ballots.iter().find(|above| above.host == ballot.superior);
+                step = self.0.iter().find(|above| Some(above.host) == ballot.superior);
             }
         }
         hosts
     }
 
-    /// A host whose implicit vote is from before its latest start.
-    pub fn fenced(&self, fences: &Fences) -> Option<HostId> {
-        let is_fenced = |it: &&Ballot| {
-            it.implicit()
-                && fences.bar(it.host, it.branch)
-                && !(planted!("readers-unfenced") && it.redo.is_none())
-        };
-        self.ballots.iter().find(is_fenced).map(|ballot| ballot.host)
-    }
-
-    /// Whether all calls and returns were received just as they were sent, as far as the ballots say.
-    pub fn balance(&self, own: Traffic) -> bool {
-        let mut sums = self.ballots.iter().map(|ballot| ballot.traffic);
-        sums.try_fold(own.0, |total, sum| Some(total.wrapping_add(sum?))).is_none_or(|it| it == 0)
-    }
-
-    /// The hosts that keep contended locks until they hear the outcome.
-    pub fn learners(&self) -> Vec<HostId> {
-        let learners = self.ballots.iter().filter(|it| it.contended() && it.needs_outcome());
-        learners.map(|ballot| ballot.host).collect()
-    }
-
     /// The servers that want a last call, and their hosts.
     pub fn last_calls(&self) -> Vec<(HostId, String)> {
-        let all = self.ballots.iter();
+        let all = self.0.iter();
         all.flat_map(|it| it.last_calls.iter().map(|server| (it.host, server.clone()))).collect()
     }
 
     pub fn strongest(&self) -> Vote {
-        self.ballots.iter().map(Ballot::vote).fold(Vote::ReadOnly, Vote::max)
-    }
-
-    pub fn is_any_implicit(&self) -> bool {
-        self.ballots.iter().any(Ballot::implicit)
+        self.0.iter().map(Ballot::vote).fold(Vote::ReadOnly, Vote::max)
     }
 
     pub fn is_any_delayed(&self) -> bool {
-        self.ballots.iter().any(Ballot::delayed)
+        self.0.iter().any(Ballot::delayed)
     }
 
-    pub fn take_redo(&mut self) -> Vec<Redo> {
-        self.ballots.iter_mut().filter_map(|ballot| ballot.redo.take()).collect()
+    /// The digests of those that need the outcome.
+    pub fn digests(&self) -> Vec<u32> {
+        self.0.iter().filter(|it| it.needs_outcome()).map(|it| it.digest).collect()
+    }
+
+    /// The same ballots, as a decision holds them. It takes their redo.
+    pub fn take_parts(&mut self, txn: TxnId) -> Vec<Part> {
+        let part = |it: &mut Ballot| Part {
+            host: it.host,
+            position: it.position,
+            txn,
+            redo: if planted!("redo-unlogged") { Vec::new() } else { std::mem::take(&mut it.redo) },
+            forced: std::mem::take(&mut it.forced),
+            branch: Some(it.branch),
+            digest: Some(it.digest),
+        };
+        self.0.iter_mut().filter(|it| it.needs_outcome()).map(part).collect()
     }
 
     /// For the next transaction of a chain, which has the same tree and has yet to hear from any of it.
@@ -119,6 +111,6 @@ impl Ballots {
             superior,
             ..Ballot::default()
         };
-        Self { ballots: self.ballots.iter().map(blank).collect(), sent: 0 }
+        Self(self.0.iter().map(blank).collect())
     }
 }

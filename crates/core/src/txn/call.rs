@@ -17,13 +17,15 @@ pub(super) struct Call {
     pub caller: Caller,
     pub callee: Callee,
     pub since: Time,
-    /// For a token: its bearer has answered, and left everything as it was.
-    pub changed_nothing: bool,
-    /// For another host: it has answered a branch that had failed, and nothing of the call runs on.
-    pub is_over: bool,
+    /// For another host: the digest of the [calls to it](super::accounts), up to this one.
+    pub digest: u32,
+    /// For another host: its return has come, and waits for its proof.
+    pub is_returning: bool,
+    /// How much [news](crate::news) this host had when it made the call.
+    pub news: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Caller {
     /// The owner, a server that is voting, or a server `within` a call that it is handling.
     Session {
@@ -39,6 +41,12 @@ pub(super) enum Caller {
     Token(Stamp),
     /// The root itself, which makes the last calls when its owner has asked to commit.
     Root,
+    /// The owner or a handler, who has asked to confirm, and so calls every host that it rests on.
+    Confirmer {
+        session: SessionId,
+        tag: u64,
+        within: Option<u64>,
+    },
 }
 
 /// What a call brings to its server. A last call brings nothing.
@@ -65,7 +73,15 @@ pub(super) enum Presented {
 impl Caller {
     pub fn session(self) -> Option<SessionId> {
         match self {
-            Self::Session { session, .. } => Some(session),
+            Self::Session { session, .. } | Self::Confirmer { session, .. } => Some(session),
+            Self::Peer { .. } | Self::Token(_) | Self::Root => None,
+        }
+    }
+
+    /// The call that it is handling, if it is a handler on this host.
+    pub fn within(self) -> Option<u64> {
+        match self {
+            Self::Session { within, .. } | Self::Confirmer { within, .. } => within,
             Self::Peer { .. } | Self::Token(_) | Self::Root => None,
         }
     }
@@ -76,28 +92,23 @@ impl Caller {
         match self {
             Self::Session { session, .. } => cx.reserve(Recipient::Session(session), bytes),
             Self::Peer { host, .. } => cx.reserve(Recipient::Peer(host), bytes),
-            Self::Token(_) | Self::Root => Ok(()),
+            Self::Token(_) | Self::Root | Self::Confirmer { .. } => Ok(()),
         }
     }
 
-    /// No handler is at work for the call any more, on any host.
+    /// Fails the call at once. Another host does not learn from this that its handlers have stopped.
     pub fn abort(self, cx: &mut Context, abort: Abort) {
         self.answer(cx, abort.into());
     }
 
-    /// The call may have left [orphans](super::orphans).
-    pub fn abandon(self, cx: &mut Context, abort: Abort) {
-        let Self::Peer { host, call } = self else { return self.abort(cx, abort) };
-        let (result, may_run_on) = (abort.into(), Some(true));
-        cx.send(host, Return { call, result, may_run_on, ..Return::default() });
-    }
-
-    /// Answers without ballots or vouchers. So a peer may be sent only an abort this way.
+    /// Answers without ballots or a proof. So another host may be sent only an abort this way.
     pub fn answer(self, cx: &mut Context, result: CallResult) {
         match self {
-            Self::Session { session, tag, .. } => cx.notify(session, Returned { tag, result }),
+            Self::Session { session, tag, .. } | Self::Confirmer { session, tag, .. } => {
+                cx.notify(session, Returned { tag, result })
+            }
             Self::Peer { host, call } => {
-                cx.send(host, Return { call, result, ..Return::default() })
+                cx.send(host, Return { call, result, may_run_on: Some(true), ..Return::default() })
             }
             // Its issuer hears of an abort through the call that stands for the token.
             Self::Token(_) | Self::Root => {}
@@ -112,6 +123,7 @@ pub(super) struct Calls {
     index: BTreeSet<(Key, u64)>,
     /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.
     hosts: Vec<(HostId, u32)>,
+    bearer_results: BTreeMap<u64, CallResult>,
 }
 
 /// Something by which calls are looked up.
@@ -123,6 +135,7 @@ enum Key {
     ByPeer(HostId, Stamp),
     ByToken(Stamp),
     ByRoot,
+    ByConfirmer(SessionId, u64),
     /// And whether it is handling a call.
     BySession(SessionId, bool),
     Within(u64),
@@ -139,6 +152,7 @@ impl Key {
             Caller::Peer { host, call } => Self::ByPeer(host, call),
             Caller::Token(stamp) => Self::ByToken(stamp),
             Caller::Root => Self::ByRoot,
+            Caller::Confirmer { session, tag, .. } => Self::ByConfirmer(session, tag),
         }
     }
 
@@ -150,10 +164,7 @@ impl Key {
                 [secret, dated(&secret, call.since)].map(|it| Some(Self::to_token(&it)))
             }
         };
-        let within = match call.caller {
-            Caller::Session { within, .. } => within.map(Self::Within),
-            Caller::Peer { .. } | Caller::Token(_) | Caller::Root => None,
-        };
+        let within = call.caller.within().map(Self::Within);
         let sequence = call.stamp.sequence;
         [to, to_dated, Some(Self::by(call.caller)), within]
             .into_iter()
@@ -275,30 +286,22 @@ impl Calls {
         }
     }
 
-    pub fn note_over(&mut self, sequence: u64, is_it: impl Fn(&Call) -> bool) {
-        if let Some(call) = self.by_sequence.get_mut(&sequence).filter(|call| is_it(call)) {
-            call.is_over = true;
-        }
+    pub fn get_mut(&mut self, sequence: u64) -> Option<&mut Call> {
+        self.by_sequence.get_mut(&sequence)
     }
 
-    /// The calls to other hosts for which a handler may be at work.
-    pub fn running_elsewhere(&self) -> BTreeMap<u64, (HostId, Stamp)> {
-        let running = |call: &Call| match call.callee {
-            Callee::Peer(host) if !call.is_over => Some((call.stamp.sequence, (host, call.stamp))),
-            _ => None,
-        };
-        self.iter().filter_map(running).collect()
+    /// The sequence number of the latest.
+    pub fn last(&self) -> Option<u64> {
+        self.by_sequence.last_key_value().map(|(&sequence, _)| sequence)
     }
 
-    pub fn note_no_change(&mut self, token: Stamp) {
-        if let Some(call) = self.by_sequence.get_mut(&token.sequence).filter(|it| it.stamp == token)
-        {
-            call.changed_nothing = true;
-        }
+    /// Keeps what a token's bearer has answered, until the issuer recalls the token.
+    pub fn note_bearer_result(&mut self, token: Stamp, result: CallResult) {
+        self.bearer_results.insert(token.sequence, result);
     }
 
-    pub fn has_changed_nothing(&self, token: Stamp) -> bool {
-        self.get(token.sequence).is_some_and(|call| call.stamp == token && call.changed_nothing)
+    pub fn take_bearer_result(&mut self, token: Stamp) -> Option<CallResult> {
+        self.bearer_results.remove(&token.sequence)
     }
 
     /// How a token stands, unless its bearer has yet to reply.

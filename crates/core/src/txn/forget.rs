@@ -151,8 +151,8 @@ impl Forgetter {
         }
     }
 
-    /// Agrees, unless in doubt, once the ends that this host has written can no longer be lost. Until its
-    /// restart has collected its redo, it does not know all that it might be in doubt about.
+    /// Agrees, unless in doubt, once the ends that this host has written can no longer be lost. While its
+    /// log has a gap, it does not know all that it might be in doubt about.
     pub fn handle_may_forget(
         &mut self,
         cx: &mut Context,
@@ -163,7 +163,7 @@ impl Forgetter {
         let MayForget { below, estate } = ask;
         let birth = estate.filter(|_| !planted!("dissolve-in-doubt")).unwrap_or(from);
         let is_old = |txn: TxnId| txn.birth == birth && txn.stamp() < below;
-        if (cx.trust.has_begun() || planted!("forget-while-fencing"))
+        if (!cx.replicas.own_ledger().has_gap() || planted!("forget-while-fencing"))
             && (!table.iter().any(|branch| is_old(branch.txn())) || planted!("forget-early"))
         {
             let map = &cx.config.placement;

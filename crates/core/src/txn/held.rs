@@ -1,22 +1,14 @@
-//! An old copy of a replaced host must not answer from its old state, even to a transaction that
-//! will abort. So a call reaches its server only once the host's group has confirmed it since the call
-//! came. A machine that was frozen cannot tell that it slept, so nothing less will do, unless the site has
-//! said that [its machines never freeze](crate::Config::machines_never_freeze). Then a lease does too.
+//! Calls that wait for their host, or for their server.
 //!
-//! It is the call that is held, and not the reply. The server then holds no locks meanwhile, and can
-//! pass nothing on by calls of its own or by a transport that the daemon never sees.
+//! A host that has lost the lead of its group for a moment, or closes a [gap](crate::fencing) after that, holds
+//! new calls instead of failing them.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
-use amalgam_wire::TxnId;
+use amalgam_wire::{Abort, TxnId};
 
-use super::{already_ended, call::Payload, owner::refuse};
-use crate::{
-    SessionId,
-    context::{Awaiting, Context},
-    replica::Ticket,
-    servers::ServerId,
-};
+use super::{already_ended, call::Payload, not_open, owner::refuse};
+use crate::{SessionId, Time, context::Context, replica::Standing, servers::ServerId};
 
 /// A call that is outstanding, and that its server has yet to hear of.
 pub(super) struct Invocation {
@@ -35,62 +27,49 @@ impl Invocation {
             refuse(cx, session, tag, already_ended());
         }
     }
+
+    fn must_wait(&self, cx: &Context) -> bool {
+        cx.replicas.standing() != Standing::Open || cx.servers[self.server].is_closed()
+    }
 }
 
+/// In the order in which they came, each with the time of that.
 #[derive(Default)]
-pub(super) struct HeldCalls {
-    /// Each with the force that it must wait for too, if any.
-    unconfirmed: Awaiting<(Invocation, Option<Ticket>)>,
-    /// Those that wait only for that force. They stand aside, since a host that can poll may be unable to force.
-    unforced: BTreeMap<(Ticket, u64), Invocation>,
-}
+pub(super) struct HeldCalls(VecDeque<(Time, Invocation)>);
 
 impl HeldCalls {
     /// Gives the call back if it may be delivered at once, and otherwise holds it.
-    pub fn pass(
-        &mut self,
-        cx: &mut Context,
-        invocation: Invocation,
-        force: Option<Ticket>,
-    ) -> Option<Invocation> {
-        if cx.config.machines_never_freeze {
-            cx.replicas.note_call(cx.now);
-        }
-        if is_known_to_be_current(cx) && self.unconfirmed.is_empty() && force.is_none()
-            || planted!("no-lease")
+    pub fn pass(&mut self, cx: &mut Context, invocation: Invocation) -> Option<Invocation> {
+        if !invocation.must_wait(cx) && self.0.iter().all(|(_, it)| it.server != invocation.server)
         {
             return Some(invocation);
         }
         cx.out.count("calls_held");
-        self.unconfirmed.push(cx.replicas.confirm(), (invocation, force));
+        self.0.push_back((cx.now, invocation));
         None
     }
 
-    /// The next call that may be delivered, now that the group has confirmed this host so far.
-    pub fn release(&mut self, cx: &Context, confirmed: Ticket) -> Option<Invocation> {
-        let forced = cx.replicas.forced();
-        if let Some(first) = self.unforced.first_entry().filter(|it| it.key().0 <= forced) {
-            return Some(first.remove());
+    /// Takes out those that wait no longer. Each may be delivered, or has the reason why not.
+    pub fn release(&mut self, cx: &Context) -> Vec<(Invocation, Option<Abort>)> {
+        let mut released = Vec::new();
+        for (since, invocation) in std::mem::take(&mut self.0) {
+            if !invocation.must_wait(cx) {
+                released.push((invocation, None));
+            } else if let Some(abort) = not_open(cx) {
+                released.push((invocation, Some(abort)));
+            } else if cx.now.since(since) >= cx.config.patience {
+                let (name, host) = (&cx.servers[invocation.server].name, cx.config.host);
+                let detail =
+                    format!("{name:?} on host {host} waits for commits that its host may lack");
+                released.push((invocation, Some(Abort::lost(host, detail))));
+            } else {
+                self.0.push_back((since, invocation));
+            }
         }
-        let done = if is_known_to_be_current(cx) { Ticket(u64::MAX) } else { confirmed };
-        loop {
-            let (invocation, force) = self.unconfirmed.pop_done(done)?;
-            let Some(force) = force.filter(|&it| it > forced) else { return Some(invocation) };
-            self.unforced.insert((force, invocation.call), invocation);
-        }
-    }
-
-    pub fn take_any(&mut self) -> Option<Invocation> {
-        let unforced = self.unforced.pop_first().map(|(_, invocation)| invocation);
-        unforced.or_else(|| Some(self.unconfirmed.pop_done(Ticket(u64::MAX))?.0))
+        released
     }
 
     pub fn is_empty(&self) -> bool {
-        self.unconfirmed.is_empty() && self.unforced.is_empty()
+        self.0.is_empty()
     }
-}
-
-fn is_known_to_be_current(cx: &Context) -> bool {
-    (cx.config.machines_never_freeze || planted!("lease-unasked-for"))
-        && cx.replicas.is_leased(cx.now)
 }

@@ -6,8 +6,8 @@
 //! then their ledgers know. An objection takes the same way, so one that is cut off from the root alone
 //! can still have the transaction aborted.
 //!
-//! A birth host that was set back may have forgotten a commit, or may yet forget an abort. So it forces a
-//! [pledge](super::pledges) of an abort before it answers from memory.
+//! A birth host that was rolled back may have forgotten a commit, or may yet forget an abort. So it forces an
+//! abort before it answers from memory. A verdict brings the news of the ledger that it comes from.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,15 +18,17 @@ use amalgam_wire::{
     Abort, HostId, Outcome, TxnId,
     local::{AskOutcome, Finished, Known},
     peer::{Inquire, Verdict, Verdicts},
+    record::{Part, Pledge},
 };
 
-use super::{owner, pledges::pledge_abort, table::Table};
+use super::{digest_of, owner, table::Table};
 use crate::{SessionId, Time, context::Context, replica::Ticket};
 
 /// After this long, whoever still cares has asked again.
 const QUESTION_LIFE: Duration = Duration::from_millis(500);
 const QUESTIONS_MAX: usize = 1 << 16;
 const TXNS_PER_MESSAGE: usize = 4096;
+const VERDICTS_PER_MESSAGE: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Asker {
@@ -81,8 +83,8 @@ impl Inquiries {
         let asker = Asker::Session(session, tag);
         if txn.birth >= cx.config.placement.hosts() {
             cx.refuse(session, tag, format!("there is no host {}", txn.birth));
-        } else if let Some(outcome) = self.outcome(cx, table, txn) {
-            self.tell(cx, txn, asker, outcome);
+        } else if let Some(verdict) = self.verdict(cx, table, txn) {
+            self.tell(cx, asker, verdict);
         } else {
             self.keep(cx, txn, asker);
             if !self.pledging.contains_key(&txn) {
@@ -103,8 +105,8 @@ impl Inquiries {
         }
         let objected = BTreeSet::from_iter(inquire.objected);
         for txn in inquire.txns {
-            if let Some(outcome) = self.outcome(cx, table, txn) {
-                self.tell(cx, txn, Asker::Peer(from), outcome);
+            if let Some(verdict) = self.verdict(cx, table, txn) {
+                self.tell(cx, Asker::Peer(from), verdict);
             } else if txn.birth == cx.config.host {
                 self.keep(cx, txn, Asker::Peer(from));
             } else if cx.replicas.guardians(txn.birth).contains(&cx.config.host) {
@@ -129,15 +131,15 @@ impl Inquiries {
         let first = (TxnId { birth: group, term: 0, sequence: 0 }, Asker::Peer(0));
         let asked = self.waiting.range(first..).map(|(&(txn, _), _)| txn);
         for txn in Vec::from_iter(asked.take_while(|txn| txn.birth == group)) {
-            if let Some(outcome) = self.outcome(cx, table, txn) {
-                self.tell_all(cx, txn, outcome);
+            if let Some(verdict) = self.verdict(cx, table, txn) {
+                self.tell_all(cx, &verdict);
             }
         }
     }
 
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         for (txn, _) in Vec::from_iter(self.pledging.extract_if(.., |_, force| *force <= done)) {
-            self.tell_all(cx, txn, Outcome::Aborted);
+            self.tell_all(cx, &plain(txn, Outcome::Aborted));
             if let Some(((session, tag), abort, _)) = self.refusals.remove(&txn) {
                 owner::refuse(cx, session, tag, abort);
             }
@@ -152,7 +154,8 @@ impl Inquiries {
         (session, tag): (SessionId, u64),
         abort: Abort,
     ) {
-        if cx.config.makes_pledges() && cx.replicas.own_ledger().outcome(txn) != Outcome::Aborted {
+        if cx.replicas.has_guardians() && cx.replicas.own_ledger().outcome(txn) != Outcome::Aborted
+        {
             self.pledge(cx, txn);
             self.refusals.insert(txn, ((session, tag), abort, cx.now));
         } else {
@@ -162,16 +165,27 @@ impl Inquiries {
 
     fn pledge(&mut self, cx: &mut Context, txn: TxnId) {
         if self.pledging.len() < QUESTIONS_MAX && !self.pledging.contains_key(&txn) {
-            self.pledging.insert(txn, pledge_abort(cx, txn));
+            cx.replicas.write(Pledge { checksum: digest_of("abort", txn) }.into());
+            self.pledging.insert(txn, cx.replicas.force());
         }
     }
 
     /// What this host may say of a transaction at once.
+    fn verdict(&mut self, cx: &mut Context, table: &Table, txn: TxnId) -> Option<Verdict> {
+        let outcome = self.outcome(cx, table, txn)?;
+        if outcome != Outcome::Undecided {
+            cx.news.learn_from_ledger(txn.birth, &mut cx.replicas);
+        }
+        let held = cx.replicas.ledger(txn.birth).filter(|_| outcome == Outcome::Committed);
+        let parts = held.into_iter().flat_map(|ledger| ledger.held().of_txn(txn));
+        Some(Verdict { parts: parts.map(Part::without_redo).collect(), ..plain(txn, outcome) })
+    }
+
     fn outcome(&mut self, cx: &mut Context, table: &Table, txn: TxnId) -> Option<Outcome> {
         let outcome = table.outcome(cx, txn)?;
         let is_from_memory = txn.birth == cx.config.host
             && cx.replicas.own_ledger().outcome(txn) == Outcome::Undecided;
-        if !is_from_memory || !cx.config.makes_pledges() || planted!("abort-not-pledged") {
+        if !is_from_memory || !cx.replicas.has_guardians() || planted!("abort-not-pledged") {
             return Some(outcome);
         }
         if outcome != Outcome::Aborted {
@@ -185,10 +199,11 @@ impl Inquiries {
         None
     }
 
-    pub fn tell_all(&mut self, cx: &mut Context, txn: TxnId, outcome: Outcome) {
+    pub fn tell_all(&mut self, cx: &mut Context, verdict: &Verdict) {
+        let txn = verdict.txn;
         let all = (txn, Asker::Peer(0))..=(txn, Asker::Session(SessionId(u64::MAX), u64::MAX));
         let askers: Vec<_> = self.waiting.extract_if(all, |_, _| true).collect();
-        askers.into_iter().for_each(|((_, asker), _)| self.tell(cx, txn, asker, outcome));
+        askers.into_iter().for_each(|((_, asker), _)| self.tell(cx, asker, verdict.clone()));
     }
 
     pub fn expire(&mut self, cx: &mut Context) {
@@ -211,8 +226,8 @@ impl Inquiries {
             }
         }
         while let Some((host, verdicts)) = self.verdicts.pop_first() {
-            for verdicts in verdicts.chunks(TXNS_PER_MESSAGE) {
-                cx.send(host, Verdicts { verdicts: verdicts.into() });
+            for verdicts in verdicts.chunks(VERDICTS_PER_MESSAGE) {
+                cx.send(host, Verdicts { verdicts: verdicts.into(), news: None });
             }
         }
     }
@@ -228,17 +243,20 @@ impl Inquiries {
     /// Silence tells a peer more than "undecided" would: that it should ask others.
     fn give_up(&mut self, cx: &mut Context, txn: TxnId, asker: Asker) {
         if let Asker::Session(..) = asker {
-            self.tell(cx, txn, asker, Outcome::Undecided);
+            self.tell(cx, asker, plain(txn, Outcome::Undecided));
         }
     }
 
-    fn tell(&mut self, cx: &mut Context, txn: TxnId, asker: Asker, outcome: Outcome) {
-        let outcome = outcome.into();
+    fn tell(&mut self, cx: &mut Context, asker: Asker, verdict: Verdict) {
         match asker {
-            Asker::Peer(host) => {
-                self.verdicts.entry(host).or_default().push(Verdict { txn, outcome })
+            Asker::Peer(host) => self.verdicts.entry(host).or_default().push(verdict),
+            Asker::Session(session, tag) => {
+                cx.notify(session, Known { tag, outcome: verdict.outcome })
             }
-            Asker::Session(session, tag) => cx.notify(session, Known { tag, outcome }),
         }
     }
+}
+
+fn plain(txn: TxnId, outcome: Outcome) -> Verdict {
+    Verdict { txn, outcome: outcome.into(), parts: Vec::new() }
 }

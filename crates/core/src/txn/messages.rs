@@ -1,22 +1,25 @@
 //! What other transaction managers say.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use amalgam_wire::{
-    Abort, HostId, Outcome, Reason, Stamp, TxnId,
+    Abort, Answer, HostId, Outcome, Reason, Stamp, TxnId,
     peer::{
-        Call, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem, Return,
-        Verdicts, Vouch, Vouched,
+        Call, CallKind, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem,
+        Return, Verdicts,
     },
 };
 use bytes::Bytes;
 
 use super::{
     Intake, Manager, already_ended,
-    branch::Branch,
+    branch::{Branch, Target},
     call::{Callee, Caller},
-    era::send_back,
-    lost_its_part,
+    digest_of, lost_its_part,
+    proofs::Basis,
 };
 use crate::{context::Context, peers::CROWD_INTERVAL};
 
@@ -33,37 +36,33 @@ impl Manager {
     pub fn handle_message(&mut self, cx: &mut Context, from: HostId, message: Message) {
         match message {
             Message::Call(call) => self.handle_call(cx, from, call),
-            Message::Return(returned) => {
-                self.shared.eras.hear(cx, returned.era);
-                if !returned.may_run_on() {
-                    self.shared.orphans.handle_over(cx, from, returned.call);
+            Message::Return(_) | Message::Voted(_) => {
+                if let Message::Return(returned @ Return { proof: Some(_), .. }) = &message
+                    && let Some(branch) = self
+                        .shared
+                        .calls
+                        .get(&returned.call.sequence)
+                        .and_then(|&txn| self.table.get_mut(txn))
+                {
+                    branch.note_returning(from, returned);
                 }
-                if let Some(&txn) = self.shared.calls.get(&returned.call.sequence) {
-                    self.step(cx, txn, |it, cx, shared| {
-                        it.handle_return(cx, shared, from, returned)
-                    });
-                }
+                self.shared.proofs.receive(cx, from, message);
+                self.advance_branches(cx);
             }
+            Message::Witnessed(witnessed) => {
+                self.shared.proofs.handle_witnessed(cx, from, witnessed);
+                self.advance_branches(cx);
+            }
+            Message::Prove(prove) => self.shared.proofs.handle_prove(cx, from, prove),
             Message::Probe(probe) => self.handle_probe(cx, from, probe),
             Message::Redeem(redeem) => self.handle_redeem(cx, from, redeem),
             Message::Dishonoured(refusal) => self.bearers.handle_dishonoured(cx, refusal.id),
-            Message::Vouch(vouch) => self.handle_vouch(cx, vouch),
-            Message::Vouched(it) => {
-                self.step(cx, it.txn, |branch, cx, shared| branch.handle_vouched(cx, shared, it));
-            }
 
             Message::Prepare(prepare) => self.handle_prepare(cx, from, prepare),
-            Message::Voted(voted) => {
-                self.step(cx, voted.txn, |it, cx, shared| it.handle_voted(cx, shared, from, voted));
-            }
             Message::Commit(commit) => {
-                self.step(cx, commit.txn, |it, cx, _| it.handle_commit(cx, from, commit));
-            }
-            Message::Stored(stored) if is_replica(cx, from, stored.txn) => {
-                self.step(cx, stored.txn, |it, cx, _| it.handle_stored(cx, from, stored));
-            }
-            Message::Dismiss(dismiss) => {
-                self.step(cx, dismiss.txn, |it, cx, _| it.handle_dismiss(cx, from));
+                self.step(cx, commit.txn, |it, cx, shared| {
+                    it.handle_commit(cx, shared, from, commit)
+                });
             }
             Message::Heard(heard) => {
                 self.step(cx, heard.txn, |it, cx, _| it.handle_heard(cx, from));
@@ -71,13 +70,20 @@ impl Manager {
             Message::Finish(finish) => {
                 self.step(cx, finish.txn, |it, cx, _| it.handle_finish(cx, from));
             }
-            Message::Abort(abort) => {
-                if abort.is_final() {
-                    self.shared.orphans.handle_final(cx, abort.txn);
-                }
-                self.step(cx, abort.txn, |it, cx, shared| it.handle_abort(cx, shared, from, abort));
+            Message::Cancel(it) => {
+                self.step(cx, it.txn, |branch, cx, shared| {
+                    branch.handle_cancel(cx, shared, it.abort)
+                });
             }
-            Message::Objection(Objection { txn, abort }) => self.fail(cx, txn, abort),
+            Message::Objection(Objection { txn, abort }) => {
+                self.step(cx, txn, |it, cx, shared| it.handle_objection(cx, shared, abort));
+            }
+            Message::Abort(it) => {
+                self.step(cx, it.txn, |branch, cx, shared| {
+                    branch.handle_abort(cx, shared, it.abort)
+                });
+                self.shared.untold.handle_aborted(cx, it.txn);
+            }
 
             Message::Inquire(inquire) => {
                 for &txn in &inquire.objected {
@@ -104,42 +110,87 @@ impl Manager {
         self.step_all(cx, is_affected, |it, cx, shared| it.handle_link_lost(cx, shared, peer));
     }
 
+    /// A return or a vote has its proof, or has waited too long for that.
+    pub(super) fn handle_answer(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        answer: Message,
+        is_proved: bool,
+    ) {
+        let txn = match &answer {
+            Message::Return(returned) => self.shared.calls.get(&returned.call.sequence).copied(),
+            Message::Voted(voted) => Some(voted.txn),
+            _ => None,
+        };
+        let Some(txn) = txn else { return };
+        self.step(cx, txn, |it, cx, shared| match answer {
+            _ if !is_proved => it.fail(
+                cx,
+                shared,
+                Abort::lost(from, format!("the replicas of host {from} do not confirm its answer")),
+            ),
+            Message::Return(returned) => it.handle_return(cx, shared, from, returned),
+            Message::Voted(voted) => it.handle_voted(cx, shared, from, voted),
+            _ => {}
+        });
+    }
+
     fn handle_call(&mut self, cx: &mut Context, from: HostId, call: Call) {
         let (txn, caller) = (call.txn, Caller::Peer { host: from, call: call.call });
+        // A late call waits for a proof, so others may overtake it. Its branch knows a repeat.
         let last = self.last_calls.entry(from).or_default();
-        if call.call <= *last && !planted!("repeated-calls") {
+        if call.call <= *last && !call.late && !planted!("repeated-calls") {
             cx.out.count("calls_out_of_order");
             return caller
-                .abandon(cx, Abort::new(Reason::Failure, "a call was repeated or overtaken"));
+                .abort(cx, Abort::new(Reason::Failure, "a call was repeated or overtaken"));
         }
-        *last = call.call;
+        *last = call.call.max(*last);
         if planted!("wasteful-calls") {
-            (0..200).for_each(|_| cx.send(from, amalgam_wire::peer::Verdicts::default()));
+            (0..200).for_each(|_| cx.send(from, Verdicts::default()));
         }
-        self.shared.eras.hear(cx, call.era);
-        match (self.join(cx, from, &call), call.redeems) {
-            (Err(abort), _) => self.refuse_call(cx, from, &call, abort),
-            (Ok(()), Some(id)) => self.call_bearer(cx, txn, caller, id),
-            (Ok(()), None) => {
-                let service = (cx.config.host, call.service);
-                let payload = (call.is_last != Some(true)).then_some(call.payload);
-                self.step(cx, txn, |it, cx, shared| it.call(cx, shared, caller, service, payload));
+        let is_known = self.table.get(txn).is_some();
+        if let Err(abort) = self.join(cx, from, &call) {
+            match self.table.get(txn).filter(|it| it.has_stopped()) {
+                Some(_) => drop(
+                    self.step(cx, txn, |it, cx, shared| it.fail_call(cx, shared, caller, abort)),
+                ),
+                None if is_known => caller.abort(cx, abort),
+                None => self.refuse_call(cx, from, &call, abort),
             }
+            return;
+        }
+        self.commit_previous(cx, txn);
+        let is_doomed = self.table.get(txn).is_some_and(|it| it.is_doomed(cx.news.table()));
+        let (kind, service) = (call.kind(), (cx.config.host, call.service));
+        match call.redeems {
+            Some(id) if !is_doomed => self.call_bearer(cx, txn, caller, id),
+            _ => drop(self.step(cx, txn, |it, cx, shared| match kind {
+                _ if is_doomed && !planted!("doomed-call-runs") => {
+                    it.handle_doom(cx, shared, Some(caller))
+                }
+                CallKind::Plain => it.call(cx, shared, caller, service, Some(call.payload)),
+                CallKind::Last => it.call(cx, shared, caller, service, None),
+                CallKind::Confirm => {
+                    it.answer_for_host(cx, shared, caller, Answer::Reply(Bytes::new()).into())
+                }
+            })),
         }
     }
 
-    /// The caller hears of the abort at once. But in another history this host may take the call, so it says
-    /// that the call is over only with a pledge. If it cannot force one, an era takes the place of that word.
+    /// Logs the refusal if it can, since in another history this host might take the call.
     fn refuse_call(&mut self, cx: &mut Context, from: HostId, call: &Call, abort: Abort) {
-        let caller = Caller::Peer { host: from, call: call.call };
-        if !cx.config.makes_pledges() || planted!("refusal-not-pledged") {
-            return caller.abort(cx, abort);
+        if !self.shared.can_log(cx) {
+            return Caller::Peer { host: from, call: call.call }.abort(cx, abort);
         }
-        caller.abandon(cx, abort.clone());
-        if self.can_force(cx) && self.shared.pledges.check_room(cx).is_ok() {
-            let over = Return { call: call.call, result: abort.into(), ..Return::default() };
-            self.shared.pledges.send(cx, call.txn, from, over);
+        let basis =
+            if planted!("refusal-not-pledged") { Basis::Nothing } else { Basis::cheapest(cx) };
+        if basis != Basis::Nothing {
+            let checksum = digest_of("refusal", (from, call.call));
+            cx.replicas.write(amalgam_wire::record::Pledge { checksum }.into());
         }
+        let refusal = Return { call: call.call, result: abort.into(), ..Return::default() };
+        self.shared.proofs.send(cx, from, refusal.into(), basis);
     }
 
     /// Finds the branch that a peer's call belongs to, or makes it.
@@ -149,31 +200,15 @@ impl Manager {
             && txn.birth != cx.config.host
             && txn.birth < cx.config.placement.hosts()
         {
+            if call.kind() == CallKind::Confirm {
+                return Err(lost_its_part(cx.config.host));
+            }
             let is_crowded = self.table.len() >= JOINED_FACTOR * cx.config.transactions_max;
             self.admit(cx, Intake::Calls, is_crowded)?;
             self.shared.clocks.note_arrival(cx.now, call);
             self.table.insert(Branch::subordinate(cx.now, self.shared.next_stamp(), from, call));
         }
-        self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)?;
-        self.commit_previous(cx, txn);
-        let branch = self.table.get_mut(txn).ok_or_else(already_ended)?;
-        branch.rest_on(cx, from, &call.vouchers).map_err(|host| {
-            cx.out.count("branches_lost_between_calls");
-            self.fail(cx, txn, lost_its_part(host));
-            lost_its_part(host)
-        })
-    }
-
-    fn handle_vouch(&mut self, cx: &mut Context, vouch: Vouch) {
-        self.shared.eras.hear(cx, vouch.era);
-        self.clear_eras(cx);
-        let Vouch { txn, is_repeat, .. } = vouch;
-        // The branch may have told the root why it ended, and by way of the asker this could overtake that.
-        let route = if is_repeat { vouch.route.clone() } else { vec![txn.birth] };
-        if self.step(cx, txn, |it, cx, shared| it.handle_vouch(cx, shared, vouch)) != Some(true) {
-            cx.out.count("branches_lost_before_reply");
-            send_back(cx, Vouched { txn, voucher: None, proof: None, host: cx.config.host, route });
-        }
+        self.table.get_mut(txn).ok_or_else(already_ended)?.accept_call(cx, from, call)
     }
 
     fn handle_prepare(&mut self, cx: &mut Context, from: HostId, prepare: Prepare) {
@@ -217,14 +252,10 @@ impl Manager {
     /// Nobody can use a chained transaction until the one before it has committed. So a call or a
     /// Prepare for it is news of that commit, and no server meets it before it has passed the locks on.
     fn commit_previous(&mut self, cx: &mut Context, txn: TxnId) {
-        let previous = self.table.get(txn).and_then(Branch::previous);
-        if let Some(previous) =
-            previous.filter(|&it| self.table.get(it).is_some_and(Branch::is_prepared))
+        if let Some(previous) = self.table.get(txn).and_then(Branch::previous)
+            && !planted!("heir-before-bequest")
         {
-            cx.out.count("commits_learned_from_heirs");
-            if !planted!("heir-before-bequest") {
-                self.step(cx, previous, |it, cx, _| it.commit(cx, false));
-            }
+            self.step(cx, previous, |it, cx, _| it.commit_for_heir(cx));
         }
     }
 
@@ -232,10 +263,10 @@ impl Manager {
         for verdict in verdicts.verdicts {
             let (txn, outcome) = (verdict.txn, verdict.outcome());
             if is_replica(cx, from, txn) || from == cx.config.host {
-                self.shared.inquiries.tell_all(cx, txn, outcome);
-                self.step(cx, txn, |it, cx, shared| it.obey(cx, shared, outcome));
+                self.shared.inquiries.tell_all(cx, &verdict);
+                self.step(cx, txn, |it, cx, shared| it.obey(cx, shared, outcome, &verdict.parts));
                 if outcome == Outcome::Aborted {
-                    self.shared.pledges.handle_aborted(cx, txn);
+                    self.shared.untold.handle_aborted(cx, txn);
                 }
             }
         }
@@ -258,9 +289,8 @@ impl Manager {
         if from == cx.config.host {
             return self.call_bearer(cx, txn, caller, id);
         }
-        let callee = (from, String::new());
         self.step(cx, txn, |it, cx, shared| {
-            it.call_peer(cx, shared, caller, callee, Some(Bytes::new()), Some(id))
+            it.call_peer(cx, shared, caller, from, Target::Bearer(id))
         });
     }
 
@@ -291,11 +321,11 @@ impl Manager {
         let interval = usual.max(cx.peers.lull() * LULLS_PER_PROBE);
         self.probe_at = cx.peers.period_began(cx.now, usual) + interval;
         let mut by_callee: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
-        let unsent = self.shared.pledges.calls();
         for branch in self.table.iter() {
             for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= interval) {
                 if let Callee::Peer(host) = call.callee
-                    && !unsent.contains(&call.stamp)
+                    && !call.is_returning
+                    && !branch.has_yet_to_send(call.stamp)
                 {
                     by_callee
                         .entry(host)
@@ -314,13 +344,13 @@ impl Manager {
     /// A link keeps its order: a probe arrives after its call, and the answer after any real return. So
     /// this fails no call that is merely slow.
     fn handle_probe(&self, cx: &mut Context, from: HostId, probe: Probe) {
-        let answered = self.shared.pledges.returns_to(from);
+        let answered = BTreeSet::from_iter(self.shared.proofs.returns_to(from));
         for ProbedCall { txn, call } in probe.calls {
             let (caller, host) = (Caller::Peer { host: from, call }, cx.config.host);
-            let has_it = |it: &Branch| it.calls().has_any_by(caller) || answered.contains(&call);
-            if !self.table.get(txn).is_some_and(has_it) {
+            let has_it = |it: &Branch| it.calls().has_any_by(caller) || it.has_stopped();
+            if !self.table.get(txn).is_some_and(has_it) && !answered.contains(&call) {
                 let detail = format!("a call to host {host}, or its return, was lost");
-                caller.abandon(cx, Abort::lost(host, detail));
+                caller.abort(cx, Abort::lost(host, detail));
             }
         }
     }

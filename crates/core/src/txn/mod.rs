@@ -1,55 +1,54 @@
 //! The transaction manager: atomic commit over a tree of hosts.
 //!
-//! Each host keeps a [`branch`] for every transaction that has touched it, and that is where the protocol
-//! is: a commit can be read in `branch/calls.rs` and `branch/commit.rs`. The [`Manager`] only finds the
-//! branch that a local [request](requests) or a peer's [message](messages) is for, and takes care of
-//! [`recovery`].
+//! 1. A call leaves at once, and its host joins the tree. Each host keeps a [`branch`] of the transaction.
+//! 2. A return is one record in its host's log, and holds that branch's ballot: usually its vote and its redo.
+//!    The caller uses it once the record is [proved](proofs), for which the memory of the replicas is enough.
+//! 3. The root forces one decision, which names the ballots and holds their redo. Then all locks go.
 //!
-//! A branch is made of parts that each own their state: its [`call`]s, its [`participants`], the
-//! [`ballots`] that it has received, its log [`records`], and at the root its [`owner`]. The rest can be
-//! read by subject:
+//! So a stage of calls takes one and a half round trips, and the commit one round trip and one force. A machine
+//! that is rolled back can get no return proved, and the [`accounts`] show a call that it has forgotten. If the
+//! replicas lose their memory, [`crate::fencing`] gets the redo back. [`crate::news`] stops a transaction that has
+//! lost a lock.
 //!
-//! - **Outcomes.** A branch that misses its outcome makes [`inquiries`]. Old ones are [forgotten](forget).
-//! - **What an owner or a handler sees** is one state, by [`validation`] against [`era`]s. A call is
-//!   [`held`] until the host knows that it has not been replaced, and a reply until an abort has left no [`orphans`].
-//! - **A machine that is set back** must not break its word, so promises are first forced as [`pledges`].
-//! - **The age** by which a server orders its waiters is corrected for wrong [`clocks`].
-//! - **Other transports** carry calls as [`tokens`].
+//! The [`Manager`] only finds the branch that a local [request](requests) or a peer's [message](messages) is for,
+//! and takes care of [`recovery`]. A branch is made of parts that each own their state: its [`call`]s, its
+//! [`participants`], the [`ballots`] that it has received, its log [`records`], and at the root its [`owner`].
 //!
-//! What makes an implicit vote safe is in [`crate::fencing`]. Nothing here knows of load or contention.
+//! A branch that misses its outcome makes [`inquiries`], and old outcomes are [forgotten](forget). Other transports
+//! carry calls as [`tokens`]. Nothing here knows of load or contention.
 
+mod accounts;
 mod ballots;
 mod branch;
 mod call;
 mod clocks;
-mod era;
 mod forget;
 mod held;
 mod inquiries;
 mod messages;
-mod orphans;
 mod owner;
 mod participants;
-mod pledges;
 mod proofs;
 mod records;
 mod recovery;
 mod requests;
 mod table;
-mod tally;
 mod tokens;
-mod validation;
+mod untold;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    hash::{BuildHasher, Hash},
+    time::Duration,
+};
 
-use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId};
-use rustc_hash::FxHashMap;
+use amalgam_wire::{Abort, HostId, Reason, Stamp, TxnId, peer::Proof, record::NewsRow};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub(crate) use self::table::Table;
 use self::{
-    branch::Branch, clocks::Clocks, era::Eras, forget::Forgetter, held::HeldCalls,
-    inquiries::Inquiries, orphans::Orphans, owner::Owner, pledges::Pledges, proofs::Proofs,
-    tokens::Bearers,
+    branch::Branch, clocks::Clocks, forget::Forgetter, held::HeldCalls, inquiries::Inquiries,
+    owner::Owner, proofs::Proofs, tokens::Bearers, untold::Untold,
 };
 use crate::{
     SessionId, Time,
@@ -57,6 +56,8 @@ use crate::{
     replica::{Standing, Ticket},
 };
 
+/// A host's own row of the news is compacted when it lists more ranges than this.
+const DEAD_RANGES_MAX: usize = 8;
 /// There is no timer for each transaction. While there are any, all are looked over this often, and the
 /// usual one is gone before it has been looked at twice.
 const WATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -79,6 +80,8 @@ pub enum Intake {
 
 /// What the manager tells the rest of the host.
 pub(crate) enum Event {
+    /// A transaction that was born here has aborted. Its locks may go a little later.
+    Aborted { txn: TxnId, age: u64, abort: Abort },
     /// A branch has ended here: with an abort, or else it committed or had only read.
     Ended { txn: TxnId, age: u64, owner: Option<SessionId>, abort: Option<Abort> },
 }
@@ -88,13 +91,12 @@ pub(crate) struct Manager {
     table: Table,
     shared: Shared,
     intake: Intake,
-    /// Transactions born here that have aborted, until their owners have heard why.
-    aborted: FxHashMap<TxnId, (SessionId, Abort)>,
     /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
     last_calls: FxHashMap<HostId, Stamp>,
     bearers: Bearers,
     forgetter: Forgetter,
-    events: VecDeque<Event>,
+    /// The version of the news that all branches have been checked against.
+    heeded_news: u64,
     watch_at: Time,
     watch_settled_at: Time,
     probe_at: Time,
@@ -108,17 +110,28 @@ struct Shared {
     calls: FxHashMap<u64, TxnId>,
     held: HeldCalls,
     proofs: Proofs,
-    pledges: Pledges,
-    eras: Eras,
+    untold: Untold,
     clocks: Clocks,
-    orphans: Orphans,
     inquiries: Inquiries,
+    /// Transactions born here that have aborted, until their owners have heard why.
+    aborted: FxHashMap<TxnId, (SessionId, Abort)>,
+    events: VecDeque<Event>,
 }
 
 impl Shared {
     fn next_stamp(&mut self) -> Stamp {
         self.last_stamp.sequence += 1;
         self.last_stamp
+    }
+
+    /// Whether a record would be proved soon, as far as this host knows.
+    fn can_log(&self, cx: &Context) -> bool {
+        self.last_stamp.term > 0
+            && not_open(cx).is_none()
+            && !cx.replicas.is_short_of_space()
+            && !cx.replicas.is_blocked(cx.now)
+            && cx.replicas.backlog_bytes() <= BACKLOG_BYTES_MAX
+            && self.proofs.has_room()
     }
 }
 
@@ -140,39 +153,65 @@ impl Manager {
         self.step(cx, txn, |branch, cx, shared| branch.fail(cx, shared, abort));
     }
 
+    pub fn handle_proposed(&mut self, cx: &mut Context, done: Ticket, proof: Proof) {
+        self.shared.proofs.handle_proposed(cx, done, proof);
+        self.advance_branches(cx);
+    }
+
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
-        self.shared.eras.handle_forced(cx, done);
         self.forgetter.handle_forced(cx, done);
-        if planted!("unsent-call-is-over") {
-            for call in self.shared.pledges.calls() {
-                for host in 0..cx.config.placement.hosts() {
-                    self.shared.orphans.handle_over(cx, host, call);
-                }
-            }
-        }
-        self.shared.pledges.handle_forced(cx, &self.table, &self.shared.orphans, done);
-        self.shared.orphans.handle_forced(cx, done);
+        self.shared.proofs.handle_forced(cx, done);
+        self.shared.untold.handle_forced(cx, done);
         self.shared.inquiries.handle_forced(cx, done);
         self.advance_branches(cx);
-        self.release_calls(cx, cx.replicas.confirmed());
         self.handle_advanced(cx, cx.config.host);
     }
 
     pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
-        self.shared.eras.handle_confirmed(cx, done);
         self.forgetter.handle_confirmed(cx, done);
-        self.advance_branches(cx);
-        self.release_calls(cx, done);
     }
 
-    fn release_calls(&mut self, cx: &mut Context, confirmed: Ticket) {
-        while let Some(invocation) = self.shared.held.release(cx, confirmed) {
-            if self.table.get(invocation.txn).is_some() {
-                self.step(cx, invocation.txn, |it, cx, shared| {
-                    it.show_call(cx, shared, invocation)
-                });
-            } else {
-                invocation.give_up(cx);
+    /// Stops the transactions that new news has doomed. That must come before whatever the news came with.
+    pub fn heed_news(&mut self, cx: &mut Context) {
+        if self.heeded_news == cx.news.version() {
+            return;
+        }
+        self.compact_news(cx);
+        self.heeded_news = cx.news.version();
+        for txn in self.table.select(|branch| branch.is_doomed(cx.news.table())) {
+            self.step(cx, txn, |it, cx, shared| it.handle_doom(cx, shared, None));
+        }
+    }
+
+    /// Fills the holes between this host's dead transactions, with those that have ended anyway.
+    fn compact_news(&self, cx: &mut Context) {
+        let host = cx.config.host;
+        let Some(row) =
+            cx.news.table().row(host).filter(|row| row.dead.len() > 2 * DEAD_RANGES_MAX)
+        else {
+            return;
+        };
+        let dead = self.table.ended_roots(row.term, row.dead[row.dead.len() - 1]);
+        if 2 * dead.len() <= row.dead.len() {
+            cx.news.learn(&NewsRow { dead, ..row }, &mut cx.replicas);
+        }
+    }
+
+    fn release_calls(&mut self, cx: &mut Context) {
+        for (invocation, abort) in self.shared.held.release(cx) {
+            let txn = invocation.txn;
+            match abort {
+                None if self.table.get(txn).is_some() => {
+                    self.step(cx, txn, |it, cx, shared| it.deliver(cx, shared, invocation));
+                }
+                _ => {
+                    if let Some(abort) =
+                        abort.filter(|_| self.shared.calls.contains_key(&invocation.call))
+                    {
+                        self.fail(cx, txn, abort);
+                    }
+                    invocation.give_up(cx);
+                }
             }
         }
     }
@@ -186,27 +225,29 @@ impl Manager {
         if self.watch_at <= cx.now {
             self.watch(cx);
         }
-        self.release_replies(cx);
-        self.clear_eras(cx);
-        self.withdraw_trust(cx);
+        self.release_calls(cx);
+        self.shared.proofs.flush(cx);
+        self.advance_branches(cx);
         self.shared.inquiries.flush(cx);
         self.forgetter.flush(cx, &self.table);
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.shared.events.pop_front()
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.watch_at().into_iter().chain(self.forgetter.wake_at()).min()
+        [self.watch_at(), self.forgetter.wake_at(), self.shared.proofs.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// When it next looks over its work, if it has any.
     pub fn watch_at(&self) -> Option<Time> {
         let Shared { inquiries, held, .. } = &self.shared;
         let waits = !(inquiries.is_empty() && held.is_empty() && self.bearers.is_empty());
-        let has_aborts = !self.shared.orphans.is_empty() || self.shared.pledges.has_untold();
-        (waits || has_aborts || self.table.len() > 0).then_some(self.watch_at)
+        (waits || !self.shared.untold.is_empty() || self.table.len() > 0).then_some(self.watch_at)
     }
 
     /// The transaction of a call that is outstanding from here, the call's stamp, and when it was made.
@@ -224,31 +265,25 @@ impl Manager {
 
     /// How many transactions this host holds any state for.
     pub fn len(&self) -> usize {
-        self.table.len() + self.aborted.len()
+        self.table.len() + self.shared.aborted.len()
     }
 
     /// How many of those were born here.
     pub fn roots(&self) -> usize {
-        self.table.roots() + self.aborted.len()
+        self.table.roots() + self.shared.aborted.len()
     }
 
     pub fn leftovers(&self) -> impl Iterator<Item = String> {
-        let Shared { calls, held, proofs, pledges, eras, inquiries, .. } = &self.shared;
+        let Shared { calls, held, proofs, untold, inquiries, .. } = &self.shared;
         let others = [
             (calls.is_empty() && held.is_empty(), "a call"),
             (self.bearers.is_empty(), "a token's bearer"),
-            (self.shared.orphans.is_empty(), "an abort that is not final"),
+            (untold.is_empty(), "an abort that a server has yet to hear of"),
             (inquiries.is_empty(), "a question"),
-            (
-                proofs.is_empty()
-                    && pledges.is_empty()
-                    && eras.is_idle()
-                    && self.forgetter.is_idle(),
-                "a force or a confirmation",
-            ),
+            (proofs.is_empty() && self.forgetter.is_idle(), "a proof, a force or a confirmation"),
         ];
         (others.into_iter().filter(|(is_gone, _)| !is_gone).map(|(_, what)| what.into()))
-            .chain(self.aborted.keys().map(|txn| format!("the abort of {txn}")))
+            .chain(self.shared.aborted.keys().map(|txn| format!("the abort of {txn}")))
             .chain(self.table.iter().map(|branch| format!("a branch of {}", branch.txn())))
     }
 
@@ -261,21 +296,28 @@ impl Manager {
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
         let result = step(branch, cx, &mut self.shared);
-        // Any step may have brought vouchers, or left something waiting for them.
-        branch.validate(cx, &mut self.shared);
         let orphan = branch.take_orphan();
         if branch.end().is_some() {
             self.retire(txn);
         }
         if let Some((heir, abort)) = orphan {
-            // Its owner has never heard of it, and so will not ask.
-            self.fail(cx, heir, abort);
-            self.aborted.remove(&heir);
+            self.fail_heir(cx, heir, abort);
         }
         Some(result)
     }
 
-    /// The same for every branch that is wanted.
+    /// Its owner has never heard of it, and so will not ask.
+    fn fail_heir(&mut self, cx: &mut Context, heir: TxnId, abort: Abort) {
+        self.table
+            .get_mut(heir)
+            .filter(|it| it.is_root())
+            .into_iter()
+            .for_each(|it| it.set_owner(Owner::Gone));
+        self.fail(cx, heir, abort);
+        self.shared.aborted.remove(&heir);
+    }
+
+    /// Takes a step in every branch that is wanted.
     fn step_all(
         &mut self,
         cx: &mut Context,
@@ -290,33 +332,19 @@ impl Manager {
     fn retire(&mut self, txn: TxnId) {
         let Some(branch) = self.table.remove(txn) else { return };
         let abort = branch.end().flatten().cloned();
-        if let Some(abort) = &abort {
-            if let Some(previous) = branch.previous().and_then(|txn| self.table.get_mut(txn)) {
-                previous.break_chain();
-            }
-            if let Some(&Owner::Working(owner)) = branch.owner() {
-                self.aborted.insert(txn, (owner, abort.clone()));
-            }
+        if let Some(previous) = branch.previous().filter(|_| abort.is_some()) {
+            self.table.get_mut(previous).into_iter().for_each(Branch::break_chain);
         }
         let (age, owner) = (branch.age(), branch.last_owner());
-        self.events.push_back(Event::Ended { txn, age, owner, abort });
+        self.shared.events.push_back(Event::Ended { txn, age, owner, abort });
     }
 
-    /// Validates the branches that have calls in hand through each new era, so that others may commit in it.
-    fn clear_eras(&mut self, cx: &mut Context) {
-        while let Some(era) =
-            (self.shared.eras).clear(cx, |txn| self.table.get(txn).is_some_and(Branch::is_clearing))
-        {
-            let exposed = self.table.select(|branch| branch.is_exposed_to(era));
-            for &txn in &exposed {
-                self.step(cx, txn, |it, cx, _| it.start_clearing(cx, era));
-            }
-            self.shared.eras.start_clearing(era, exposed);
-        }
-    }
-
+    /// Lets go on whatever has its proof or its force.
     fn advance_branches(&mut self, cx: &mut Context) {
-        while let Some(txn) = self.shared.proofs.poll(cx) {
+        while let Some((from, message, is_proved)) = self.shared.proofs.poll_message() {
+            self.handle_answer(cx, from, message, is_proved);
+        }
+        while let Some(txn) = self.shared.proofs.poll_branch(cx) {
             self.step(cx, txn, Branch::advance);
         }
     }
@@ -343,40 +371,12 @@ impl Manager {
         Err(abort)
     }
 
-    /// Whether a force would be done soon, as far as this host knows.
-    fn can_force(&self, cx: &Context) -> bool {
-        self.table.has_opened()
-            && not_open(cx).is_none()
-            && !cx.replicas.is_short_of_space()
-            && !cx.replicas.is_blocked(cx.now)
-            && cx.replicas.backlog_bytes() <= BACKLOG_BYTES_MAX
-    }
-
     fn watch(&mut self, cx: &mut Context) {
         let now = cx.now;
         self.watch_at = now + WATCH_INTERVAL;
         self.shared.inquiries.expire(cx);
-        self.shared.pledges.watch(cx, &mut self.shared.inquiries);
+        self.shared.untold.watch(cx, &mut self.shared.inquiries);
         self.bearers.watch(cx);
-        self.shared.orphans.watch(cx, &mut self.shared.eras);
-        // A host that is not open would hold calls for long.
-        while !self.shared.held.is_empty()
-            && let Some(abort) = not_open(cx)
-            && let Some(invocation) = self.shared.held.take_any()
-        {
-            if self.shared.calls.contains_key(&invocation.call) {
-                self.fail(cx, invocation.txn, abort);
-            }
-            invocation.give_up(cx);
-        }
-        // And its handlers could wait as long for the locks of an abort that it cannot pledge.
-        if self.shared.pledges.has_untold()
-            && let Some(abort) = not_open(cx)
-        {
-            let servers = self.shared.pledges.untold_servers();
-            let may_wait = |it: &Branch| servers.iter().any(|&at| it.calls().is_calling(at));
-            self.step_all(cx, may_wait, |it, cx, shared| it.fail(cx, shared, abort.clone()));
-        }
         let settled_too = self.watch_settled_at <= now;
         if settled_too {
             self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
@@ -391,6 +391,11 @@ fn not_open(cx: &Context) -> Option<Abort> {
     let (host, standing) = (cx.config.host, cx.replicas.standing());
     let is_closed = standing != Standing::Open && !cx.is_reopening();
     is_closed.then(|| Abort::lost(host, format!("host {host} is not open: {standing}")))
+}
+
+/// For a pledge, or a ballot: what a second history would have to say in the same place of the log.
+fn digest_of(kind: &str, what: impl Hash) -> u32 {
+    crc32c::crc32c(&FxBuildHasher.hash_one((kind, what)).to_le_bytes())
 }
 
 fn unreachable(host: HostId) -> Abort {

@@ -1,16 +1,17 @@
 //! The servers of this host that a branch has called, and that want to vote or to hear the end.
 
 use amalgam_wire::{
-    Abort, Outcome, Reason, Style, TxnId, Vote,
+    Abort, Lsn, Outcome, Reason, Stamp, Style, TxnId, Vote,
     inspect::{self, Polling},
-    local::{Bequeath, End, Prepare},
+    local::{Bequeath, End, Interrupt, Prepare},
+    record::{Part, RecordName, Voided},
 };
 
-use super::call::Calls;
+use super::{call::Calls, untold::Untold};
 use crate::{
     context::Context,
     ledger::Open,
-    servers::{Server, ServerId, Servers},
+    servers::{ServerId, Servers},
 };
 
 #[derive(Default)]
@@ -20,15 +21,18 @@ pub(super) struct Participants {
     strongest: Option<Vote>,
     /// One of them, or of those who have left, insists on plain two-phase commit.
     is_any_plain: bool,
-    /// One of them has had to make the transaction wait for a lock.
-    is_contended: bool,
+    /// One of them has changed only its memory, and so could not take back part of its work.
+    is_any_volatile: bool,
 }
 
 struct Participant {
     server: ServerId,
     style: Style,
     standing: Standing,
-    wrote: bool,
+    /// The last record that it has written for the transaction.
+    last_lsn: Option<Lsn>,
+    /// The stamp of its last call.
+    called_at: Stamp,
     /// It said with its offer that its recovery would take all of these locks again.
     locks_are_logged: bool,
     /// It takes part in the next transaction of the chain too.
@@ -68,7 +72,7 @@ impl Participants {
             if !all.contains(server) {
                 let mut participant = Participant::new(server, Style::TwoPhase);
                 participant.standing = Standing::Voted;
-                participant.wrote = open.records.contains_key(name);
+                participant.last_lsn = open.records.get(name).and_then(|it| it.back().copied());
                 if open.closed.contains(name) {
                     participant.close(servers);
                 }
@@ -79,26 +83,33 @@ impl Participants {
     }
 
     /// A server is called. If it takes part already, the new work voids its vote.
-    pub fn enlist(&mut self, id: ServerId, server: &Server) {
-        self.is_any_plain |= server.style == Style::TwoPhase && !server.coordinator_log;
+    pub fn enlist(&mut self, cx: &Context, id: ServerId, call: Stamp) {
+        let server = &cx.servers[id];
+        let is_store = server.coordinator_log && server.can_interrupt && cx.config.coordinator_log;
+        self.is_any_plain |= server.style == Style::TwoPhase && !is_store;
         match self.find(id) {
             Some(known) if known.is_voting() => known.standing = Standing::Overtaken,
             Some(known) => known.standing = Standing::Working,
             None if server.style == Style::Stateless => {}
             None => self.list.push(Participant::new(id, server.style)),
         }
+        self.find(id).into_iter().for_each(|it| it.called_at = call);
     }
 
-    /// False if the server may not write now.
-    pub fn note_record(&mut self, server: ServerId) -> bool {
+    /// Notes a record of the server's. True if its offer stood, and None if it may not write at all.
+    pub fn note_record(&mut self, server: ServerId, lsn: Lsn, is_bound: bool) -> Option<bool> {
         let may_write =
             |it: &&mut Participant| it.style == Style::TwoPhase && it.standing != Standing::Voted;
-        let Some(writer) = self.find(server).filter(may_write) else { return false };
-        writer.wrote = true;
-        if let Standing::Offered(_) = writer.standing {
+        let writer = self.find(server).filter(may_write)?;
+        let has_offered = matches!(writer.standing, Standing::Offered(_));
+        if has_offered && is_bound {
+            return Some(true);
+        }
+        writer.last_lsn = Some(lsn);
+        if has_offered {
             writer.standing = Standing::Working;
         }
-        true
+        Some(false)
     }
 
     pub fn note_last_call(&mut self, server: ServerId) {
@@ -113,14 +124,6 @@ impl Participants {
         askers.map(|it| servers[it.server].name.clone()).collect()
     }
 
-    pub fn note_wait(&mut self) {
-        self.is_contended = true;
-    }
-
-    pub fn is_contended(&self) -> bool {
-        self.is_contended
-    }
-
     pub fn take_offer(&mut self, server: ServerId, vote: Vote, locks_are_logged: bool) {
         let may_offer =
             |it: &&mut Participant| it.style == Style::TwoPhase && it.standing == Standing::Working;
@@ -128,9 +131,22 @@ impl Participants {
             let vote = voter.strength(vote);
             voter.standing = Standing::Offered(vote);
             voter.locks_are_logged =
-                (locks_are_logged || planted!("every-offer-logged")) && voter.wrote;
-            self.strongest = self.strongest.max(Some(vote));
+                (locks_are_logged || planted!("every-offer-logged")) && voter.last_lsn.is_some();
+            self.note_vote(vote);
         }
+    }
+
+    fn note_vote(&mut self, vote: Vote) {
+        self.strongest = self.strongest.max(Some(vote));
+        self.is_any_volatile |= vote == Vote::Volatile;
+    }
+
+    /// At the root, whose decision needs no more than the offers. Nobody lets go yet.
+    pub fn bind_offers(&mut self) {
+        let has_changed = |it: &&mut Participant| {
+            matches!(it.standing, Standing::Offered(_)) && !it.has_only_read()
+        };
+        self.list.iter_mut().filter(has_changed).for_each(|it| it.standing = Standing::Voted);
     }
 
     /// Has each vote on its new work, by its offer or by asking it. Readers and immediate servers let go.
@@ -144,12 +160,11 @@ impl Participants {
                     return false;
                 }
                 (_, Standing::Offered(_), _) => it.standing = Standing::Voted,
-                (Style::TwoPhase, Standing::Working, Some(session)) => {
+                (Style::TwoPhase, Standing::Working, Some(_)) => {
                     it.standing = Standing::Asked;
-                    cx.notify(
-                        session,
-                        Prepare { txn: ending.txn, keep_locks: it.bequeaths.then_some(true) },
-                    );
+                    let prepare =
+                        Prepare { txn: ending.txn, keep_locks: it.bequeaths.then_some(true) };
+                    cx.servers.notify(it.server, prepare, &mut cx.out);
                 }
                 _ => {}
             }
@@ -171,7 +186,7 @@ impl Participants {
             }
             _ => voter.standing = Standing::Voted,
         }
-        self.strongest = self.strongest.max(Some(vote));
+        self.note_vote(vote);
     }
 
     /// Tells them that the transaction is over, except perhaps for the delayed ones.
@@ -180,19 +195,81 @@ impl Participants {
         self.list.extract_if(.., is_told).for_each(|it| it.tell(cx, ending));
     }
 
-    /// Takes out those that may have prepared work on another machine, where a set-back would not undo its end.
-    /// One that is working may have done so too: its offer may be on its way, or a call have voided its vote.
-    pub fn take_outside_voters(&mut self, servers: &Servers, is_late: bool) -> Self {
-        let is_one = |it: &mut Participant| {
-            let server = &servers[it.server];
-            it.style == Style::TwoPhase
-                && (it.standing != Standing::Working
-                    || is_late && !planted!("voided-vote-undone")
-                    || !server.prepares_when_asked && !planted!("unread-offer-undone"))
-                && !it.has_only_read()
-                && !server.coordinator_log
+    /// Stops the handlers of the servers with locks. One that cannot be interrupted is told of the abort
+    /// instead, and so lets go. True if any did.
+    pub fn interrupt(
+        &mut self,
+        cx: &mut Context,
+        untold: &mut Untold,
+        ending: Ending,
+        calls: &Calls,
+    ) -> bool {
+        let before = self.list.len();
+        self.list.retain(|it| {
+            if it.style != Style::TwoPhase || !calls.is_calling(it.server) {
+                return true;
+            }
+            if cx.servers[it.server].can_interrupt {
+                cx.servers.notify(it.server, Interrupt { txn: ending.txn }, &mut cx.out);
+                return true;
+            }
+            if it.last_lsn.is_some() {
+                // The branch may be bound by an earlier ballot, in which this server has no part.
+                let server = cx.servers[it.server].name.clone();
+                cx.replicas.write(Voided { txn: ending.txn, server, from: 0 }.into());
+            }
+            it.hold_if_prepared_outside(cx, untold, ending.txn, false);
+            it.tell(cx, ending);
+            false
+        });
+        self.list.len() < before
+    }
+
+    /// For an abort that the birth group has not confirmed: see [`super::untold`].
+    pub fn hold_those_prepared_outside(
+        &self,
+        cx: &mut Context,
+        untold: &mut Untold,
+        txn: TxnId,
+        is_late: bool,
+    ) {
+        self.list.iter().for_each(|it| it.hold_if_prepared_outside(cx, untold, txn, is_late));
+    }
+
+    /// Whether a server with locks has been called since the ballot in this position.
+    pub fn has_worked_since(&self, position: Stamp) -> bool {
+        self.list.iter().any(|it| it.style == Style::TwoPhase && it.called_at > position)
+    }
+
+    /// Takes back the work that came after a ballot which has committed. Only a caller that was rolled back leaves
+    /// such work. A server that has both kinds must start again from its records.
+    pub fn undo_after(&mut self, cx: &mut Context, part: &Part) {
+        let txn = part.txn;
+        self.list.retain(|it| {
+            let server = cx.servers[it.server].name.clone();
+            let counted = part.last_lsn(&server);
+            if it.style != Style::TwoPhase || it.called_at < part.position && it.last_lsn <= counted
+            {
+                return true;
+            }
+            cx.out.count("stray_work_undone");
+            cx.replicas.write(
+                Voided { txn, server, from: counted.map_or(0, |lsn| lsn.saturating_add(1)) }.into(),
+            );
+            if counted.is_some() {
+                cx.servers.evict(it.server);
+            }
+            it.tell(cx, Ending { txn, outcome: Outcome::Aborted, reason: None, heir: None });
+            false
+        });
+    }
+
+    /// The last record of each that has written.
+    pub fn last_records(&self, servers: &Servers) -> Vec<RecordName> {
+        let name = |it: &Participant| {
+            Some(RecordName { lsn: it.last_lsn?, server: servers[it.server].name.clone() })
         };
-        Self { list: self.list.extract_if(.., is_one).collect(), ..Self::default() }
+        self.list.iter().filter_map(name).collect()
     }
 
     /// The participants of the next transaction in a chain. Their locks are not in its records.
@@ -207,12 +284,12 @@ impl Participants {
                 return Err(Abort::new(Reason::Vetoed, detail));
             }
             voter.bequeaths = true;
-            heirs.enlist(voter.server, server);
+            heirs.enlist(cx, voter.server, voter.called_at);
         }
         Ok(heirs)
     }
 
-    /// The server has died while its implicit vote stands. The transaction may go on taking locks
+    /// The server has died while its vote stands. The transaction may go on taking locks
     /// elsewhere, so nobody may have those that the server would not take again.
     pub fn close_if_unlogged(&mut self, cx: &mut Context, server: ServerId) {
         if let Some(lost) = self.find(server).filter(|it| !it.locks_are_logged) {
@@ -228,7 +305,7 @@ impl Participants {
         is_wanted: impl Fn(&str) -> bool,
     ) -> Vec<String> {
         let mut names = Vec::new();
-        for writer in self.list.iter_mut().filter(|it| it.wrote) {
+        for writer in self.list.iter_mut().filter(|it| it.last_lsn.is_some()) {
             if is_wanted(&cx.servers[writer.server].name) {
                 writer.close(&mut cx.servers);
                 names.push(cx.servers[writer.server].name.clone());
@@ -246,7 +323,7 @@ impl Participants {
 
     /// What remains can commit without a server that has died. With records, it is in doubt when it returns.
     pub fn forget(&mut self, server: ServerId) {
-        self.list.retain(|it| it.server != server || it.wrote || it.is_closed);
+        self.list.retain(|it| it.server != server || it.last_lsn.is_some() || it.is_closed);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -258,7 +335,7 @@ impl Participants {
     }
 
     pub fn has_written(&self, server: ServerId) -> bool {
-        self.any_as(server, |it| it.wrote)
+        self.any_as(server, |it| it.last_lsn.is_some())
     }
 
     pub fn keep_closed(&self, server: ServerId) -> bool {
@@ -269,16 +346,16 @@ impl Participants {
         self.any_as(server, |it| it.style == Style::TwoPhase)
     }
 
-    pub fn two_phase(&self) -> impl Iterator<Item = ServerId> {
-        self.list.iter().filter(|it| it.style == Style::TwoPhase).map(|it| it.server)
-    }
-
-    pub fn is_any_two_phase_called(&self, calls: &Calls) -> bool {
-        self.two_phase().any(|server| calls.is_calling(server))
+    pub fn is_any_two_phase(&self) -> bool {
+        self.list.iter().any(|it| it.style == Style::TwoPhase)
     }
 
     pub fn is_voting(&self, server: ServerId) -> bool {
         self.any_as(server, Participant::is_voting)
+    }
+
+    pub fn has_voted(&self, server: ServerId) -> bool {
+        self.any_as(server, |it| it.standing == Standing::Voted)
     }
 
     pub fn may_quit(&self, server: ServerId) -> bool {
@@ -297,8 +374,14 @@ impl Participants {
         })
     }
 
-    pub fn all_use_coordinator_log(&self) -> bool {
-        !self.is_any_plain
+    /// Whether their offers may count as votes, with no Prepare.
+    pub fn may_vote_unasked(&self) -> bool {
+        !self.is_any_plain && (!self.is_any_volatile || planted!("volatile-votes-unasked"))
+    }
+
+    /// Whether a vote that only memory holds could be lost without any fence keeping its server closed.
+    pub fn need_forced_vote(&self) -> bool {
+        self.is_any_plain && self.is_any_volatile
     }
 
     pub fn strongest(&self) -> Vote {
@@ -321,7 +404,7 @@ impl Participants {
                 Standing::Voted => Polling::Agreed,
             };
             let server = servers[it.server].name.clone();
-            inspect::Member { server, polling: polling.into(), wrote: it.wrote }
+            inspect::Member { server, polling: polling.into(), wrote: it.last_lsn.is_some() }
         };
         self.list.iter().map(describe).collect()
     }
@@ -341,7 +424,8 @@ impl Participant {
             server,
             style,
             standing: Standing::Working,
-            wrote: false,
+            last_lsn: None,
+            called_at: Stamp::default(),
             locks_are_logged: false,
             bequeaths: false,
             is_closed: false,
@@ -351,7 +435,28 @@ impl Participant {
 
     /// Whatever it says, its records must be made safe.
     fn strength(&self, vote: Vote) -> Vote {
-        if self.wrote { Vote::Recoverable } else { vote }
+        if self.last_lsn.is_some() { Vote::Recoverable } else { vote }
+    }
+
+    /// One that is working may have prepared too: its offer may be on its way, or a call have voided its vote.
+    fn hold_if_prepared_outside(
+        &self,
+        cx: &mut Context,
+        untold: &mut Untold,
+        txn: TxnId,
+        is_late: bool,
+    ) {
+        let server = &cx.servers[self.server];
+        let was_asked = is_late && !planted!("voided-vote-undone");
+        let prepares_unasked = !server.prepares_when_asked && !planted!("unread-offer-undone");
+        let may_have_prepared = self.standing != Standing::Working || was_asked || prepares_unasked;
+        if self.style == Style::TwoPhase
+            && may_have_prepared
+            && !self.has_only_read()
+            && !server.coordinator_log
+        {
+            untold.hold(cx, txn, self.server);
+        }
     }
 
     fn is_voting(&self) -> bool {
@@ -372,7 +477,7 @@ impl Participant {
         let committed = outcome == Outcome::Committed && !self.has_only_read();
         match heir.filter(|_| self.bequeaths) {
             Some(heir) => {
-                cx.servers.bequeath(self.server, Bequeath { txn, committed, heir }, &mut cx.out)
+                cx.servers.notify(self.server, Bequeath { txn, committed, heir }, &mut cx.out)
             }
             None => {
                 let end = End { txn, committed, reason: reason.map(Into::into) };

@@ -1,62 +1,338 @@
-//! The forces and confirmations that branches wait for.
+//! Output commit: nobody relies on what a host says until other machines hold it.
+//!
+//! A machine that was rolled back holds the same bits as one that was paused, and only its guardians can tell the
+//! two apart. So a host logs each return before it sends it, and the receiver uses the return once that entry is
+//! *proved*. Usually the guardians prove it [from memory](crate::replica), straight to the receiver, half a round
+//! trip after the return. Otherwise the host forces the entry. [`Basis`] is that choice.
+//!
+//! If the guardians are late, or cannot reach the receiver, it asks the host for the force.
 
-use amalgam_wire::TxnId;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId, Stamp, TxnId,
+    peer::{Message, Proof, Prove, Witnessed},
+    record::Pledge,
+    replica::Point,
+};
+use rustc_hash::FxHashMap;
 
 use crate::{
+    Time,
     context::{Awaiting, Context},
+    hedge::Hedge,
     replica::Ticket,
 };
 
-/// Something that was asked of this host's group. A force that writes shows, as a confirmation does,
-/// that this copy of the host was the current one when it asked.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Proof {
-    Force(Ticket),
-    Confirmation(Ticket),
+/// The first request for a force follows the usual time of a proof, and never comes later than this.
+const HEDGE_DELAY_MAX: Duration = Duration::from_millis(250);
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// A message that has had no proof for so long counts as lost.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a guardian's word waits for the message that it proves, and how many do.
+const TALLY_LIFE: Duration = Duration::from_millis(500);
+const TALLIES_MAX: usize = 1 << 16;
+/// With this much waiting for the log or for proofs, a host adds no more.
+const BYTES_MAX: usize = 64 << 20;
+
+/// What proves an entry.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Basis {
+    /// The memory of a quorum.
+    Memory,
+    /// The disks of a quorum.
+    Disks,
+    /// Nothing: a host without guardians has nobody to hold it.
+    Nothing,
 }
 
-impl Proof {
-    pub fn is_done(self, cx: &Context) -> bool {
-        match self {
-            Self::Force(ticket) => ticket <= cx.replicas.forced(),
-            Self::Confirmation(ticket) => ticket <= cx.replicas.confirmed(),
+impl Basis {
+    /// The cheapest that this host can have now, for an entry that need not outlive a loss of power.
+    pub fn cheapest(cx: &mut Context) -> Self {
+        if !cx.replicas.has_guardians() {
+            Self::Nothing
+        } else if cx.replicas.can_prove(cx.now) {
+            Self::Memory
+        } else {
+            Self::Disks
         }
     }
 }
 
+/// An entry of some host's log.
+type Entry = (HostId, Point);
+
 #[derive(Default)]
 pub(super) struct Proofs {
-    forces: Awaiting<TxnId>,
-    confirmations: Awaiting<TxnId>,
+    /// Returns and votes that wait for their entry to be proposed, or else forced.
+    proposing: Awaiting<(HostId, Message)>,
+    forcing: Awaiting<(HostId, Message)>,
+    /// This host's own entries are proved up to here.
+    proved: Ticket,
+    /// The last of them that it must prove to itself, and the last such that has been proposed.
+    wanted: Ticket,
+    proposed: Ticket,
+    /// The branches that wait for those, and for forces.
+    for_proof: Awaiting<TxnId>,
+    for_force: Awaiting<TxnId>,
+    /// The hosts that have asked for a force, and the entries that they need.
+    askers: Awaiting<Entry>,
+
+    /// Who has witnessed each recent entry.
+    tallies: FxHashMap<Entry, Vec<HostId>>,
+    tallied_at: VecDeque<(Time, Entry)>,
+    waits: BTreeMap<Entry, Wait>,
+    hedge: Hedge,
+    ready: VecDeque<(HostId, Message, bool)>,
+    bytes: usize,
 }
 
+/// What waits for one entry: the messages that it holds, or a ticket if it is this host's own.
+struct Wait {
+    messages: Vec<Message>,
+    ticket: Ticket,
+    guardians: u32,
+    since: Time,
+    ask_at: Time,
+}
+
+/// The sender's side.
 impl Proofs {
-    /// [`Self::poll`] will give the transaction once all records so far are forced.
-    pub fn force(&mut self, cx: &mut Context, txn: TxnId) -> Proof {
+    /// Sends a return or a vote, whose record has just been written.
+    pub fn send(&mut self, cx: &mut Context, to: HostId, message: Message, basis: Basis) {
+        let (queue, ticket) = match basis {
+            Basis::Memory if !planted!("return-unproved") => {
+                (&mut self.proposing, cx.replicas.prove(to))
+            }
+            Basis::Disks if !planted!("vote-before-force") => {
+                (&mut self.forcing, cx.replicas.force())
+            }
+            _ => return cx.send(to, message),
+        };
+        self.bytes += message.encoded_len();
+        queue.push(ticket, (to, message));
+    }
+
+    /// Logs a digest. [`Self::is_proved`] holds of the ticket once no other history can have anything else there.
+    pub fn pledge(&mut self, cx: &mut Context, digest: u32) -> Ticket {
+        let basis = Basis::cheapest(cx);
+        if basis == Basis::Nothing {
+            return self.proved;
+        }
+        cx.replicas.write(Pledge { checksum: digest }.into());
+        if basis == Basis::Disks {
+            return cx.replicas.force();
+        }
+        self.wanted = cx.replicas.prove(cx.config.host);
+        self.wanted
+    }
+
+    pub fn is_proved(&self, ticket: Ticket) -> bool {
+        ticket <= self.proved
+    }
+
+    /// [`Self::poll_branch`] will give the transaction once this pledge is proved.
+    pub fn await_proof(&mut self, ticket: Ticket, txn: TxnId) {
+        self.for_proof.insert(ticket, txn);
+    }
+
+    /// The same, once all records so far are forced.
+    pub fn force(&mut self, cx: &mut Context, txn: TxnId) -> Ticket {
         let ticket = cx.replicas.force();
-        self.forces.push(ticket, txn);
-        Proof::Force(ticket)
+        self.for_force.push(ticket, txn);
+        ticket
     }
 
-    /// The same for a force that is under way. A new one would wait for the records since, too.
-    pub fn await_force(&mut self, ticket: Ticket, txn: TxnId) {
-        self.forces.push(ticket, txn);
+    pub fn handle_proposed(&mut self, cx: &mut Context, done: Ticket, proof: Proof) {
+        while let Some((to, mut message)) = self.proposing.pop_done(done) {
+            self.bytes -= message.encoded_len();
+            proof_of(&mut message).into_iter().for_each(|field| *field = Some(proof));
+            send_if_room(cx, to, message);
+        }
+        if self.proposed < self.wanted {
+            self.proposed = done;
+            self.wait(cx, cx.config.host, proof).ticket = done;
+            self.conclude(cx, (cx.config.host, proof.entry));
+        }
     }
 
-    /// [`Self::poll`] will give the transaction once the group has confirmed this copy of the host.
-    pub fn confirm(&mut self, cx: &mut Context, txn: TxnId) -> Proof {
-        let ticket = cx.replicas.confirm();
-        self.confirmations.push(ticket, txn);
-        Proof::Confirmation(ticket)
+    pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
+        while let Some((to, message)) =
+            self.proposing.pop_done(done).or_else(|| self.forcing.pop_done(done))
+        {
+            self.bytes -= message.encoded_len();
+            send_if_room(cx, to, message);
+        }
+        while let Some((asker, entry)) = self.askers.pop_done(done) {
+            // The entry may have been dropped since, and proposed again in another term.
+            if cx.replicas.own_ledger().term() == entry.position.term {
+                cx.out.send(asker, Witnessed { host: cx.config.host, entry });
+            }
+        }
+        self.note_proved(cx.config.host, done);
+        self.proposed = self.proposed.max(done);
+    }
+
+    /// The receiver of a message has not heard this host's guardians in time.
+    pub fn handle_prove(&mut self, cx: &mut Context, from: HostId, Prove { entry }: Prove) {
+        if (cx.replicas.has_entry(entry) || planted!("any-entry-is-proved"))
+            && self.askers.len() < TALLIES_MAX
+        {
+            cx.out.count("proofs_forced");
+            self.askers.push(cx.replicas.hedge(cx.now, &mut cx.out), (from, entry));
+        }
+    }
+
+    /// The calls of that host whose returns wait here.
+    pub fn returns_to(&self, caller: HostId) -> impl Iterator<Item = Stamp> {
+        self.proposing.iter().chain(self.forcing.iter()).filter_map(move |waiting| match waiting {
+            (to, Message::Return(returned)) if *to == caller => Some(returned.call),
+            _ => None,
+        })
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.bytes <= BYTES_MAX
     }
 
     /// The next transaction that may be able to go on.
-    pub fn poll(&mut self, cx: &Context) -> Option<TxnId> {
-        let forced = self.forces.pop_done(cx.replicas.forced());
-        forced.or_else(|| self.confirmations.pop_done(cx.replicas.confirmed()))
+    pub fn poll_branch(&mut self, cx: &Context) -> Option<TxnId> {
+        self.for_force
+            .pop_done(cx.replicas.forced())
+            .or_else(|| self.for_proof.pop_done(self.proved))
+    }
+
+    fn note_proved(&mut self, host: HostId, ticket: Ticket) {
+        self.proved = self.proved.max(ticket);
+        self.waits.retain(|&(of, _), wait| of != host || wait.ticket > ticket);
+    }
+}
+
+/// The receiver's side.
+impl Proofs {
+    /// Takes a return or a vote. It comes out of [`Self::poll_message`].
+    pub fn receive(&mut self, cx: &mut Context, from: HostId, mut message: Message) {
+        match proof_of(&mut message).and_then(Option::take) {
+            None => self.ready.push_back((from, message, true)),
+            Some(_) if !self.has_room() => self.ready.push_back((from, message, false)),
+            Some(proof) => {
+                self.bytes += message.encoded_len();
+                self.wait(cx, from, proof).messages.push(message);
+                self.conclude(cx, (from, proof.entry));
+            }
+        }
+    }
+
+    pub fn handle_witnessed(&mut self, cx: &mut Context, from: HostId, it: Witnessed) {
+        while let Some(&(at, old)) = self.tallied_at.front()
+            && (cx.now.since(at) >= TALLY_LIFE || self.tallies.len() >= TALLIES_MAX)
+        {
+            self.tallied_at.pop_front();
+            self.tallies.remove(&old);
+        }
+        let entry = (it.host, it.entry);
+        let tally = self.tallies.entry(entry).or_insert_with(|| {
+            self.tallied_at.push_back((cx.now, entry));
+            Vec::new()
+        });
+        if !tally.contains(&from)
+            && (from == it.host || cx.replicas.guardians(it.host).contains(&from))
+        {
+            tally.push(from);
+            self.conclude(cx, entry);
+        }
+    }
+
+    /// The next message that waits no longer, and whether it is proved.
+    pub fn poll_message(&mut self) -> Option<(HostId, Message, bool)> {
+        self.ready.pop_front()
+    }
+
+    /// Asks for the proofs that are late.
+    pub fn flush(&mut self, cx: &mut Context) {
+        let own = cx.config.host;
+        for (&(host, entry), wait) in self.waits.iter_mut().filter(|(_, it)| it.ask_at <= cx.now) {
+            wait.ask_at = cx.now + ASK_INTERVAL.max(cx.peers.lull());
+            cx.out.count("proofs_late");
+            if host == own {
+                cx.replicas.hedge(cx.now, &mut cx.out);
+            } else {
+                cx.out.send(host, Prove { entry });
+            }
+        }
+        let is_lost =
+            |&(host, _): &Entry, it: &mut Wait| host != own && cx.now.since(it.since) >= PATIENCE;
+        for ((host, _), wait) in Vec::from_iter(self.waits.extract_if(.., is_lost)) {
+            self.release(host, wait, false);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.waits.values().map(|wait| wait.ask_at).min()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.forces.is_empty() && self.confirmations.is_empty()
+        let is_sent =
+            self.proposing.is_empty() && self.forcing.is_empty() && self.askers.is_empty();
+        is_sent && self.for_proof.is_empty() && self.for_force.is_empty() && self.waits.is_empty()
     }
+
+    fn wait(&mut self, cx: &Context, host: HostId, Proof { entry, guardians }: Proof) -> &mut Wait {
+        let ask_at = cx.now + self.hedge.delay().min(HEDGE_DELAY_MAX);
+        let new = || Wait {
+            messages: Vec::new(),
+            ticket: Ticket::default(),
+            guardians,
+            since: cx.now,
+            ask_at,
+        };
+        self.waits.entry((host, entry)).or_insert_with(new)
+    }
+
+    fn conclude(&mut self, cx: &Context, entry @ (host, _): Entry) {
+        let Some((wait, tally)) = self.waits.get(&entry).zip(self.tallies.get(&entry)) else {
+            return;
+        };
+        let needed = if planted!("one-witness-proves") { 1 } else { wait.guardians as usize };
+        if !tally.contains(&host) && tally.len() < needed {
+            return;
+        }
+        let wait = self.waits.remove(&entry).expect("it was just found");
+        if host == cx.config.host {
+            // Only this takes a whole round trip. Another host's return is half of one ahead of its proof.
+            self.hedge.note(cx.now.since(wait.since));
+            self.note_proved(host, wait.ticket);
+        } else {
+            self.release(host, wait, true);
+        }
+    }
+
+    fn release(&mut self, from: HostId, wait: Wait, is_proved: bool) {
+        for message in wait.messages {
+            self.bytes -= message.encoded_len();
+            self.ready.push_back((from, message, is_proved));
+        }
+    }
+}
+
+fn proof_of(message: &mut Message) -> Option<&mut Option<Proof>> {
+    match message {
+        Message::Return(it) => Some(&mut it.proof),
+        Message::Voted(it) => Some(&mut it.proof),
+        _ => None,
+    }
+}
+
+/// The link may have filled up while a return waited.
+fn send_if_room(cx: &mut Context, to: HostId, message: Message) {
+    if let Message::Return(returned) = &message
+        && let caller = (super::call::Caller::Peer { host: to, call: returned.call })
+        && let Err(abort) = caller.reserve(cx, &returned.result)
+    {
+        return caller.abort(cx, abort);
+    }
+    cx.send(to, message);
 }

@@ -1,12 +1,11 @@
-//! What the log holds of one branch, and the redo that its implicit vote must carry.
+//! What the log holds of one branch: its servers' records, and its votes.
 
 use amalgam_wire::{
-    TxnId,
-    record::{Data, Ended, Prepared, Redo},
+    Stamp, TxnId,
+    record::{BallotName, Data, Ended, Prepared},
 };
 use prost::Message;
 
-use super::{Shared, proofs::Proof};
 use crate::{Config, context::Context};
 
 /// The most redo that rides one vote. Ledgers hold it in memory.
@@ -16,22 +15,12 @@ const REDO_BYTES_MAX: usize = 4 << 10;
 pub(super) struct Records {
     /// The ledger will keep the transaction open until its end is logged.
     is_open: bool,
-    unprepared: Unprepared,
-    /// Of its last Prepared record.
-    force: Option<Proof>,
-}
-
-/// The servers' records since it last prepared. Even if some force has taken them along, a restart
-/// could take them for aborted.
-#[derive(Default)]
-enum Unprepared {
-    #[default]
-    None,
-    Small {
-        records: Vec<Data>,
-        bytes: usize,
-    },
-    Large,
+    /// A copy of the servers' records, while they are few enough to ride a vote.
+    redo: Vec<Data>,
+    redo_bytes: usize,
+    is_large: bool,
+    /// The position and the digest of each of its ballots that had a vote. Any of them may count.
+    votes: Vec<(Stamp, u32)>,
 }
 
 impl Records {
@@ -42,59 +31,59 @@ impl Records {
     /// The root's own records precede its decision in the same log, so it `keeps` no copy.
     pub fn push(&mut self, config: &Config, record: &Data, keeps: bool) {
         self.is_open = true;
-        let (mut records, bytes) = match std::mem::replace(&mut self.unprepared, Unprepared::Large)
-        {
-            Unprepared::None if keeps => (Vec::new(), record.encoded_len()),
-            Unprepared::Small { records, bytes } => (records, bytes + record.encoded_len()),
-            _ => return,
-        };
-        if bytes <= REDO_BYTES_MAX.min(config.segment_bytes as usize / 8) {
-            records.push(record.clone());
-            self.unprepared = Unprepared::Small { records, bytes };
+        self.redo_bytes = self.redo_bytes.saturating_add(record.encoded_len());
+        self.is_large |=
+            !keeps || self.redo_bytes > REDO_BYTES_MAX.min(config.segment_bytes as usize / 8);
+        if self.is_large {
+            self.redo = Vec::new();
+        } else {
+            self.redo.push(record.clone());
         }
     }
 
-    pub fn has_unprepared(&self) -> bool {
-        !matches!(self.unprepared, Unprepared::None)
+    /// All the servers' records, unless they are too many to ride a vote.
+    pub fn redo(&self) -> Option<&[Data]> {
+        (!self.is_large).then_some(&self.redo)
     }
 
-    /// Whether they are too many to ride a vote.
-    pub fn is_large(&self) -> bool {
-        matches!(self.unprepared, Unprepared::Large)
+    pub fn is_empty(&self) -> bool {
+        self.redo_bytes == 0
     }
 
-    /// Whether all that it has prepared is forced.
-    pub fn is_settled(&self, cx: &Context) -> bool {
-        self.force.is_none_or(|force| force.is_done(cx))
+    pub fn note_vote(&mut self, name: BallotName) {
+        self.votes.push((name.position, name.digest));
     }
 
-    pub fn redo(&self, cx: &Context, txn: TxnId) -> Option<Redo> {
-        let Unprepared::Small { records, .. } = &self.unprepared else { return None };
-        let position =
-            cx.trust.position(&cx.replicas).expect("it votes this way once it has begun");
-        Some(Redo { host: cx.config.host, position, txn, records: records.clone() })
+    /// The position of the vote that has one of these digests.
+    pub fn find_vote(&self, digests: &[u32]) -> Option<Stamp> {
+        self.votes
+            .iter()
+            .rfind(|(_, digest)| digests.contains(digest))
+            .map(|&(position, _)| position)
     }
 
-    /// Forces all so far, so that a restart finds them in doubt.
-    pub fn prepare(&mut self, cx: &mut Context, shared: &mut Shared, txn: TxnId) -> Proof {
-        self.log_prepared(cx, txn, Vec::new());
-        self.unprepared = Unprepared::None;
-        if planted!("vote-before-large-redo-is-forced") {
-            return shared.proofs.force(cx, txn);
-        }
-        *self.force.insert(shared.proofs.force(cx, txn))
+    /// The position of its first vote.
+    pub fn first_vote(&self) -> Option<Stamp> {
+        self.votes.first().map(|&(position, _)| position)
     }
 
-    /// Says nothing if a restart would have nothing to do.
-    pub fn log_prepared(&mut self, cx: &mut Context, txn: TxnId, closed: Vec<String>) {
-        self.is_open |= !closed.is_empty();
-        if self.is_open {
-            cx.replicas.write(Prepared { txn, closed }.into());
-        }
+    /// After this a restart finds the transaction in doubt, and keeps these servers closed until its end.
+    pub fn log_prepared(
+        &mut self,
+        cx: &mut Context,
+        txn: TxnId,
+        closed: Vec<String>,
+        name: Option<BallotName>,
+    ) {
+        self.is_open = true;
+        let ledger = cx.replicas.own_ledger();
+        let is_complete = !ledger.has_gap() || planted!("complete-in-a-gap");
+        let complete_through = is_complete.then(|| ledger.ballots().last());
+        cx.replicas.write(Prepared { txn, closed, name, complete_through }.into());
     }
 
-    pub fn log_end(&self, cx: &mut Context, txn: TxnId, committed: bool) {
-        if self.is_open {
+    pub fn log_end(&mut self, cx: &mut Context, txn: TxnId, committed: bool) {
+        if std::mem::take(&mut self.is_open) {
             cx.replicas.write(Ended { txn, committed }.into());
         }
     }

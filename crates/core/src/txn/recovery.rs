@@ -1,23 +1,26 @@
-//! What a start finds in the log, and what a host logs so that its next start can do without others.
+//! What a new term finds in the log, and what the fence after a [gap](crate::fencing) brings.
+
+use std::collections::BTreeMap;
 
 use amalgam_wire::{
-    Abort, Outcome, Reason,
-    record::{Ended, Trust},
+    Abort, HostId, Reason, TxnId,
+    record::{Ended, Part},
 };
 
-use super::{Intake, Manager, branch::Branch};
-use crate::{Fatal, Output, context::Context, fencing::Collected};
+use super::{Manager, branch::Branch};
+use crate::{Fatal, Output, context::Context};
 
 impl Manager {
-    /// This host leads its group in a new term.
+    /// This host leads its group in a new term. That is news, which stops all that rests on its earlier terms.
     pub fn handle_opened(&mut self, cx: &mut Context, term: u64) {
         let is_first = !self.table.has_opened();
         self.table.open(term);
         self.shared.last_stamp.term = term;
+        cx.news.open(cx.config.host, term, &mut cx.replicas);
         if is_first {
-            self.shared.eras.open(cx);
             self.recover(cx);
         }
+        self.heed_news(cx);
         tracing::info!(term, "open");
         self.forgetter.schedule(cx);
         self.handle_advanced(cx, cx.config.host);
@@ -30,12 +33,12 @@ impl Manager {
         self.step_all(cx, Branch::is_root, |root, cx, shared| root.fail(cx, shared, abort.clone()));
     }
 
-    /// A transaction with records and no end is in doubt if an earlier run may have voted for it: plainly,
-    /// as the log then says, or implicitly to a birth host that it trusted.
+    /// A transaction with records and no end is in doubt if an earlier run may have voted for it. The log says so,
+    /// except that formats before 8 only name the birth hosts that were trusted with such votes.
     fn recover(&mut self, cx: &mut Context) {
         for (txn, open) in cx.replicas.own_ledger().open().clone() {
-            let may_be_implicit = cx.replicas.own_ledger().trusted().contains_key(&txn.birth);
-            if !open.prepared && (!may_be_implicit || planted!("implicit-presumed-aborted")) {
+            let was_trusted = cx.replicas.own_ledger().trusted().contains_key(&txn.birth);
+            if !open.prepared && !was_trusted || planted!("vote-presumed-aborted") {
                 cx.replicas.write(Ended { txn, committed: false }.into());
                 cx.out.count("unprepared_records_aborted");
             } else if txn.birth >= cx.config.placement.hosts() {
@@ -43,6 +46,11 @@ impl Manager {
                     format!("it is in doubt about {txn}, whose birth host is not in the cluster");
                 return cx.out.push(Output::Stop(Fatal::Unusable(why)));
             } else {
+                if !open.prepared {
+                    // The trust goes with the gap.
+                    cx.replicas
+                        .write(amalgam_wire::record::Prepared { txn, ..Default::default() }.into());
+                }
                 self.table.insert(Branch::recovered(cx, txn, &open));
                 self.shared.inquiries.ask(cx, txn, false, false);
                 cx.out.count("recovered_in_doubt");
@@ -51,35 +59,28 @@ impl Manager {
         }
     }
 
-    /// Comes before the missing records are logged.
-    pub fn expect_collected(&mut self, cx: &mut Context, collected: &Collected) {
-        let is_restored = |server: &str| collected.missing.iter().any(|it| it.server == server);
-        if !planted!("commit-above-a-doubt") {
-            self.step_all(cx, Branch::is_recovered, |it, cx, _| it.close_servers(cx, is_restored));
-        }
+    /// These groups have answered the fence of this term, with all the parts that they have committed. That
+    /// settles the votes of earlier terms. It comes before the missing parts are logged.
+    pub fn handle_fenced(
+        &mut self,
+        cx: &mut Context,
+        term: u64,
+        groups: &[HostId],
+        parts: &[Part],
+    ) {
+        let named = parts.iter().filter(|part| part.name().is_some());
+        let named: BTreeMap<TxnId, &Part> = named.map(|part| (part.txn, part)).collect();
+        let is_settled = |it: &Branch| {
+            named.contains_key(&it.txn())
+                || it.has_voted_before(term) && groups.contains(&it.txn().birth)
+        };
+        self.step_all(cx, is_settled, |it, cx, shared| {
+            it.obey_fence(cx, shared, named.get(&it.txn()).copied())
+        });
     }
 
-    /// Comes after.
-    pub fn commit_collected(&mut self, cx: &mut Context, collected: &Collected) {
-        let is_known = |it: &Branch| it.is_recovered() && collected.committed.contains(&it.txn());
-        self.step_all(cx, is_known, |it, cx, shared| it.obey(cx, shared, Outcome::Committed));
-    }
-
-    /// A ledger that has the withdrawal has, before it, every vote that may still count.
-    pub(super) fn withdraw_trust(&mut self, cx: &mut Context) {
-        cx.trust.set_stopping(self.intake == Intake::Nothing);
-        let lapsed = cx.trust.take_lapsed(cx.now, &cx.config, &mut cx.peers);
-        if lapsed.is_empty() {
-            return;
-        }
-        self.step_all(
-            cx,
-            |it| lapsed.contains(&it.txn().birth) && !planted!("withdrawal-hides-votes"),
-            |it, cx, _| it.log_vote(cx),
-        );
-        for birth in lapsed {
-            cx.replicas.write(Trust { birth, term: None }.into());
-            cx.out.count("trust_withdrawals");
-        }
+    /// Records from a format before 8 are about to be restored to these servers.
+    pub fn expect_restored(&mut self, cx: &mut Context, is_restored: impl Fn(&str) -> bool) {
+        self.step_all(cx, Branch::is_recovered, |it, cx, _| it.close_servers(cx, &is_restored));
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, Answer, NEVER_BEGUN, Reason, Token, TxnId,
+    Abort, NEVER_BEGUN, Reason, Token, TxnId,
     local::{
-        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Issue, Issued, Redeem, Reply,
-        Request, TakeOver,
+        Begin, Begun, Call, Checkpoint, Commit, Confirm, HandOver, Issue, Issued, Redeem, Request,
+        TakeOver,
     },
     peer::Heir,
     record::Data,
@@ -68,11 +68,14 @@ impl Manager {
             }
             (Request::Cancel(cancel), _) => {
                 if self.is_owner(session, cancel.txn) {
-                    self.fail(
-                        cx,
-                        cancel.txn,
-                        Abort::new(Reason::Requested, "its owner aborted it"),
-                    );
+                    self.step(cx, cancel.txn, |root, cx, shared| {
+                        root.set_owner(Owner::Gone);
+                        root.fail(
+                            cx,
+                            shared,
+                            Abort::new(Reason::Requested, "its owner aborted it"),
+                        );
+                    });
                 }
                 self.take_abort(session, cancel.txn);
             }
@@ -94,11 +97,8 @@ impl Manager {
 
             (Request::Reply(reply), Some(server)) => {
                 cx.servers.note_reply(server, reply.call);
-                self.release_replies(cx);
-                if self.must_wait_for_orphans(server, &reply) {
-                    self.shared.orphans.hold(cx, server, reply);
-                } else {
-                    self.handle_reply(cx, server, reply);
+                if let Some(&txn) = self.shared.calls.get(&reply.call) {
+                    self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
                 }
             }
             (Request::Ballot(ballot), Some(server)) => {
@@ -114,26 +114,6 @@ impl Manager {
             _ => {}
         }
         Ok(())
-    }
-
-    /// Whether its handler may have taken a lock on which an orphan relies.
-    fn must_wait_for_orphans(&self, server: ServerId, reply: &Reply) -> bool {
-        let branch = self.shared.calls.get(&reply.call).and_then(|&txn| self.table.get(txn));
-        self.shared.orphans.holds_replies_of(server)
-            && branch.is_some_and(|it| !it.is_late() && it.calls().is_for(reply.call, server))
-            && !matches!(reply.result.answer, Some(Answer::Aborted(_)))
-    }
-
-    pub(super) fn release_replies(&mut self, cx: &mut Context) {
-        while let Some((server, reply)) = self.shared.orphans.poll() {
-            self.handle_reply(cx, server, reply);
-        }
-    }
-
-    fn handle_reply(&mut self, cx: &mut Context, server: ServerId, reply: Reply) {
-        if let Some(&txn) = self.shared.calls.get(&reply.call) {
-            self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
-        }
     }
 
     /// The driver has no room for a local call, which aborts its transaction.
@@ -190,7 +170,7 @@ impl Manager {
             root.set_owner(Owner::Gone);
             root.fail(cx, shared, Abort::new(Reason::Requested, "its owner has gone"));
         });
-        self.aborted.retain(|_, (owner, _)| *owner != session);
+        self.shared.aborted.retain(|_, (owner, _)| *owner != session);
     }
 
     fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
@@ -204,12 +184,15 @@ impl Manager {
         }
     }
 
-    fn confirm(&mut self, cx: &mut Context, session: SessionId, Confirm { tag, txn, .. }: Confirm) {
-        let caller = Caller::Session { session, tag, within: None };
-        if self.is_owner(session, txn) {
-            self.step(cx, txn, |root, cx, shared| root.confirm(cx, shared, caller));
-        } else {
-            caller.abort(cx, self.why_no_part(session, txn));
+    fn confirm(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        Confirm { tag, txn, within }: Confirm,
+    ) {
+        if self.admit_caller(cx, txn, session, tag, within).is_some() {
+            let caller = Caller::Confirmer { session, tag, within };
+            self.step(cx, txn, |it, cx, shared| it.confirm(cx, shared, caller));
         }
     }
 
@@ -220,7 +203,7 @@ impl Manager {
             let heir = Heir { txn: self.table.next_id(cx.config.host), timeout_ms };
             self.extend_chain(cx, txn, heir, None);
             if let Some(abort) = self.take_abort(session, txn) {
-                return refuse(cx, session, tag, abort);
+                return self.shared.inquiries.refuse_commit(cx, txn, (session, tag), abort);
             }
             self.step(cx, txn, |root, cx, shared| root.request_commit(cx, shared, session, tag));
         }
@@ -334,6 +317,9 @@ impl Manager {
                 tag,
                 "an owner cannot let go of a transaction while calls are outstanding",
             );
+        } else if let Some(root) = self.table.get_mut(txn).filter(|it| it.has_stopped()) {
+            // It hears of the abort when that is forced.
+            root.set_owner(Owner::Waiting { session, tag });
         } else {
             return true;
         }
@@ -348,14 +334,14 @@ impl Manager {
     }
 
     fn why_no_part(&self, session: SessionId, txn: TxnId) -> Abort {
-        match self.aborted.get(&txn) {
+        match self.shared.aborted.get(&txn) {
             Some((owner, abort)) if *owner == session => abort.clone(),
             _ => Abort::new(Reason::Failure, "the caller has no part in it, or no longer"),
         }
     }
 
     fn take_abort(&mut self, session: SessionId, txn: TxnId) -> Option<Abort> {
-        self.aborted.get(&txn).filter(|(owner, _)| *owner == session)?;
-        self.aborted.remove(&txn).map(|(_, abort)| abort)
+        self.shared.aborted.get(&txn).filter(|(owner, _)| *owner == session)?;
+        self.shared.aborted.remove(&txn).map(|(_, abort)| abort)
     }
 }

@@ -75,6 +75,18 @@ impl Table {
         running.min().unwrap_or(Stamp { sequence: self.last.sequence + 1, ..self.last })
     }
 
+    /// The ranges of the ids that this host has issued in a term and no longer runs, below a sequence number. Each
+    /// is given as its first number and the one after its last.
+    pub(super) fn ended_roots(&self, term: u64, below: u64) -> Vec<u64> {
+        let below = if term == self.last.term { below.min(self.last.sequence + 1) } else { 0 };
+        let roots = self.iter().filter(|it| it.is_root() && it.txn().term == term);
+        let mut running =
+            Vec::from_iter(roots.map(|it| it.txn().sequence).filter(|&it| it < below));
+        running.sort_unstable();
+        let holes = running.into_iter().flat_map(|sequence| [sequence, sequence + 1]);
+        [0].into_iter().chain(holes).chain([below]).collect()
+    }
+
     /// What this host can say of a transaction by itself.
     pub(super) fn outcome(&self, cx: &Context, txn: TxnId) -> Option<Outcome> {
         if cx.replicas.is_dissolved(txn.birth) {
@@ -90,7 +102,7 @@ impl Table {
         let is_issued = txn.term == self.last.term && txn.sequence <= self.last.sequence;
         match self.get(txn) {
             None if is_issued => Some(Outcome::Aborted),
-            Some(root) if root.is_deciding() => None,
+            Some(root) if root.is_in_doubt() => None,
             _ => (cx.replicas.standing() == Standing::Open).then_some(Outcome::Undecided),
         }
     }
@@ -122,11 +134,6 @@ impl Table {
     /// Whether its owner has asked to commit, as far as this host has heard.
     pub fn is_ending(&self, txn: TxnId) -> bool {
         self.get(txn).is_some_and(Branch::is_late)
-    }
-
-    /// Whether a decision that holds redo of that host is on its way to the ledger.
-    pub fn is_deciding_for(&self, host: HostId) -> bool {
-        self.iter().any(|branch| branch.is_deciding_for(host))
     }
 
     /// When each transaction came to this host, unless it can wait for no more locks.

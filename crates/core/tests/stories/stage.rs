@@ -506,7 +506,7 @@ impl Stage {
             can_bequeath: Some(name.starts_with(STORE)),
             coordinator_log: Some(name.starts_with(STORE)),
             prepares_when_asked: (name != DATABASE).then_some(true),
-            can_interrupt: None,
+            can_interrupt: Some(name.starts_with(STORE)),
         };
         self.ask(server, attach);
         server

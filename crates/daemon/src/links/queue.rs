@@ -46,8 +46,11 @@ pub struct Queue {
 impl Queue {
     pub fn push(&mut self, message: &Message) {
         let kind = usize::from(!matches!(message, Message::Deadlock(_)));
-        if let Message::Ping(_) | Message::Pong(_) | Message::Replica(_) | Message::Watermarks(_) =
-            message
+        if let Message::Ping(_)
+        | Message::Pong(_)
+        | Message::Replica(_)
+        | Message::Witnessed(_)
+        | Message::Watermarks(_) = message
         {
             append(message, &mut self.ready);
         } else if self.in_flight_bytes < WINDOWS_BYTES[kind] {

@@ -66,7 +66,7 @@ impl Courier {
         within: Option<u64>,
         cx: &mut Context,
     ) {
-        cx.truth.call(txn, job, cx.jobs[job].host);
+        cx.truth.call(txn, cx.jobs[job].host);
         if !cx.jobs[job].by_token {
             return cx.send(cx.jobs.call(job, tag, txn, within));
         }

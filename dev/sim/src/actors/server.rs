@@ -76,7 +76,6 @@ impl Server {
         self.porter.admit(&mut invoke, cx);
         let Invoke { call, txn, payload, .. } = invoke;
         let (id, job) = cx.jobs.named_by(&payload);
-        cx.truth.serve(txn, id, cx.copy);
         if self.service.style() != Style::Stateless {
             self.part(txn, cx.now).quirks.extend(job.quirk);
         }

@@ -138,9 +138,7 @@ impl World {
     fn censor(&mut self, Cast { voter, birth, .. }: Cast) {
         let objects: fn(&Message) -> bool =
             |it| matches!(it, Message::Objection(_) | Message::Inquire(_));
-        let ends = |it: &Message| {
-            matches!(it, Message::Commit(_) | Message::Stored(_) | Message::Verdicts(_))
-        };
+        let ends = |it: &Message| matches!(it, Message::Commit(_) | Message::Verdicts(_));
         let fences = |it: &Message| matches!(it, Message::Fence(_));
         let logs = |it: &Message| match it {
             Message::Replica(it) => matches!(it.body, Some(Body::Append(_))),

@@ -48,8 +48,6 @@ pub struct Conditions {
     pub cpu: Duration,
     /// The same on the last four hosts, if that is longer.
     pub slow_cpu: Duration,
-    /// See [`Config::machines_never_freeze`].
-    pub machines_never_freeze: bool,
     /// See [`Config::machines_are_never_set_back`].
     pub machines_are_never_set_back: bool,
     /// How long to go on after the last transaction was due.
@@ -137,7 +135,6 @@ fn mix(hosts: u32, conditions: Conditions) -> Mix {
     let domain = |host| host / (hosts / replicas);
     let mut config = Config::new(0, in_copysets((0..hosts).map(domain), replicas));
     config.segment_bytes = 1 << 20;
-    config.machines_never_freeze = conditions.machines_never_freeze;
     config.machines_are_never_set_back = conditions.machines_are_never_set_back;
     let (latency, jitter) = (round_trip * 2 / 5, round_trip / 10);
     let speeds =

@@ -59,7 +59,7 @@ pub struct Cells {
     /// The newest version of each cell whose writer's owner has heard "committed".
     published: BTreeMap<Cell, (u32, TxnId)>,
     /// Each write whose owner has heard "committed", and when.
-    pub(super) publications: Vec<(Instant, AccessId)>,
+    pub(super) publications: BTreeMap<Cell, Vec<(Instant, AccessId)>>,
     /// The latest term of its host in which each service has attached.
     attached: BTreeMap<(HostId, Service), u64>,
 }
@@ -108,8 +108,7 @@ impl Truth {
         if let Some(writer) = writer.filter(|writer| writer.txn != txn) {
             self.note_fate(writer.txn, true, Hearer::Reader(txn));
         }
-        // An old copy may be slow to carry out a call that it took in time: `serve` judges that.
-        // So may a reverted machine, and `judge_freshness` sees to it that no owner is shown that.
+        // `judge_freshness` sees to it that no owner is shown what an old copy or a reverted machine has missed.
         let may_be_stale = matches!(copy, Currency::Superseded | Currency::Reverted);
         if let Some(&(newest, by)) = self.cells.published.get(&cell).filter(|_| !may_be_stale) {
             let fresh = version >= newest;
@@ -127,7 +126,7 @@ impl Truth {
             if access.wrote {
                 let newest = self.cells.published.entry(access.cell).or_insert((0, txn));
                 *newest = (access.version + 1, txn).max(*newest);
-                self.cells.publications.push((self.instant, id));
+                self.cells.publications.entry(access.cell).or_default().push((self.instant, id));
             }
         }
     }

@@ -6,10 +6,7 @@ use amalgam_core::Time;
 use amalgam_wire::{Abort, HostId, Outcome, Reason, TxnId};
 
 use super::{AccessId, Instant, Truth};
-use crate::{
-    actors::{JobId, Service},
-    dice::ms,
-};
+use crate::{actors::Service, dice::ms};
 
 /// No root gives up on votes sooner.
 const VOTES_WAIT_MIN: Duration = ms(1000);
@@ -42,8 +39,6 @@ pub struct Attempt {
     pub(super) acknowledged: Option<Instant>,
     /// The accesses whose results its owner, or a server as it voted, has seen.
     pub(super) accesses: Vec<AccessId>,
-    /// When each was made.
-    pub(super) calls: Vec<(JobId, Instant, Time)>,
     /// The accesses that its owner has seen.
     pub(super) shown: Vec<AccessId>,
     /// Its birth host and those that it has called. These three also hold for its heirs.

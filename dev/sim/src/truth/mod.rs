@@ -25,7 +25,7 @@ mod waits;
 use std::{cell::OnceCell, collections::BTreeMap, fmt, time::Duration};
 
 use amalgam_core::Time;
-use amalgam_wire::{HostId, TxnId};
+use amalgam_wire::{HostId, Token, TxnId};
 
 pub use self::{
     cells::{AccessId, Cell, Currency, StoreId},
@@ -120,7 +120,7 @@ pub struct Truth {
     handlers: views::Handlers,
     fork: Option<reverts::Fork>,
     cells: cells::Cells,
-    services: BTreeMap<HostId, old_copies::Services>,
+    old_copies: old_copies::OldCopies,
     waits: waits::Waits,
     diaries: BTreeMap<HostId, diaries::Diary>,
 }
@@ -141,7 +141,9 @@ impl Truth {
     /// A token has got a process into a transaction.
     pub fn redeem(&mut self, token: &str, host: HostId) {
         let is_new = self.redeemed.insert(token.into(), host).is_none();
-        require!(self, is_new, Conduct, "the token {token} was good twice");
+        // An issuer that is reverted forgets that its token was used. Only one bearer's work can commit.
+        let may_be_forgotten = Token::parse(token).is_some_and(|it| self.meets_fork(it.txn));
+        require!(self, is_new || may_be_forgotten, Conduct, "the token {token} was good twice");
     }
 
     fn tick(&mut self) -> Instant {

@@ -105,7 +105,7 @@ impl Truth {
         self.fork.as_ref().is_some_and(|fork| fork.closed_at.is_none_or(|at| begun < at))
     }
 
-    fn meets_fork(&self, txn: TxnId) -> bool {
+    pub(super) fn meets_fork(&self, txn: TxnId) -> bool {
         let is_near = |fork: &Fork| {
             self.hosts_of(txn).contains(&fork.host) || self.strays_of(txn).contains(&fork.host)
         };
@@ -133,16 +133,21 @@ impl Truth {
 
     /// An owner is shown, or has confirmed, nothing that was overwritten and acknowledged before it asked.
     pub(super) fn judge_freshness(&self, txn: TxnId, shown: impl Iterator<Item = AccessId>) {
-        if !self.meets_fork(txn) {
+        // Under a lease, an old copy whose clock has failed may be stale.
+        if self.has_leases {
             return;
         }
         let asked_at = self.attempts[&txn].asked_at;
         for access in shown.map(|id| self.cells[id]) {
-            let published = self.cells.publications.iter().take_while(|(at, _)| *at < asked_at);
+            let published = self
+                .cells
+                .publications
+                .get(&access.cell)
+                .into_iter()
+                .flatten()
+                .take_while(|(at, _)| *at < asked_at);
             let mut writes = published.map(|&(_, id)| self.cells[id]);
-            if let Some(missed) =
-                writes.find(|it| it.cell == access.cell && it.version >= access.version)
-            {
+            if let Some(missed) = writes.find(|it| it.version >= access.version) {
                 let (by, cell) = (missed.txn, missed.cell);
                 require!(
                     self,

@@ -140,6 +140,11 @@ impl Truth {
         for View { txn, job, path, known } in &self.handlers.views {
             if !self.attempts[txn].is_committed()
                 && !self.passes_reverted_machine(*txn, path)
+                && !self.passes_old_copy(
+                    *txn,
+                    path,
+                    known.iter().map(|&id| self.cells[id].at).max().unwrap_or(0),
+                )
                 && let Some(both) = self.find_mix(*txn, known, order, overwriters)
             {
                 let who = format!("the handler of job {job} in {txn}");

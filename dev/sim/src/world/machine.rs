@@ -47,8 +47,6 @@ pub struct Machine {
     pub slowness: (Duration, Time),
     pub clock: Clock,
     pub(super) clock_has_leapt: bool,
-    /// When its clock last went on, after standing still.
-    pub(super) thawed_at: Option<Time>,
     pub daemon: Option<Daemon>,
     pub processes: Vec<ProcessId>,
     /// Its daemon is not started before then.
@@ -91,7 +89,9 @@ impl World {
     /// Starts a machine, which from now on is the host.
     pub fn add_machine(&mut self, host: HostId, disk: MemoryStorage, roles: Vec<Role>) {
         let id = self.machines.len();
-        self.current[host as usize] = id;
+        if std::mem::replace(&mut self.current[host as usize], id) != id {
+            self.truth.note_old_copy(host);
+        }
         self.health.note_illness(host, self.now());
         self.machines.push(Machine {
             host,
@@ -113,7 +113,6 @@ impl World {
             slowness: (Duration::ZERO, Time(0)),
             clock: Clock::new(EPOCH, 1000),
             clock_has_leapt: false,
-            thawed_at: None,
             daemon: None,
             processes: Vec::new(),
             down_until: Time(0),
@@ -298,7 +297,6 @@ impl World {
         let (now, machine) = (self.now(), &mut self.machines[id]);
         let Some(daemon) = &machine.daemon else { return };
         machine.clock.stand_still(until.since(now.max(daemon.paused_until)));
-        machine.thawed_at = machine.thawed_at.max(Some(until));
         // A run that starts meanwhile finds that the clock has gone back.
         machine.clock_has_leapt = true;
         self.count("sim_clocks_stopped", 1);

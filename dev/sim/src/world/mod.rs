@@ -107,7 +107,6 @@ impl World {
     pub fn new(mix: Mix, dice: Dice, tracer: Option<Tracer>) -> Self {
         let mut truth = Truth::default();
         truth.retention = mix.config.outcome_retention;
-        truth.has_leases = mix.config.machines_never_freeze;
         truth.crowded = mix.config.transactions_max < 100;
         let mut world = Self {
             network: Network::new(mix.speeds),

@@ -205,11 +205,7 @@ impl World {
                 .socket
                 .as_ref()
                 .is_some_and(|it| Some(it.run) == machine.reverted_run),
-            copy: HostCopy {
-                host: machine.host,
-                term: machine.opened_in,
-                thawed_at: machine.thawed_at,
-            },
+            copy: HostCopy { term: machine.opened_in },
             coordinator_log: self.mix.config.coordinator_log,
             working: now < self.work_until,
             workload: &self.mix.workload,

@@ -38,6 +38,16 @@ impl Node {
         self.raft.store().end()
     }
 
+    /// Of an entry that is still in memory, or of the one just before those.
+    pub fn point(&self, index: u64) -> Option<Point> {
+        self.raft.store().point(index)
+    }
+
+    /// The last entry that is no longer in memory.
+    pub fn base(&self) -> Position {
+        self.raft.store().base()
+    }
+
     /// An entry that could follow this log.
     pub fn next_entry(&self, term: u64, batch: Bytes) -> Entry {
         entry_after(self.end().checksum, term, batch)

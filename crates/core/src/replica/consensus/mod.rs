@@ -139,13 +139,13 @@ impl Node {
         self.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
     }
 
-    /// Returns the checksums of their entries.
-    pub fn propose(&mut self, batches: Vec<Bytes>) -> Vec<Option<u32>> {
+    /// Returns the points of their entries.
+    pub fn propose(&mut self, batches: Vec<Bytes>) -> Vec<Point> {
         let before = self.appended.len();
         let entries = batches.into_iter().map(|data| eraftpb::Entry { data, ..Default::default() });
         let entries = entries.collect();
         self.step(Message { msg_type: MessageType::MsgPropose, entries, ..Message::default() });
-        self.appended[before..].iter().map(|(_, entry)| entry.checksum).collect()
+        self.appended[before..].iter().filter_map(|&(index, _)| self.point(index)).collect()
     }
 
     /// Takes one of Raft's four messages, sent in the present term.
@@ -250,6 +250,11 @@ impl Node {
             && self.matched(seat) == self.last().index
     }
 
+    /// Entries go to the follower without waiting for its answers.
+    pub fn is_streaming(&self, seat: Seat) -> bool {
+        self.progress(seat).state == ProgressState::Replicate
+    }
+
     pub fn note_commit_known(&mut self, seat: Seat, commit: u64) {
         self.progress_mut(seat).update_committed(commit);
     }
@@ -310,7 +315,7 @@ impl Node {
         let window = self.raft.store();
         let Point { position: after, checksum } = window.point(index.min(window.last().index))?;
         let entries = window.after(after.index).cloned().collect();
-        Some(Append { after, entries, commit: self.committed(), checksum })
+        Some(Append { after, entries, commit: self.committed(), checksum, is_lazy: None })
     }
 
     /// Whether `tail` ends at a greater position than this log does.

@@ -159,7 +159,7 @@ impl Group {
             && self.takes_entries(turn.now)
             && !turn.disk.is_overloaded()
         {
-            self.propose(vec![Batch::default().encode_to_vec().into()], turn);
+            self.propose(vec![Batch::default().encode_to_vec().into()], false, turn);
             turn.out.count("trails_renewed");
         }
     }

@@ -290,7 +290,6 @@ impl Group {
         let holding = Holding {
             last: self.node.last(),
             founding: self.store.promises.founding.then_some(true),
-            followed_us_ago: self.followed_us_ago(to, turn.now),
             may_be_old: (self.gate.is_some() && !self.is_current).then_some(true),
             whereabouts: self.whereabouts(turn),
             your_machine: self.machine_in(to),
@@ -335,7 +334,6 @@ impl Group {
         if self.notes_skipped_run(&holding, turn) || self.notes_move(holding.your_machine, turn) {
             return;
         }
-        self.note_forerunner(&holding, turn.now);
         self.note_who_is_behind(from, &holding, turn);
         self.note_involvement(holding.involvement);
         let answer = match holding.last {

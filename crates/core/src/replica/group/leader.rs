@@ -7,11 +7,13 @@ use std::time::Duration;
 use amalgam_wire::replica::{Append, Appended, Body, InCharge, Poll, Polled};
 
 use super::{
-    Group, RETRY, backoff,
+    Group, RETRY,
+    answers::Answers,
+    backoff,
     fork::Marks,
-    lease::Answers,
     mover::Move,
     thrift::{Progress, Thrift},
+    witness::Roll,
 };
 use crate::{
     Time,
@@ -33,6 +35,9 @@ pub struct Leader {
     pub marks: Marks,
     thrift: Thrift,
     pub moving: Option<Move>,
+    pub roll: Roll,
+    /// Nobody waits for the entries after this one to be forced.
+    pub lazy_after: Option<u64>,
     /// How far it had got when an operator last checked its followers.
     checked: Progress,
 }
@@ -66,6 +71,8 @@ impl Leader {
             marks: Marks::default(),
             thrift: Thrift::new(seats, quorum),
             moving: None,
+            roll: Roll::default(),
+            lazy_after: None,
             checked: Progress::default(),
         }
     }
@@ -73,6 +80,7 @@ impl Leader {
     pub fn forget(&mut self, seat: Seat) {
         self.followers[seat] = Follower::default();
         self.thrift.forget(seat);
+        self.roll.note_restart(seat);
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -127,7 +135,8 @@ impl Group {
 
     fn asked(&self) -> Progress {
         let round = self.leader.as_ref().map_or(0, |leader| leader.round);
-        Progress { index: self.node.last().index, round }
+        let lazy_after = self.leader.as_ref().and_then(|leader| leader.lazy_after);
+        Progress { index: lazy_after.unwrap_or(self.node.last().index), round }
     }
 
     fn reached_by(&self, seat: Seat) -> Progress {
@@ -154,7 +163,7 @@ impl Group {
     /// It leads and waits for something, and too few followers answer.
     pub(super) fn has_lost_majority(&self) -> bool {
         let answering = self.others().filter(|&seat| !self.is_silent(seat));
-        answering.count() + 1 < self.quorum && self.reached_by_majority() != self.asked()
+        answering.count() + 1 < self.quorum && !self.reached_by_majority().covers(self.asked())
     }
 
     /// Time is counted in retries, so that a pause of the leader adds nothing.
@@ -317,6 +326,9 @@ impl Group {
 /// What a leader sends to its followers passes through its [`Thrift`].
 impl Group {
     pub(super) fn send_thriftily(&mut self, to: Seat, body: Body, turn: &mut Turn) {
+        if matches!(body, Body::Append(_)) && self.is_masked(to) {
+            return;
+        }
         let asked = self.asked();
         let Some(thrift) = self.thrift() else { return self.send(to, body, turn) };
         thrift.submit(to, body, asked, turn.disk.limits.chunk_bytes);
@@ -329,6 +341,13 @@ impl Group {
         let has_sent = self.thrift().is_some_and(|thrift| thrift.send_batch(to, asked));
         self.drain_thrift(turn);
         has_sent
+    }
+
+    /// Somebody has waited long for the guardians that do not rest.
+    pub fn hedge(&mut self, turn: &mut Turn) {
+        let asked = self.asked();
+        self.thrift().into_iter().for_each(|thrift| thrift.wake_all(asked));
+        self.drain_thrift(turn);
     }
 
     pub(super) fn tick_thrift(&mut self, turn: &mut Turn) {
@@ -350,8 +369,11 @@ impl Group {
 
     fn drain_thrift(&mut self, turn: &mut Turn) {
         while let Some((to, mut body)) = self.thrift().and_then(Thrift::poll_message) {
-            if let Body::Append(Append { commit, .. }) = &mut body {
+            if let Body::Append(Append { commit, is_lazy, after, entries, .. }) = &mut body {
                 *commit = self.node.committed();
+                // Raft needs the answer to any other.
+                let is_new = !entries.is_empty() && self.node.is_streaming(to);
+                *is_lazy = (is_new && after.index >= self.asked().index).then_some(true);
             }
             self.send(to, body, turn);
         }

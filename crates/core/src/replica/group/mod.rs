@@ -9,7 +9,8 @@
 //! - [`fork`]: a machine that was set back with its memory, and what it wrote since;
 //! - [`election`]: when it campaigns, and whom it hears out;
 //! - [`leader`]: retries, and polls that show a leader to be in charge;
-//! - [`lease`]: when it was last answered, and when it last followed;
+//! - [`answers`]: when a majority last answered it;
+//! - [`witness`]: holding entries in memory as proof for other hosts;
 //! - [`thrift`]: asking only a majority promptly;
 //! - [`pull`] and [`holder`]: copying a better log from another replica;
 //! - [`backfill`]: fetching afterwards the records that such a copy only names;
@@ -18,6 +19,7 @@
 //! - [`survivor`]: doing that without a majority, at the operator's orders;
 //! - [`sounding`]: finding out whether the last resort is needed.
 
+mod answers;
 mod apprentice;
 mod backfill;
 mod census;
@@ -28,7 +30,6 @@ mod holder;
 mod incarnation;
 mod inspect;
 mod leader;
-mod lease;
 mod mending;
 mod mover;
 mod post;
@@ -40,6 +41,7 @@ mod sounding;
 mod succession;
 mod survivor;
 mod thrift;
+mod witness;
 
 use std::time::Duration;
 
@@ -62,6 +64,7 @@ use self::{
     post::Post,
     pull::Pull,
     sounding::Sounding,
+    witness::Witness,
 };
 use super::{
     Event, Seat, Standing, Turn, WARD,
@@ -137,10 +140,7 @@ pub struct Group {
     sounding: Option<Sounding>,
     /// While it leads.
     leader: Option<Leader>,
-    /// When it last took an append or a poll from the ward, or may have.
-    followed_at: Time,
-    /// When a guardian last followed an earlier copy of this ward, if that was not long ago.
-    pub forerunner_at: Option<Time>,
+    witness: Witness,
     pull: Option<Pull>,
     next_pull_at: Time,
     backfill: Option<Backfill>,
@@ -207,8 +207,7 @@ impl Group {
             election: Election::default(),
             sounding: None,
             leader: None,
-            followed_at: now,
-            forerunner_at: None,
+            witness: Witness::default(),
             pull: None,
             next_pull_at: Time::default(),
             backfill: None,
@@ -300,17 +299,27 @@ impl Group {
         }
     }
 
-    /// Returns the checksums of their entries.
-    pub fn propose(&mut self, mut batches: Vec<Bytes>, turn: &mut Turn) -> Vec<Option<u32>> {
+    /// Returns the points of their entries. Nobody waits for lazy ones to be forced.
+    pub fn propose(
+        &mut self,
+        mut batches: Vec<Bytes>,
+        is_lazy: bool,
+        turn: &mut Turn,
+    ) -> Vec<Point> {
         if let Some(first) = batches.first_mut() {
             self.mark_heard(first, turn);
         }
-        let checksums = self.node.propose(batches);
+        let before = self.node.last().index;
+        let points = self.node.propose(batches);
         if let Some(leader) = &mut self.leader {
             leader.answers.note_proposed(self.node.last().index, turn.now);
+            leader.lazy_after = is_lazy.then_some(leader.lazy_after.unwrap_or(before));
+        }
+        if is_lazy {
+            self.write_lazily(turn);
         }
         self.settle(turn);
-        checksums
+        points
     }
 
     pub fn handle_link_lost(&mut self, peer: HostId, turn: &mut Turn) {
@@ -407,11 +416,9 @@ impl Group {
         let mut has_new_handover = false;
         for (index, entry) in self.node.take_appended() {
             has_new_handover |= handover::is_one(&entry);
-            self.store.write_entry(index, entry.clone(), turn.disk);
-            if index > self.node.committed() {
-                self.tell_learners(entry, turn);
-            }
+            self.store.write_entry(index, entry, turn.disk);
         }
+        self.check_witnessed();
         if has_new_handover {
             self.reconsider_look();
             self.take_handover(turn);
@@ -469,7 +476,10 @@ impl Group {
         let follows = |it: &Roster| (it.group, it.epoch, it.after) == expected && is_sensible(it);
         match self.store.next_roster().filter(follows) {
             Some(roster) if turn.handed_over.contains(&roster) => {}
-            Some(roster) => turn.handed_over.push(roster),
+            Some(roster) => {
+                self.note_term_handed_over();
+                turn.handed_over.push(roster);
+            }
             None => turn.out.push(Output::Stop(Fatal::Damaged("a handover makes no sense".into()))),
         }
     }

@@ -137,7 +137,7 @@ impl Group {
         if self.may_move() {
             let (members, incarnations, tickets) = Default::default();
             let roster = Roster { members, incarnations, tickets, ..self.next_roster() };
-            self.propose(vec![handover::encode(&roster)], turn);
+            self.propose(vec![handover::encode(&roster)], false, turn);
         }
     }
 
@@ -353,7 +353,7 @@ impl Group {
         roster.tickets.resize(self.seats(), 0);
         roster.tickets[seat] = ticket;
         turn.out.count(if self.seat == WARD { "moves" } else { "moves_without_ward" });
-        self.propose(vec![handover::encode(&roster)], turn);
+        self.propose(vec![handover::encode(&roster)], false, turn);
     }
 
     pub(super) fn tell_of_handover(&mut self, turn: &mut Turn) {

@@ -1,20 +1,15 @@
 //! Sending: each message leaves once the disk holds what it promises.
 
-use std::collections::VecDeque;
-
 use amalgam_wire::{
     HostId,
-    peer::Stored,
-    record::Record,
-    replica::{Appended, Ballot, Batch, Body, Entry, GroupMessage, Ready},
+    replica::{Appended, Ballot, Body, GroupMessage, Ready},
 };
-use prost::Message;
 
 use super::Group;
 use crate::{
     Fatal, Outbox, Output,
     log::Location,
-    replica::{Event, Seat, Turn},
+    replica::{Seat, Turn},
 };
 
 /// Beyond this a message is dropped, as the network might have.
@@ -33,32 +28,30 @@ pub struct Post {
 #[allow(clippy::large_enum_variant, reason = "nearly all are of the large kind")]
 pub enum Word {
     ToReplica(HostId, GroupMessage),
-    /// All those of one entry, so that they cannot crowd out its acknowledgement.
-    ToLearners(Vec<Event>),
     Stop(Fatal),
 }
 
 impl Post {
     pub fn hold(&mut self, frame: Option<Location>, word: Word, turn: &mut Turn) {
         if turn.disk.is_durable(frame) {
-            word.give(turn.out, turn.events);
+            word.give(turn.out);
         } else if self.held.len() < HELD_MAX {
+            turn.disk.hurry(frame);
             self.held.push((frame, word));
         }
     }
 
     pub fn release(&mut self, turn: &mut Turn) {
         for (_, word) in self.held.extract_if(.., |&mut (frame, _)| turn.disk.is_durable(frame)) {
-            word.give(turn.out, turn.events);
+            word.give(turn.out);
         }
     }
 }
 
 impl Word {
-    fn give(self, out: &mut Outbox, events: &mut VecDeque<Event>) {
+    fn give(self, out: &mut Outbox) {
         match self {
             Self::ToReplica(to, message) => out.send(to, message),
-            Self::ToLearners(words) => events.extend(words),
             Self::Stop(fatal) => out.push(Output::Stop(fatal)),
         }
     }
@@ -83,35 +76,10 @@ impl Group {
             shut_outs: turn.directory.shut_outs().filter(|_| self.store.has_handover()),
             ward_in_service: self.store.promises.ward_in_service,
             room: turn.disk.room.filter(|_| matches!(body, Body::Appended(_) | Body::Polled(_))),
+            lost_term: self.witness.lost_term.filter(|_| matches!(body, Body::Appended(_))),
             body: Some(body),
         };
         self.post.hold(frame, Word::ToReplica(to, message), turn);
-    }
-
-    /// For an entry that has just been written. To a learner this is an acknowledgement, so it is
-    /// given only where the leader could count one, and for a decision that would then not be void.
-    pub(super) fn tell_learners(&mut self, entry: Entry, turn: &mut Turn) {
-        if self.gate.is_some() || self.is_apprentice() || entry.term != self.node.term() {
-            return;
-        }
-        let mut words = Vec::new();
-        for frame in Batch::decode(entry.batch).unwrap_or_default().records {
-            let Some(Record::Decided(decided)) = frame.record else { continue };
-            for &learner in decided.learners.iter().filter(|_| {
-                decided.txn.term == entry.term || planted!("learner-told-of-void-decision")
-            }) {
-                let incarnations = self.store.promises.incarnations.clone();
-                let stored = Stored { txn: decided.txn, epoch: self.roster().epoch, incarnations };
-                words.push(Event::Stored(learner, stored));
-            }
-        }
-        if !words.is_empty() {
-            self.post.hold(
-                self.store.written.filter(|_| !planted!("learner-told-before-fsync")),
-                Word::ToLearners(words),
-                turn,
-            );
-        }
     }
 
     fn frame_promised_by(&self, body: &Body) -> Option<Location> {

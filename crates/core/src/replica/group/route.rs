@@ -16,7 +16,7 @@ use crate::{
 
 impl Group {
     pub fn handle_message(&mut self, from: HostId, message: GroupMessage, turn: &mut Turn) {
-        let (epoch, room) = (message.epoch(), message.room);
+        let (epoch, room, lost_term) = (message.epoch(), message.room, message.lost_term);
         let GroupMessage { term, incarnations, end, ward_in_service, body: Some(body), .. } =
             message
         else {
@@ -46,6 +46,9 @@ impl Group {
             self.election.note_heard(from, term);
             if matches!(body, Body::Appended(_) | Body::Polled(_)) {
                 self.rooms[from] = room.unwrap_or(u64::MAX);
+            }
+            if matches!(body, Body::Appended(_)) && term == self.node.term() {
+                self.note_memory(from, end, lost_term);
             }
             self.dispatch(from, term, body, turn);
         }
@@ -91,6 +94,7 @@ impl Group {
             // The rest is said within one term, by replicas that have passed the gate.
             _ if term < self.node.term() => self.send(from, Outdated {}, turn),
             _ if self.gate.is_some() => {}
+            Body::Appended(_) | Body::Polled(_) if self.is_masked(from) => {}
             Body::Append(append) => self.handle_append(from, append, turn),
             Body::Appended(appended) => self.handle_appended(from, appended, turn),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass, turn),
@@ -132,7 +136,7 @@ impl Group {
             return self.note_overruled(turn);
         }
         if !self.is_overruled {
-            self.node.receive(from, append.into());
+            self.take_append(from, append, turn);
         }
     }
 
@@ -153,8 +157,5 @@ impl Group {
 
     fn note_leader(&mut self, now: Time, leader: Seat) {
         self.election.note_leader(now, self.seat, leader, self.node.term());
-        if leader == WARD {
-            self.followed_at = now;
-        }
     }
 }

@@ -164,7 +164,7 @@ impl Group {
         *own = established.unwrap_or(known.unwrap_or(0).max(*own));
         self.store.enter(promises, turn.disk);
         *self = Self {
-            forerunner_at: self.forerunner_at,
+            witness: self.witness,
             is_current: self.is_current,
             current_with: self.current_with,
             is_replacement: self.is_replacement,

@@ -176,10 +176,15 @@ impl Thrift {
         }
         let hedges = self.hedge_at().is_some_and(|due| due <= now);
         if hedges {
-            self.wary_until = self.answers + WARINESS;
-            (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
+            self.wake_all(asked);
         }
         hedges
+    }
+
+    /// Nobody rests until the majority has answered again.
+    pub fn wake_all(&mut self, asked: Progress) {
+        self.wary_until = self.answers + WARINESS;
+        (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
     }
 
     /// How long a majority takes to answer. One stall does not count.

@@ -1,35 +1,46 @@
-//! Calls, which carry a transaction to servers and so grow its tree, and their returns, which bring
-//! back the votes.
+//! Calls, which carry a transaction to servers and so grow its tree.
 //!
 //! A server may call only while it is itself being called or asked to vote, and may not answer before
 //! its own calls have returned. So when the owner has no call outstanding, nobody has. And a call that
 //! is lost aborts the transaction, so the root of one that commits has the latest ballot of every host.
+//!
+//! A call leaves at once. The root also logs each of its calls, and shows the reply only once that entry is proved:
+//! a root that was rolled back may have ended the transaction, and have forgotten that.
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId, Reason, Secret, Stamp, Style, Vote,
-    local::{Invoke, Recall, Reply},
-    peer::{self, Return},
+    Abort, Answer, HostId, Reason, Stamp,
+    local::Invoke,
+    peer::{self, CallKind, HostTerm},
     record::Data,
 };
 use bytes::Bytes;
 
-use super::{Branch, Currency, State, Subordinate};
+use super::{Branch, State, Unproved};
 use crate::{
     Recipient, SessionId,
     context::Context,
     servers::ServerId,
     txn::{
-        Shared,
-        call::{Call, Callee, Caller, Payload, Presented},
+        Shared, already_ended,
+        call::{Call, Callee, Caller, Payload},
+        digest_of,
         held::Invocation,
         lost_its_part,
         owner::refuse,
-        pledges::Traffic,
         unreachable,
     },
 };
 
 const CALLS_MAX: usize = 1 << 17;
+
+/// What a call to another host is for.
+pub(in crate::txn) enum Target {
+    Service(String, Payload),
+    /// The process that has shown a token, by the request with this id.
+    Bearer(Stamp),
+    /// Nothing but the return.
+    Confirmation,
+}
 
 impl Branch {
     /// Besides the owner, only a server that is being called or asked to vote may call.
@@ -40,27 +51,25 @@ impl Branch {
         }
     }
 
-    /// Another host calls. The root cannot commit until that call returns, so an earlier vote no longer binds.
+    /// Another host calls.
     pub fn accept_call(
         &mut self,
         cx: &mut Context,
         from: HostId,
         call: &peer::Call,
     ) -> Result<(), Abort> {
-        // A caller that was set back may not know that the owner has asked to commit, or whose id this is.
+        if !matches!(self.state, State::Working | State::Preparing) {
+            return Err(self.failure().cloned().unwrap_or_else(already_ended));
+        }
+        // A caller that was rolled back may not know that the owner has asked to commit, or whose id this is.
         let is_stray = self.is_late && !call.late || self.chain.is_chained != call.is_chained();
-        if is_stray && cx.config.makes_pledges() && self.failure().is_none() {
+        if is_stray || !self.accounts.take(from, call) {
             cx.out.count("stray_calls");
-            return Err(crate::txn::already_ended());
+            return Err(already_ended());
         }
         self.is_late |= call.late;
-        match &self.state {
-            State::Active | State::Preparing { .. } => {}
-            State::Prepared => self.enter(cx.now, State::Active),
-            _ => return Err(self.failure().cloned().unwrap_or_else(crate::txn::already_ended)),
-        }
-        if cx.config.makes_pledges() {
-            self.traffic.note_received(Traffic::of_call(from, call));
+        if !planted!("calls-rest-on-nothing") {
+            call.rests_on.iter().for_each(|&it| self.rest_on(it));
         }
         Ok(())
     }
@@ -75,7 +84,7 @@ impl Branch {
         payload: Payload,
     ) {
         if host != cx.config.host {
-            return self.call_peer(cx, shared, caller, (host, service), payload, None);
+            return self.call_peer(cx, shared, caller, host, Target::Service(service, payload));
         }
         match cx.servers.named(&service) {
             Some(server) if cx.servers[server].ready().is_some() => {
@@ -83,7 +92,7 @@ impl Branch {
             }
             None if cx.replicas.own_ledger().stream(&service).is_none() => {
                 let why = format!("host {host} has no service named {service:?}");
-                self.answer(cx, shared, caller, Answer::Rejected(why).into());
+                self.answer_for_host(cx, shared, caller, Answer::Rejected(why).into());
             }
             _ => {
                 let detail = format!("the service {service:?} on host {host} is not running");
@@ -92,60 +101,60 @@ impl Branch {
         }
     }
 
-    /// With `redeems`, the callee is the bearer of a token instead of a service.
     pub fn call_peer(
         &mut self,
         cx: &mut Context,
         shared: &mut Shared,
         caller: Caller,
-        (host, service): (HostId, String),
-        payload: Payload,
-        redeems: Option<Stamp>,
+        host: HostId,
+        target: Target,
     ) {
-        if redeems.is_none() && cx.peers.is_down(cx.now, host) {
+        let (service, payload, kind, redeems) = match target {
+            Target::Service(service, Some(payload)) => (service, payload, None, None),
+            Target::Service(service, None) => (service, Bytes::new(), Some(CallKind::Last), None),
+            Target::Bearer(id) => (String::new(), Bytes::new(), None, Some(id)),
+            Target::Confirmation => (String::new(), Bytes::new(), Some(CallKind::Confirm), None),
+        };
+        if host >= cx.config.placement.hosts()
+            || redeems.is_none() && cx.peers.is_down(cx.now, host)
+        {
             cx.out.count("calls_to_down_hosts");
             return self.fail_call(cx, shared, caller, unreachable(host));
         }
-        let (is_last, payload) = (payload.is_none().then_some(true), payload.unwrap_or_default());
-        let room = shared.pledges.check_room(cx);
-        if let Err(abort) = room.and_then(|()| cx.reserve(Recipient::Peer(host), payload.len())) {
+        if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
             return self.fail_call(cx, shared, caller, abort);
         }
-        let Some(call) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
-        let Self { txn, age, is_late: late, .. } = *self;
-        let (timeout_ms, era, marks) =
-            (self.timeout_ms(cx.now), shared.eras.present(), cx.marks.of(txn));
-        let vouchers = self.vouchers(cx, shared);
-        let is_chained = self.chain.is_chained.then_some(true);
+        let Some(stamp) = self.track(cx, shared, caller, Callee::Peer(host)) else { return };
+        self.is_relied_on |= self.participants.is_any_two_phase();
         let call = peer::Call {
-            call,
-            txn,
-            age,
-            timeout_ms,
+            call: stamp,
+            txn: self.txn,
+            age: self.age,
+            timeout_ms: self.timeout_ms(cx.now),
             service,
             payload,
-            late,
-            era,
-            marks,
+            late: self.is_late,
+            news: None,
+            rests_on: self.rests_on.clone(),
+            kind: kind.map(Into::into),
             redeems,
-            is_chained,
-            is_last,
-            vouchers,
+            marks: cx.marks.of(self.txn),
+            is_chained: self.chain.is_chained.then_some(true),
         };
-        if cx.config.makes_pledges() {
-            self.traffic.note_sent(Traffic::of_call(cx.config.host, &call));
+        let digest = self.accounts.make(host, &call);
+        self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
+        if self.is_late && !planted!("late-call-unproved") {
+            // The callee may have voted, and could not take this call back if this host forgot it.
+            self.pledge = shared.proofs.pledge(cx, digest);
+            return self.after_proof(cx, shared, Unproved::Call(host, call.into()));
         }
-        if planted!("call-not-pledged")
-            && call.vouchers.is_empty()
-            && !late
-            && shared.pledges.is_empty()
-        {
-            return cx.send(host, call);
+        if self.is_root() && !planted!("call-unlogged") {
+            self.pledge = shared.proofs.pledge(cx, digest);
         }
-        self.pledge = shared.pledges.send(cx, txn, host, call);
+        cx.send(host, call);
     }
 
-    /// Calls a server of this host, once the host knows that it has not been replaced.
+    /// Calls a server of this host.
     pub fn invoke(
         &mut self,
         cx: &mut Context,
@@ -156,64 +165,71 @@ impl Branch {
         bearer: Option<(SessionId, u64)>,
     ) {
         let Some(stamp) = self.track(cx, shared, caller, Callee::Server(server)) else {
-            return bearer
-                .into_iter()
-                .for_each(|(to, tag)| refuse(cx, to, tag, too_many_calls(cx)));
+            let abort =
+                self.failure().or(self.end().flatten()).cloned().unwrap_or_else(already_ended);
+            return bearer.into_iter().for_each(|(to, tag)| refuse(cx, to, tag, abort.clone()));
         };
         let invocation =
             Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
-        if let Some(invocation) = shared.held.pass(
-            cx,
-            invocation,
-            shared.pledges.last_untold(server).filter(|_| !planted!("call-overtakes-abort")),
-        ) {
-            self.show_call(cx, shared, invocation);
+        if let Some(invocation) = shared.held.pass(cx, invocation) {
+            self.deliver(cx, shared, invocation);
         }
     }
 
     /// The transaction may have failed while the call was held.
-    pub(super) fn deliver(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        invocation: Invocation,
-    ) {
-        if self.failure().is_some() || !self.calls.is_for(invocation.call, invocation.server) {
+    pub fn deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+        if !self.calls.is_for(invocation.call, invocation.server) {
             return invocation.give_up(cx);
         }
         let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
-        if let Err(abort) = cx.reserve_call(invocation.server, bytes) {
+        let is_running = cx.servers[invocation.server].ready().map(drop);
+        let room = is_running.ok_or_else(|| lost_its_part(cx.config.host));
+        if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, bytes)) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);
         }
         let Invocation { txn, call, server, payload, bearer } = invocation;
-        self.participants.enlist(server, &cx.servers[server]);
-        if cx.servers[server].style == Style::TwoPhase {
-            self.currency = Currency::Unproved;
+        let stamp = shared.next_stamp();
+        self.participants.enlist(cx, server, stamp);
+        if self.participants.is_two_phase(server) {
+            self.rest_on(HostTerm { host: cx.config.host, term: stamp.term });
         }
-        // The force for a new birth host runs while the server works.
-        if !self.is_root() && cx.config.uses_coordinator_log() && cx.servers[server].coordinator_log
-        {
-            let is_new = cx.trust.grant(cx.now, txn, &cx.peers, &mut cx.replicas);
-            cx.out.add("trust_grants", is_new.into());
-        }
-        let age = shared.clocks.age_here(cx.now, txn, self.age);
-        let (late, timeout_ms) = (self.is_late, Some(self.timeout_ms(cx.now)));
-        let (tag, marks) = (bearer.map(|(_, tag)| tag), cx.marks.of(txn));
-        let (is_last, payload) = (payload.is_none().then_some(true), payload.unwrap_or_default());
         let invoke = Invoke {
             call,
             txn,
-            age,
-            payload,
-            late,
-            timeout_ms,
-            tag,
-            marks,
-            is_last,
+            age: shared.clocks.age_here(cx.now, txn, self.age),
+            late: self.is_late,
+            timeout_ms: Some(self.timeout_ms(cx.now)),
+            tag: bearer.map(|(_, tag)| tag),
+            marks: cx.marks.of(txn),
+            is_last: payload.is_none().then_some(true),
+            payload: payload.unwrap_or_default(),
             caution: None,
         };
         cx.servers.invoke(server, invoke, &mut cx.out);
+    }
+
+    /// The owner or a handler wants to be sure of what it has read, without ending the transaction. This host and
+    /// each one that it rests on prove that they still have their branches.
+    pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
+        cx.out.count("views_confirmed");
+        // It stands for the confirmation until all the others have been made.
+        let own = Callee::Peer(cx.config.host);
+        let Some(stamp) = self.track(cx, shared, caller, own) else { return };
+        self.pledge = shared.proofs.pledge(cx, digest_of("confirm", (self.txn, stamp)));
+        let mut hosts =
+            Vec::from_iter(self.rests_on.iter().map(|it| it.host).chain([self.txn.birth]));
+        hosts.sort_unstable();
+        hosts.dedup();
+        for host in hosts.into_iter().filter(|&host| Callee::Peer(host) != own) {
+            if self.calls.get(stamp.sequence).is_some() && self.failure().is_none() {
+                self.call_peer(cx, shared, caller, host, Target::Confirmation);
+            }
+        }
+        if self.untrack(cx, shared, stamp.sequence, |_| true).is_some() && self.failure().is_none()
+        {
+            self.answer(cx, shared, caller, Answer::Reply(Bytes::new()).into());
+        }
     }
 
     /// A server writes a record for the transaction. False if the record cannot count.
@@ -224,169 +240,21 @@ impl Branch {
         server: ServerId,
         record: &Data,
     ) -> bool {
-        let is_timely = self.participants.note_record(server);
-        if is_timely && self.is_prepared() && !planted!("record-after-vote") {
-            self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"));
-            return false;
+        let is_bound = self.is_bound && !planted!("record-after-vote");
+        match self.participants.note_record(server, record.lsn, is_bound) {
+            Some(false) => {
+                self.records.push(&cx.config, record, !self.is_root());
+                return true;
+            }
+            Some(true) => {
+                self.fail(cx, shared, Abort::new(Reason::Vetoed, "a server wrote after its offer"))
+            }
+            None => {}
         }
-        if is_timely {
-            self.records.push(&cx.config, record, !self.is_root());
-        }
-        is_timely
+        false
     }
 
-    /// A local server answers a call, and may offer its vote.
-    pub fn handle_reply(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        server: ServerId,
-        reply: Reply,
-    ) {
-        let (offer, locks_are_logged) = (reply.offer(), reply.locks_are_logged());
-        let is_it = |call: &Call| call.callee == Callee::Server(server);
-        // A call that has left others behind stays outstanding, so that nobody takes it to be over.
-        let is_hasty =
-            self.calls.has_any_within(reply.call) || self.view.holds_reply_within(reply.call);
-        let caller = match self.calls.get(reply.call).filter(|call| is_it(call)) {
-            Some(_) if is_hasty => None,
-            Some(_) => self.untrack(cx, shared, reply.call, is_it),
-            None => return,
-        };
-        if reply.has_waited() {
-            self.participants.note_wait();
-        }
-        if reply.wants_last_call() {
-            self.participants.note_last_call(server);
-        }
-        let changed_nothing = reply.result.changed_nothing;
-        let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
-        let abort = match (reply.result.answer, caller) {
-            // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
-            (Some(Answer::Aborted(abort)), _) if abort.reason() == Reason::Deadlock => {
-                veto(&abort.detail)
-            }
-            (Some(Answer::Aborted(abort)), _) => abort,
-            (_, None) => veto("a server replied before its own calls had returned"),
-            (Some(answer), Some(caller)) => {
-                // No offer reads as "abort", and one covers only the calls that have been answered.
-                if offer != Vote::Abort && !self.calls.is_calling(server) {
-                    self.participants.take_offer(server, offer, locks_are_logged);
-                }
-                if cx.servers[server].style == Style::TwoPhase {
-                    self.vouch(cx, shared);
-                    self.note_handled();
-                }
-                let result = CallResult { answer: Some(answer), changed_nothing };
-                return self.answer(cx, shared, caller, result);
-            }
-            (None, _) => veto("a reply was empty"),
-        };
-        self.fail(cx, shared, abort.clone());
-        if let Some(caller) = caller {
-            self.answer_with_abort(cx, shared, caller, abort);
-        }
-    }
-
-    /// Another host answers a call.
-    pub fn handle_return(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        from: HostId,
-        returned: Return,
-    ) {
-        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == returned.call;
-        if returned.may_run_on() {
-            if let Some(Answer::Aborted(abort)) = returned.result.answer
-                && self.calls.get(returned.call.sequence).is_some_and(is_it)
-            {
-                self.fail(cx, shared, abort);
-            }
-            return;
-        }
-        // A branch that has failed keeps its callees in mind, to pass the root's word on to them.
-        if self.failure().is_some() {
-            return self.calls.note_over(returned.call.sequence, is_it);
-        }
-        let Some(caller) = self.untrack(cx, shared, returned.call.sequence, is_it) else { return };
-        if let Some(Answer::Aborted(abort)) = returned.result.answer {
-            return self.fail_call(cx, shared, caller, abort);
-        }
-        if cx.config.makes_pledges() {
-            self.traffic.note_received(Traffic::of_return(from, returned.call, &returned.result));
-        }
-        let joined =
-            returned.ballots.iter().find(|it| it.host == from && it.superior == cx.config.host);
-        let taken = joined
-            .map_or(Ok(()), |ballot| self.take_subordinate(from, ballot.branch))
-            .and_then(|()| self.rest_on(cx, from, &returned.vouchers))
-            .and_then(|()| self.ballots.merge(&cx.config, returned.ballots));
-        match taken {
-            Err(_) if planted!("half-a-branch") => self.answer(cx, shared, caller, returned.result),
-            Ok(()) => self.answer(cx, shared, caller, returned.result),
-            Err(host) => {
-                cx.out.count("branches_lost_between_calls");
-                self.fail_call(cx, shared, caller, lost_its_part(host));
-            }
-        }
-    }
-
-    /// The error is the host, if it has lost an earlier branch.
-    fn take_subordinate(&mut self, host: HostId, stamp: Stamp) -> Result<(), HostId> {
-        match self.subordinates.iter().find(|below| below.host == host) {
-            Some(known) if known.stamp != stamp => return Err(host),
-            Some(_) => {}
-            None => self.subordinates.push(Subordinate { host, stamp, is_awaited: false }),
-        }
-        Ok(())
-    }
-
-    /// Answers a call that leaves the transaction running.
-    fn answer(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        caller: Caller,
-        result: CallResult,
-    ) {
-        if let Some(abort) = self.failure() {
-            return self.answer_with_abort(cx, shared, caller, abort.clone());
-        }
-        if let Err(abort) = shared.pledges.check_room(cx).and_then(|()| caller.reserve(cx, &result))
-        {
-            return self.fail_call(cx, shared, caller, abort);
-        }
-        match caller {
-            Caller::Peer { host, call } => {
-                if cx.config.makes_pledges() {
-                    self.traffic.note_sent(Traffic::of_return(cx.config.host, call, &result));
-                }
-                let ballots = self.vote_unasked(cx, shared);
-                let vouchers = self.vouchers(cx, shared);
-                let (era, marks) = (shared.eras.present(), cx.marks.of(self.txn));
-                let returned =
-                    Return { call, result, ballots, era, vouchers, marks, may_run_on: None };
-                self.pledge = shared.pledges.send(cx, self.txn, host, returned);
-            }
-            Caller::Session { .. } => self.show(cx, shared, caller, result),
-            Caller::Root => match result.answer {
-                Some(Answer::Rejected(why)) => {
-                    self.fail(cx, shared, Abort::new(Reason::Vetoed, why))
-                }
-                _ if self.calls.has_any_by(caller) => {}
-                _ => self.show(cx, shared, caller, result),
-            },
-            Caller::Token(stamp) => {
-                if result.changed_nothing() || matches!(result.answer, Some(Answer::Rejected(_))) {
-                    self.calls.note_no_change(stamp);
-                }
-                self.close_token_if_done(cx, shared, stamp);
-            }
-        }
-    }
-
-    /// Notes a call as outstanding, and gives it a stamp. None if the transaction has failed instead.
+    /// Notes a call as outstanding, and gives it a stamp. None if the call has failed instead.
     pub fn track(
         &mut self,
         cx: &mut Context,
@@ -394,140 +262,38 @@ impl Branch {
         caller: Caller,
         callee: Callee,
     ) -> Option<Stamp> {
-        if shared.calls.len() >= CALLS_MAX {
-            self.fail_call(cx, shared, caller, too_many_calls(cx));
+        if self.failure().is_some() || shared.calls.len() >= CALLS_MAX || !shared.proofs.has_room()
+        {
+            let detail = format!("host {} has too many calls outstanding", cx.config.host);
+            self.fail_call(cx, shared, caller, Abort::new(Reason::Overload, detail));
             return None;
         }
-        let stamp = shared.next_stamp();
+        let (stamp, news) = (shared.next_stamp(), cx.news.version());
         shared.calls.insert(stamp.sequence, self.txn);
         self.calls.push(Call {
             stamp,
             caller,
             callee,
             since: cx.now,
-            changed_nothing: false,
-            is_over: false,
+            digest: 0,
+            is_returning: false,
+            news,
         });
         self.moved_at = cx.now;
         Some(stamp)
     }
 
     /// Ends a call, if it is outstanding and is the one that was meant.
-    fn untrack(
+    pub(super) fn untrack(
         &mut self,
         cx: &Context,
         shared: &mut Shared,
         sequence: u64,
         is_it: impl Fn(&Call) -> bool,
-    ) -> Option<Caller> {
+    ) -> Option<Call> {
         let call = self.calls.take(sequence, is_it)?;
         shared.calls.remove(&sequence);
         self.moved_at = cx.now;
-        Some(call.caller)
+        Some(call)
     }
-
-    /// Aborts for the sake of a call that is not, or no longer, outstanding.
-    pub fn fail_call(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        caller: Caller,
-        abort: Abort,
-    ) {
-        self.fail(cx, shared, abort.clone());
-        self.answer_with_abort(cx, shared, caller, abort);
-    }
-
-    /// Another host hears of the abort at once, but that its call is over only when that is pledged.
-    fn answer_with_abort(&self, cx: &mut Context, shared: &mut Shared, to: Caller, abort: Abort) {
-        match to {
-            Caller::Peer { host, call } if cx.config.makes_pledges() && !self.is_late => {
-                to.abandon(cx, abort.clone());
-                let over = Return { call, result: abort.into(), ..Return::default() };
-                shared.pledges.send(cx, self.txn, host, over);
-            }
-            _ => to.abort(cx, abort),
-        }
-    }
-
-    /// Somebody shows a [token](crate::txn::tokens). The first to do so is called in its name.
-    pub fn present_token(&mut self, secret: &Secret) -> Option<Caller> {
-        let (call, presented) = self.calls.token(secret)?;
-        let is_first = *presented == Presented::Never || planted!("token-twice");
-        is_first.then(|| *presented = Presented::Once).map(|()| Caller::Token(call.stamp))
-    }
-
-    /// The issuer of a token has its response, or has given up on it.
-    pub fn recall_token(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        by: SessionId,
-        recall: Recall,
-    ) {
-        let token = recall.secret[..].try_into().ok().and_then(|secret| self.calls.token(secret));
-        let Some((call, presented)) = token.filter(|(it, _)| it.caller.session() == Some(by))
-        else {
-            return;
-        };
-        match *presented {
-            Presented::Never => {
-                cx.out.count("tokens_unused");
-                let answer = Answer::Rejected("nobody redeemed the token".into());
-                self.close_token(cx, shared, call.stamp, answer.into());
-            }
-            Presented::WithoutReceipt => {}
-            _ if recall.has_receipt || planted!("no-receipt") => {
-                *presented = Presented::WithReceipt;
-                self.close_token_if_done(cx, shared, call.stamp);
-            }
-            _ => {
-                cx.out.count("tokens_without_receipt");
-                *presented = Presented::WithoutReceipt;
-                // The bearer's host may have turned the request away because of an abort, and the news
-                // of that may be behind the response. So that host fails, and its first reason stands.
-                let (txn, abort) = (self.txn, lost_response());
-                match self.calls.host_of_bearer(call.stamp) {
-                    Some(host) => cx.send(host, peer::Objection { txn, abort }),
-                    None => self.fail(cx, shared, abort),
-                }
-            }
-        }
-    }
-
-    /// The bearer's reply and the issuer's recall come by different ways, in either order.
-    fn close_token_if_done(&mut self, cx: &mut Context, shared: &mut Shared, stamp: Stamp) {
-        match self.calls.idle_token(stamp) {
-            Some(Presented::WithReceipt) => {
-                let changed_nothing = self.calls.has_changed_nothing(stamp).then_some(true);
-                let answer = Some(Answer::Reply(Bytes::new()));
-                self.close_token(cx, shared, stamp, CallResult { answer, changed_nothing });
-            }
-            Some(Presented::WithoutReceipt) => self.fail(cx, shared, lost_response()),
-            Some(Presented::Never | Presented::Once) | None => {}
-        }
-    }
-
-    fn close_token(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        stamp: Stamp,
-        result: CallResult,
-    ) {
-        if let Some(caller) = self.untrack(cx, shared, stamp.sequence, |_| true) {
-            if planted!("token-skips-validation") {
-                return caller.answer(cx, result);
-            }
-            self.answer(cx, shared, caller, result);
-        }
-    }
-}
-
-fn lost_response() -> Abort {
-    Abort::new(Reason::Failure, "a request was carried out, and its response was lost")
-}
-
-fn too_many_calls(cx: &Context) -> Abort {
-    Abort::new(Reason::Overload, format!("host {} has too many calls outstanding", cx.config.host))
 }

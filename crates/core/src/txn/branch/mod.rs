@@ -1,37 +1,54 @@
 //! One host's part of one transaction.
 //!
 //! ```text
-//!              a call                Prepare                 the root has every vote
-//!   Prepared ───────────► Active ───────────► Preparing ───────────────────────────► Deciding, or
-//!      ▲  │  ◄───────────        ◄───────────   │  ▲                                 Confirming
-//!      │  │   a return that       a ballot      │  │                                     │
-//!      │  │   carries its vote    with no vote  │  │ Prepare                             │
-//!      └──┼───────────────── its vote ──────────┘  │                                     ▼
-//!         ├────────────────────────────────────────┘                          Committed ──► Ended
-//!         └── a failure ──► Objecting ── the outcome ────────────────────────────┘
+//!                 the root has every vote
+//!   Working ────────────────────────────────► Deciding, or Confirming ──► Committed ──► Ended
+//!    │  │ ▲                                      ▲                           ▲           ▲
+//!    │  └─┼── Prepare ──► Preparing ─────────────┘                           │           │
+//!    │    └─── its vote ──┘   │                                              │           │
+//!    └─────── a failure ──────┴──► Stopped ── the outcome ───────────────────┴───────────┘
 //! ```
 //!
-//! One rule keeps the outcome the same everywhere: **a branch may abort alone exactly while the root
-//! cannot commit without a further word from it.** That is so while it is active, since it then owes a
-//! return or has yet to vote, and while it is preparing. Once its vote is on its way it can only object.
+//! Two rules keep the outcome the same everywhere:
 //!
-//! [`calls`] grows the tree, [`showing`] holds back what may be a mix, [`commit`] ends it well, and
-//! [`failure`] does the rest.
+//! - **A branch that has voted is *bound*, and never ends alone.** That holds even after a later call, since the
+//!   root may have been rolled back and have forgotten that call.
+//! - **A commit names the ballots that count.** A branch commits the work up to a ballot of its own that is
+//!   named, and otherwise aborts.
+//!
+//! [`calls`] grows the tree, [`returns`] brings the votes back, and [`voting`] asks for those that are missing.
+//! [`commit`] ends the transaction well and [`abort`] badly, and [`watch`] looks after one that stands still.
 
+mod abort;
 mod calls;
+mod chain;
 mod commit;
-mod failure;
-mod showing;
+mod returns;
+mod tokens;
+mod voting;
+mod watch;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use amalgam_wire::{Abort, HostId, Stamp, TxnId, inspect, local::InDoubt, peer};
-
-use super::{
-    ballots::Ballots, call::Calls, owner::Owner, participants::Participants, pledges::Traffic,
-    proofs::Proof, records::Records, tally::Tally, validation::View,
+use amalgam_wire::{
+    Abort, HostId, Stamp, TxnId, inspect,
+    local::InDoubt,
+    peer::{self, HostTerm},
 };
-use crate::{SessionId, Time, context::Context, ledger::Open, replica::Ticket, servers::ServerId};
+
+pub(super) use self::calls::Target;
+use self::{abort::Stop, chain::Chain, returns::Unproved, watch::Inquiry};
+use super::{
+    accounts::Accounts, ballots::Ballots, call::Calls, owner::Owner, participants::Participants,
+    records::Records,
+};
+use crate::{
+    SessionId, Time,
+    context::Context,
+    ledger::{News, Open},
+    replica::Ticket,
+    servers::ServerId,
+};
 
 /// A subordinate outlives the root's deadline by this much, so that the root gives the reason.
 const DEADLINE_SLACK: Duration = Duration::from_secs(1);
@@ -53,19 +70,23 @@ pub(super) struct Branch {
     round: u32,
     /// The owner has asked to commit, as far as this host knows. No new lock is taken after that.
     is_late: bool,
+    /// It has sent a vote.
+    is_bound: bool,
+    /// What its servers have read under their locks may have left this branch.
+    is_relied_on: bool,
 
     calls: Calls,
+    accounts: Accounts,
     participants: Participants,
     subordinates: Vec<Subordinate>,
     ballots: Ballots,
     records: Records,
-    currency: Currency,
-    traffic: Traffic,
-    /// The force for which its last message that binds it had to wait.
-    pledge: Option<Ticket>,
-    view: View,
+    /// The hosts whose locks its work may depend on, each with the term in which it granted them.
+    rests_on: Vec<HostTerm>,
+    /// The last entry that it has logged for its own sake, and what waits for such entries to be proved.
+    pledge: Ticket,
+    unproved: VecDeque<(Ticket, Unproved)>,
     inquiry: Inquiry,
-    tally: Tally,
     chain: Chain,
 }
 
@@ -80,25 +101,19 @@ enum Role {
 
 #[derive(Debug)]
 enum State {
-    /// It has calls outstanding, or has not voted since the last.
-    Active,
-    /// It has been asked to vote. If its last vote still stood then, the root has no use for an
-    /// implicit one.
-    Preparing { may_vote_implicitly: bool },
-    /// Its vote may have reached the root.
-    Prepared,
-    /// It is prepared, and has asked the root to abort.
-    Objecting(Box<Abort>),
-    /// It has failed, and may let go. It gives the root's word a moment to arrive first, since to let go
-    /// alone takes a new era.
-    Aborting(Box<Abort>),
-    /// The root of a transaction that only read is making sure that it still leads its group.
-    Confirming(Proof),
+    /// It takes calls, or waits for more of them or for the outcome.
+    Working,
+    /// It has been asked to vote.
+    Preparing,
+    /// It has failed here, and runs no handlers. It may still have committed, if it is bound.
+    Stopped(Box<Stop>),
+    /// The root of a transaction that only read waits for the proof of its end.
+    Confirming(Ticket),
     /// The root has proposed to commit. From here on only the log decides.
-    Deciding { force: Proof, holds_redo_of: Vec<HostId> },
+    Deciding(Ticket),
     /// It is kept for delayed servers, until everyone has heard.
     Committed,
-    /// With the abort, unless it committed or was dismissed.
+    /// With the abort, unless it committed.
     Ended(Option<Box<Abort>>),
 }
 
@@ -110,53 +125,13 @@ struct Subordinate {
     is_awaited: bool,
 }
 
-/// Whether its locks are known to be those of the current copy of this host, and not of one that was
-/// replaced. An implicit vote leaves that to the fence.
-#[derive(Clone, Copy, PartialEq)]
-enum Currency {
-    /// It has no locks.
-    Irrelevant,
-    Unproved,
-    /// By something that was asked of the group after its last call.
-    Proving(Proof),
-}
-
-/// The last question to the birth group.
-#[derive(Clone, Copy, Default)]
-struct Inquiry {
-    at: Time,
-    /// How many in a row have had no answer.
-    unanswered: u32,
-    /// The sum of the waits after those of them that went to the guardians too. A pause adds nothing.
-    group_silence: Duration,
-}
-
-/// A transaction that ends with a checkpoint leaves its locks to the *next* of its chain. That is a
-/// new transaction, whose tree is copied as Prepare goes down, with the same stamps.
-#[derive(Default)]
-struct Chain {
-    /// It has a previous one, if not on this host.
-    is_chained: bool,
-    previous: Option<TxnId>,
-    next: Option<peer::Heir>,
-    /// The next one has aborted here, so the locks are not kept for it.
-    is_broken: bool,
-    /// The next one must abort, and has yet to be told.
-    orphaned: Option<Box<Abort>>,
-}
-
 impl State {
     fn may_become(&self, next: &Self) -> bool {
         use State::*;
         match self {
-            Active => matches!(next, Preparing { .. } | Prepared | Aborting(_) | Ended(Some(_))),
-            Preparing { .. } => !matches!(next, Objecting(_) | Ended(None)),
-            Prepared => {
-                matches!(next, Active | Preparing { .. } | Objecting(_) | Committed | Ended(_))
-            }
-            Objecting(_) => matches!(next, Committed | Ended(_)),
-            Aborting(_) => matches!(next, Ended(Some(_))),
-            Confirming(_) | Deciding { .. } => matches!(next, Committed | Ended(Some(_))),
+            Working | Preparing => true,
+            Stopped(_) | Deciding(_) => matches!(next, Committed | Ended(Some(_))),
+            Confirming(_) => matches!(next, Committed | Stopped(_)),
             Committed => matches!(next, Ended(None)),
             Ended(_) => false,
         }
@@ -177,14 +152,16 @@ impl Branch {
         branch
     }
 
-    /// An earlier run may have voted for it. It may as well not have, and then the transaction could run
-    /// on for long and still fail, so the branch objects.
+    /// An earlier run has voted for it. The transaction could run on for long and still fail, so the branch objects.
     pub fn recovered(cx: &mut Context, txn: TxnId, open: &Open) -> Self {
-        let mut branch = Self::new(cx.now, txn, Stamp::default(), 0, Role::Recovered, cx.now);
-        (branch.state, branch.is_late) = (State::Prepared, true);
+        let stamp = open.branch.unwrap_or_default();
+        let mut branch = Self::new(cx.now, txn, stamp, 0, Role::Recovered, cx.now);
+        (branch.is_bound, branch.is_late) = (true, true);
         branch.participants = Participants::recovered(&mut cx.servers, open);
         branch.records = Records::recovered();
-        branch.object(cx, super::lost_its_part(cx.config.host));
+        let abort = super::lost_its_part(cx.config.host);
+        branch.send_objection(cx, &abort);
+        branch.state = State::Stopped(Stop::new(cx.now, abort).into());
         branch
     }
 
@@ -196,23 +173,24 @@ impl Branch {
             age,
             role,
             last_owner,
-            state: State::Active,
+            state: State::Working,
             deadline,
             arrived_at: now,
             moved_at: now,
             round: 0,
             is_late: false,
+            is_bound: false,
+            is_relied_on: false,
             calls: Calls::default(),
+            accounts: Accounts::default(),
             participants: Participants::default(),
             subordinates: Vec::new(),
             ballots: Ballots::default(),
             records: Records::default(),
-            currency: Currency::Irrelevant,
-            traffic: Traffic::default(),
-            pledge: None,
-            view: View::default(),
+            rests_on: Vec::new(),
+            pledge: Ticket::default(),
+            unproved: VecDeque::new(),
             inquiry: Inquiry::default(),
-            tally: Tally::default(),
             chain: Chain::default(),
         }
     }
@@ -240,12 +218,12 @@ impl Branch {
 
     /// A server may wait for a lock as it votes, as PostgreSQL does for a deferred constraint.
     pub fn may_wait(&self) -> bool {
-        !self.is_late || matches!(self.state, State::Preparing { .. })
+        matches!((&self.state, self.is_late), (State::Working, false) | (State::Preparing, _))
     }
 
     /// The hosts that have been called, or asked to vote, and have not answered.
     pub fn callees(&self) -> impl Iterator<Item = HostId> {
-        let is_voting = matches!(self.state, State::Preparing { .. });
+        let is_voting = matches!(self.state, State::Preparing);
         let voters = self.subordinates.iter().filter(move |below| is_voting && below.is_awaited);
         self.calls.hosts().chain(voters.map(|below| below.host))
     }
@@ -298,22 +276,36 @@ impl Branch {
         &self.calls
     }
 
-    /// The transaction whose locks this one inherits.
-    pub fn previous(&self) -> Option<TxnId> {
-        self.chain.previous
+    pub fn has_stopped(&self) -> bool {
+        self.failure().is_some()
     }
 
-    /// Its vote may have reached the root, so it may not abort alone.
-    pub fn is_prepared(&self) -> bool {
-        matches!(self.state, State::Prepared | State::Objecting(_))
+    /// Whether this call of its own still waits for a proof.
+    pub fn has_yet_to_send(&self, call: Stamp) -> bool {
+        self.unproved
+            .iter()
+            .any(|(_, it)| matches!(it, Unproved::Call(_, unsent) if unsent.call == call))
     }
 
     pub fn is_deciding(&self) -> bool {
-        matches!(self.state, State::Deciding { .. })
+        matches!(self.state, State::Deciding(_))
     }
 
-    pub fn is_deciding_for(&self, host: HostId) -> bool {
-        matches!(&self.state, State::Deciding { holds_redo_of, .. } if holds_redo_of.contains(&host))
+    /// Whether the news says that it has lost a lock, or may have.
+    pub fn is_doomed(&self, news: &News) -> bool {
+        news.is_dead(self.txn) || self.closed_term(news).is_some()
+    }
+
+    /// A host on whose locks it rests, and that has closed the term in which it granted them.
+    fn closed_term(&self, news: &News) -> Option<HostId> {
+        self.rests_on.iter().find(|it| it.term < news.term(it.host)).map(|it| it.host)
+    }
+
+    fn rest_on(&mut self, new: HostTerm) {
+        match self.rests_on.iter_mut().find(|known| known.host == new.host) {
+            Some(known) => known.term = known.term.min(new.term),
+            None => self.rests_on.push(new),
+        }
     }
 
     /// Once it has ended: the abort, if there was one.
@@ -329,7 +321,7 @@ impl Branch {
     }
 
     pub fn is_at_work_with_records_of(&self, server: ServerId) -> bool {
-        !self.is_late && self.participants.has_written(server)
+        !self.is_late && self.failure().is_none() && self.participants.has_written(server)
     }
 
     /// Whether the server may not start again until this branch has ended.
@@ -341,26 +333,22 @@ impl Branch {
         self.deadline.millis_since(now).try_into().unwrap_or(u32::MAX)
     }
 
-    /// Its subordinates, and the callees that may be about to become some.
-    fn hosts_below(&self) -> BTreeSet<HostId> {
-        self.subordinates.iter().map(|below| below.host).chain(self.calls.hosts()).collect()
-    }
-
     /// Why it can take no more work, if that is so.
     fn failure(&self) -> Option<&Abort> {
         match &self.state {
-            State::Objecting(abort) | State::Aborting(abort) => Some(abort),
+            State::Stopped(stop) => Some(&stop.abort),
             _ => None,
         }
     }
 
-    /// Whether it waits for an outcome that is due. An implicit vote may stand for as long as the owner
-    /// works, and an operator need not hear of that.
+    /// Whether it waits for an outcome that is due. A vote may stand for as long as the owner works, and an
+    /// operator need not hear of that.
     pub fn is_in_doubt(&self) -> bool {
         match self.state {
             // The latest question may just be under way.
-            State::Prepared => self.is_late || self.inquiry.unanswered > 1,
-            State::Objecting(_) | State::Deciding { .. } => true,
+            State::Working => self.is_bound && (self.is_late || self.inquiry.unanswered > 1),
+            State::Stopped(_) => self.is_bound || self.is_root(),
+            State::Deciding(_) => true,
             _ => false,
         }
     }
@@ -369,9 +357,7 @@ impl Branch {
         let (txn, birth) = (self.txn, self.txn.birth);
         let why = match self.state {
             _ if !self.is_in_doubt() => return None,
-            State::Deciding { .. } => {
-                "its decision is not yet on a majority of the replicas".into()
-            }
+            _ if self.is_root() => "its decision is not yet on a majority of the replicas".into(),
             _ if self.inquiry.unanswered > 0 => {
                 format!("neither host {birth} nor a majority of its replicas answers")
             }
@@ -392,8 +378,9 @@ impl Branch {
     pub fn describe(&self, cx: &Context) -> inspect::Branch {
         use inspect::{Phase, Polling};
         let phase = match self.state {
-            State::Preparing { .. } | State::Confirming(_) => Phase::Voting,
-            State::Deciding { .. } => Phase::Deciding,
+            State::Preparing | State::Confirming(_) => Phase::Voting,
+            State::Deciding(_) => Phase::Deciding,
+            State::Stopped(_) if self.is_root() => Phase::Deciding,
             State::Committed | State::Ended(_) => Phase::Lingering,
             _ if self.is_in_doubt() => Phase::Voted,
             _ => Phase::Working,
@@ -419,7 +406,7 @@ impl Branch {
             called_servers: self.calls.servers().map(|it| cx.servers[it].name.clone()).collect(),
             called_hosts: self.calls.host_of_each().collect(),
             tokens: self.calls.tokens() as u32,
-            proving: self.is_proving(cx),
+            proving: self.is_proving(),
             unanswered: self.inquiry.unanswered > 1,
             birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
         }

@@ -1,18 +1,9 @@
-//! The two moments from which a [lease](crate::replica::lease) is counted: when the ward last sent
-//! what a majority has answered, and when a guardian last followed it.
-//!
-//! A replica that starts, or enters an epoch, counts that as following: whatever came earlier it does
-//! not know. Only spans are compared, each measured on one clock.
+//! When a majority last answered the leader, and how long that took.
 
 use std::time::Duration;
 
-use amalgam_wire::replica::Holding;
-
 use super::Group;
-use crate::{
-    Time,
-    replica::{Seat, WARD, lease::WAIT_MAX},
-};
+use crate::Time;
 
 /// A leader times one entry and one round of polls at once.
 #[derive(Default)]
@@ -72,22 +63,5 @@ impl Group {
 
     pub fn is_polling(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.answers.round.is_some())
-    }
-
-    /// How long ago it last followed the ward. Only a ward is told, and only if a lease could still rest on it.
-    pub(super) fn followed_us_ago(&self, seat: Seat, now: Time) -> Option<u32> {
-        let ago = now.since(self.followed_at);
-        (seat == WARD && ago < WAIT_MAX).then_some(ago.as_micros() as u32)
-    }
-
-    /// A guardian says when it last followed an earlier copy of this ward.
-    pub(super) fn note_forerunner(&mut self, holding: &Holding, now: Time) {
-        let at = holding.followed_us_ago.map(|ago| Time(now.0.saturating_sub(ago.into())));
-        if planted!("hasty-successor")
-            || planted!("lease-of-a-later-epoch") && self.established_incarnation().is_some()
-        {
-            return;
-        }
-        self.forerunner_at = self.forerunner_at.max(at);
     }
 }

@@ -1,0 +1,202 @@
+//! News: how a transaction that has lost a lock is stopped before it can be shown a mix.
+//!
+//! Locks normally go only when their transaction has ended and all its handlers have stopped. A host that
+//! frees them sooner publishes one of two facts first:
+//!
+//! - **A term is closed.** Each new term of a host says so of its earlier ones.
+//! - **A transaction is dead.** This is for one that cannot be waited for, or whose server has lost its locks.
+//!
+//! Every message that can bring data or free a lock carries all the news that its receiver may lack, and a host
+//! logs news before any later record. So the commit that overwrites what a doomed transaction has read brings
+//! the news to each host before it brings the new value, and that host stops the transaction. This is the orphan
+//! detection of Argus. An ordinary abort makes no news.
+//!
+//! A message carries only the rows that have changed since the last one to the same host, and two digests. By
+//! those the receiver sees that it has missed an update. It then holds that sender's messages, and asks for all.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId, TxnId,
+    peer::{AskNews, Message, NewsUpdate},
+    record::NewsRow,
+};
+use rustc_hash::FxHashMap;
+
+use crate::{Outbox, Time, ledger::News, replica::Replicas};
+
+/// The question for all the news is repeated this often, as long as messages keep coming.
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// Messages that have been held for longer, or beyond this number, count as lost.
+const HOLDING_TIME_MAX: Duration = Duration::from_secs(1);
+const HELD_MAX: usize = 4096;
+
+/// This host's news, and what its peers have of it.
+#[derive(Default)]
+pub(crate) struct Newsfeed {
+    news: News,
+    /// Counts the changes of `news`.
+    version: u64,
+    /// The version at which each row last changed.
+    changed_at: BTreeMap<HostId, u64>,
+    is_logging: bool,
+    /// The version and the digest that each peer was last sent.
+    told: FxHashMap<HostId, (u64, u64)>,
+    /// The latest digest of each peer's news of which this host has all.
+    heard: FxHashMap<HostId, u64>,
+    held: BTreeMap<HostId, Held>,
+    released: VecDeque<(HostId, Message)>,
+}
+
+struct Held {
+    messages: Vec<Message>,
+    since: Time,
+    ask_at: Time,
+}
+
+impl Newsfeed {
+    pub fn table(&self) -> &News {
+        &self.news
+    }
+
+    /// Grows with every change of the table.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// The host leads its group in a new term, and so may write to its log.
+    pub fn open(&mut self, host: HostId, term: u64, replicas: &mut Replicas) {
+        if !self.is_logging {
+            let logged = replicas.own_ledger().news().clone();
+            logged.rows().for_each(|row| self.learn(&row, replicas));
+            let unlogged =
+                self.news.rows().filter(|row| logged.row(row.host).as_ref() != Some(row));
+            unlogged.for_each(|row| replicas.write(row.into()));
+            self.is_logging = true;
+        }
+        if !planted!("no-news-of-terms") || self.news.term(host) == 0 {
+            self.learn(&NewsRow { host, term, dead: Vec::new() }, replicas);
+        }
+    }
+
+    pub fn learn(&mut self, row: &NewsRow, replicas: &mut Replicas) {
+        if self.news.merge(row) {
+            self.version += 1;
+            self.changed_at.insert(row.host, self.version);
+            if self.is_logging && !planted!("news-unlogged") {
+                replicas.write(row.clone().into());
+            }
+        }
+    }
+
+    pub fn declare_dead(&mut self, txn: TxnId, replicas: &mut Replicas) {
+        let dead = vec![txn.sequence, txn.sequence.saturating_add(1)];
+        self.learn(&NewsRow { host: txn.birth, term: txn.term, dead }, replicas);
+    }
+
+    /// Takes the news of a group for which this host is about to answer, and that of the group's term.
+    pub fn learn_from_ledger(&mut self, group: HostId, replicas: &mut Replicas) {
+        let Some(ledger) = replicas.ledger(group).filter(|_| !planted!("verdict-without-news"))
+        else {
+            return;
+        };
+        let term = NewsRow { host: group, term: ledger.term(), dead: Vec::new() };
+        let has_other = ledger.news().digest() != self.news.digest();
+        let rows = Vec::from_iter(has_other.then(|| ledger.news().rows()).into_iter().flatten());
+        rows.iter().chain([&term]).for_each(|row| self.learn(row, replicas));
+    }
+
+    /// What the next message to this peer must carry.
+    pub fn update_for(&mut self, to: HostId) -> NewsUpdate {
+        let digest = self.news.digest();
+        let (version, since) = self.told.insert(to, (self.version, digest)).unwrap_or_default();
+        if version == self.version {
+            return NewsUpdate { digest, since: None, rows: Vec::new() };
+        }
+        let changed = self.changed_at.iter().filter(|&(_, &at)| at > version);
+        let rows = changed.filter_map(|(&host, _)| self.news.row(host)).collect();
+        NewsUpdate { digest, since: Some(since), rows }
+    }
+
+    /// The answer to a peer that has missed an update.
+    pub fn all_for(&mut self, to: HostId) -> NewsUpdate {
+        self.told.remove(&to);
+        self.update_for(to)
+    }
+
+    /// Takes the news out of a message. Gives the message back unless it must wait for earlier news.
+    pub fn admit(
+        &mut self,
+        now: Time,
+        (from, mut message): (HostId, Message),
+        replicas: &mut Replicas,
+        out: &mut Outbox,
+    ) -> Option<Message> {
+        let is_informed = match message.news_mut().map(Option::take) {
+            Some(update) => self.take(from, update.unwrap_or_default(), replicas),
+            // These must not overtake the calls that they are about.
+            None if matches!(message, Message::Cancel(_) | Message::Probe(_)) => true,
+            None => return Some(message),
+        };
+        if self.held.get(&from).is_some_and(|held| now.since(held.since) >= HOLDING_TIME_MAX) {
+            self.held.remove(&from);
+        }
+        if (is_informed || planted!("missed-news-ignored")) && !self.held.contains_key(&from) {
+            return Some(message);
+        }
+        let held =
+            self.held.entry(from).or_insert(Held { messages: Vec::new(), since: now, ask_at: now });
+        if held.messages.len() < HELD_MAX {
+            held.messages.push(message);
+        }
+        if held.ask_at <= now {
+            held.ask_at = now + ASK_INTERVAL;
+            out.count("news_asked_for");
+            out.send(from, AskNews {});
+        }
+        None
+    }
+
+    /// A peer has sent all its news.
+    pub fn handle_all(
+        &mut self,
+        now: Time,
+        from: HostId,
+        all: NewsUpdate,
+        replicas: &mut Replicas,
+    ) {
+        if self.take(from, all, replicas)
+            && let Some(held) = self.held.remove(&from)
+            && now.since(held.since) < HOLDING_TIME_MAX
+        {
+            self.released.extend(held.messages.into_iter().map(|message| (from, message)));
+        }
+    }
+
+    /// The next message that no longer waits.
+    pub fn poll_released(&mut self) -> Option<(HostId, Message)> {
+        self.released.pop_front()
+    }
+
+    /// The peer may have restarted, with less news than its earlier messages came with.
+    pub fn handle_link_lost(&mut self, peer: HostId) {
+        self.told.remove(&peer);
+        self.held.remove(&peer);
+    }
+
+    /// True if this host now has all the news that the sender had.
+    fn take(&mut self, from: HostId, update: NewsUpdate, replicas: &mut Replicas) -> bool {
+        let since = update.since.unwrap_or(update.digest);
+        let has_base =
+            since == 0 || since == self.news.digest() || self.heard.get(&from) == Some(&since);
+        update.rows.iter().for_each(|row| self.learn(row, replicas));
+        let has_all = has_base || update.digest == self.news.digest();
+        if has_all {
+            self.heard.insert(from, update.digest);
+        }
+        has_all
+    }
+}
