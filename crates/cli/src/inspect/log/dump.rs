@@ -148,7 +148,7 @@ fn record_items(record: Record, data_max: usize) -> Vec<Item> {
             ("prepared", json!({ "txn": it.txn, "closed": closed }))
         }
         Record::Decided(it) => {
-            held = it.redo;
+            held = it.parts;
             ("decided", json!({ "txn": it.txn }))
         }
         Record::Ended(it) => ("ended", json!({ "txn": it.txn, "committed": it.committed })),
@@ -159,11 +159,11 @@ fn record_items(record: Record, data_max: usize) -> Vec<Item> {
         }
         other => ("note", json!({ "record": format!("{other:?}") })),
     };
-    let redo = held.iter().flat_map(|redo| {
-        redo.records.iter().map(|record| {
+    let redo = held.iter().flat_map(|part| {
+        part.redo.iter().map(|record| {
             let mut fields = data(record, data_max);
-            fields["host"] = redo.host.into();
-            fields["position"] = position(redo.position).into();
+            fields["host"] = part.host.into();
+            fields["position"] = position(part.position).into();
             ("redo", fields)
         })
     });
