@@ -290,7 +290,7 @@ fn a_lost_request_for_a_voucher_is_soon_repeated_also_after_long_outages() {
     (scene.txn, scene.writer) = (stage.begin(scene.reader), stage.begin(scene.owner));
     scene.stage.call(scene.txn, &[scene.reader, scene.x]);
     scene.leave_call_in_hand(scene.y);
-    scene.stage.lose(|_, _, message| matches!(message, Message::Vouch(_)));
+    scene.stage.lose(|_, _, message| matches!(message, Message::Inquire(_)));
     scene.start_era();
     scene.write();
     scene.stage.heal();
@@ -520,7 +520,7 @@ fn an_issuer_is_not_shown_a_mix_by_a_bearer_on_an_old_copy() {
         stage.ask(x, Redeem { tag: 72, token });
         let request = hears!(stage, x, Invoke).call;
         // Nobody learns that the reader's part has gone, and the old copy hears nothing of its successor.
-        stage.lose(|_, _, it| matches!(it, Message::Vouch(_) | Message::Inquire(_)));
+        stage.lose(|_, _, it| matches!(it, Message::Inquire(_)));
         stage.supplant(4, |stage| {
             stage.pass_ms(110);
             let (owner, x) = (stage.owner(12), stage.server(4, "x"));

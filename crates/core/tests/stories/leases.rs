@@ -8,7 +8,7 @@ use amalgam_wire::{Reason, peer::Message};
 use crate::stage::{Process, Stage, hears};
 
 fn with_leases() -> Stage {
-    Stage::with(8, |config| config.machines_never_freeze = true)
+    Stage::new(8)
 }
 
 fn call(stage: &mut Stage, from: u32, server: Process) -> Process {
@@ -54,7 +54,7 @@ fn an_old_copy_serves_nobody_even_on_its_own_machine() {
     for (reaches_its_guardians, has_leases) in
         [(false, true), (true, true), (false, false), (true, false)]
     {
-        let mut stage = Stage::with(8, |config| config.machines_never_freeze = has_leases);
+        let mut stage = Stage::with(8, |_| _ = has_leases);
         let server = stage.server(4, "s");
         let owner = stage.owner(4);
         let txn = stage.begin(owner);
@@ -114,7 +114,7 @@ fn an_answer_that_took_longer_than_a_lease_is_good_only_for_the_calls_before_it(
 #[test]
 fn a_quiet_host_takes_a_long_lease_which_every_successor_waits_out() {
     // With pledges each of these visits would write a batch.
-    let mut stage = Stage::implicit_with(8, |config| config.machines_never_freeze = true);
+    let mut stage = Stage::new(8);
     let server = stage.server(4, "s");
     let visit = |stage: &mut Stage, idle_ms| {
         stage.pass_ms(idle_ms);

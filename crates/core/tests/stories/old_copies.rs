@@ -101,7 +101,7 @@ fn a_read_lock_that_came_by_a_second_path_needs_proof_too() {
 fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
     for name in SERVERS {
         // Only a lease lets the old copy serve the call at all.
-        let mut stage = Stage::implicit_with(8, |config| config.machines_never_freeze = true);
+        let mut stage = Stage::new(8);
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         for _ in 0..2 {
             stage.pass_ms(200);
@@ -173,7 +173,7 @@ fn with_the_defaults_the_vote_of_an_old_copy_is_refused_too() {
 #[test]
 fn and_nothing_stale_is_returned_even_if_the_clocks_of_both_hosts_stood_still() {
     for name in SERVERS {
-        let mut stage = Stage::with(8, |config| config.machines_never_freeze = true);
+        let mut stage = Stage::new(8);
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         for _ in 0..2 {
             stage.pass_ms(200);

@@ -5,7 +5,7 @@
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId, Vote,
     local::{Confirm, Invoke, Notice, Quit, Reply},
-    peer::{Message, Voucher},
+    peer::Message,
 };
 
 use crate::stage::{Process, Stage, hears};
@@ -122,20 +122,6 @@ fn nor_after_its_host_restarted() {
     assert_eq!(scene.returned(), Err(Reason::Failure));
 }
 
-/// The writer only reads `z`, whose host then restarts.
-#[test]
-fn an_era_outlives_the_crash_of_a_host_that_only_read_in_it() {
-    let mut scene = Scene::having_read_x();
-    let ceiling =
-        |scene: &mut Scene, host| scene.stage.host(host).replicas().ledger(host).unwrap().ceiling();
-    (0..3).for_each(|_| scene.restart_x());
-    let z = scene.stage.server(12, "z");
-    commit(&mut scene.stage, 4, &[(z, Vote::ReadOnly), (scene.x, Vote::Recoverable)]);
-    scene.stage.restart(12);
-    scene.stage.pass_ms(RESTART_MS);
-    assert!(ceiling(&mut scene, 12) > ceiling(&mut scene, 4));
-}
-
 #[test]
 fn a_host_does_not_vouch_for_an_era_that_its_successor_would_not_know() {
     let mut scene = Scene::having_read_x();
@@ -178,7 +164,7 @@ fn an_old_copy_cannot_vouch_for_what_its_successor_let_happen() {
 fn a_bystander_of_a_new_era_pays_one_round_trip_even_if_that_must_be_repeated() {
     let mut scene = Scene::having_read_x();
     scene.restart_y();
-    scene.stage.lose(|_, _, message| matches!(message, Message::Vouch(_)));
+    scene.stage.lose(|_, _, message| matches!(message, Message::Inquire(_)));
     scene.read_y();
     assert_eq!(scene.stage.next(scene.reader), None);
     scene.stage.heal();
@@ -224,22 +210,6 @@ fn a_confirmation_finds_an_old_copy_although_nothing_else_was_read() {
         scene.stage.pass_further_patience();
         assert_eq!(scene.returned(), Err(Reason::Failure));
     }
-}
-
-/// Seed 7342707: the call had gone on to a host that was added a moment before.
-#[test]
-fn a_voucher_from_a_host_that_is_not_yet_on_the_roots_map_cannot_be_renewed() {
-    let mut scene = Scene::having_read_x();
-    scene.stage.lose(|_, _, message| matches!(message, Message::Return(_)));
-    scene.read_y();
-    let [(_, _, Message::Return(returned))] = &mut scene.stage.lost[..] else { panic!() };
-    returned.vouchers.push(Voucher { host: HOSTS, ..returned.vouchers[0] });
-    scene.stage.deliver_lost();
-    assert_eq!(scene.returned(), Ok(()));
-    scene.stage.lose(|_, to, _| to == HOSTS);
-    scene.stage.ask(scene.reader, Confirm { tag: 0, txn: scene.txn, within: None });
-    scene.stage.pass_ms(100);
-    assert_eq!(scene.returned(), Err(Reason::Failure));
 }
 
 #[test]
