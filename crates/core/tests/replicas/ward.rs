@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use amalgam_core::replica::{Event, Replicas, Ticket};
 use amalgam_wire::{
     HostId, Lsn, Outcome, TxnId,
-    peer::Stored,
     record::{Data, Decided, Record, Tail},
 };
 use bytes::Bytes;
@@ -28,8 +27,6 @@ pub struct Truth {
     recent: VecDeque<TxnId>,
     /// What decisions name from now on.
     pub learners: Vec<HostId>,
-    /// Every word to a learner, however old, with its sender.
-    words: BTreeMap<TxnId, Vec<(HostId, Stored)>>,
     /// The transactions that a learner could have committed, had it heard just the right words.
     pub learnt: BTreeSet<TxnId>,
 }
@@ -43,18 +40,6 @@ impl Truth {
             if outcome != Outcome::Undecided {
                 assert_eq!(*self.outcomes.entry(txn).or_insert(outcome), outcome, "{txn}");
             }
-        }
-    }
-
-    /// Nor may any ledger disagree with a learner.
-    fn note_stored(&mut self, from: HostId, stored: Stored) {
-        let (txn, words) = (stored.txn, self.words.entry(stored.txn).or_default());
-        words.push((from, stored.clone()));
-        let agreeing = words.iter().filter(|(_, other)| *other == stored).map(|&(host, _)| host);
-        if BTreeSet::from_iter(agreeing).len() > stored.incarnations.len() / 2 {
-            let outcome = *self.outcomes.entry(txn).or_insert(Outcome::Committed);
-            assert_eq!(outcome, Outcome::Committed, "{txn}");
-            self.learnt.insert(txn);
         }
     }
 }
@@ -104,8 +89,7 @@ impl Ward {
     pub fn decide(&mut self, replicas: &mut Replicas, truth: &mut Truth) -> TxnId {
         self.sequence += 1;
         let txn = TxnId { birth: self.host, term: self.term.unwrap(), sequence: self.sequence };
-        let learners = truth.learners.clone();
-        replicas.write(Record::Decided(Decided { txn, redo: Vec::new(), learners }));
+        replicas.write(Record::Decided(Decided { txn, parts: Vec::new() }));
         truth.recent.push_front(txn);
         truth.recent.truncate(40);
         txn
@@ -152,7 +136,7 @@ impl Ward {
                 }
             }
             Event::Advanced(group) => truth.check_outcomes(replicas, group),
-            Event::Stored(_, stored) => truth.note_stored(self.host, stored),
+            Event::Proposed(..) | Event::Witnessed(..) => {}
             Event::Read(token, records) => self.check_read(token, records, replicas, truth),
         }
     }

@@ -431,7 +431,7 @@ fn a_vote_that_comes_before_its_call_has_returned_aborts() {
     stage.commit(owner, txn);
     hears!(stage, far, Prepare);
     stage.send_call(far, None, txn, near);
-    let early = Voted { txn, round: 1, ballots: Vec::new() };
+    let early = Voted { txn, round: 1, ..Voted::default() };
     stage.input(0, Input::Message(1, early.into()));
     assert_eq!(stage.finished(owner), Err(Reason::Failure));
 }

@@ -160,7 +160,7 @@ fn and_an_earlier_one_that_comes_after_it_does_not() {
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     let held = stage.host(0).replicas().own_ledger().held();
-    assert_eq!(held.iter().flat_map(|redo| &redo.records).count(), 2);
+    assert_eq!(held.iter().flat_map(|redo| &redo.redo).count(), 2);
 }
 
 #[test]

@@ -53,8 +53,8 @@ fn votes_acknowledgements_and_outcomes_count_only_from_those_whose_word_they_are
         stage.vote(server, Vote::Recoverable);
         steal(&mut stage);
         for outcome in [Outcome::Committed, Outcome::Aborted] {
-            let verdicts = vec![Verdict { txn, outcome: outcome.into() }];
-            stage.input(1, Input::Message(IMPOSTOR, Verdicts { verdicts }.into()));
+            let verdicts = vec![Verdict { txn, outcome: outcome.into(), parts: Vec::new() }];
+            stage.input(1, Input::Message(IMPOSTOR, Verdicts { verdicts, news: None }.into()));
         }
         let abort = peer::Abort { txn, ..Default::default() };
         if stage.status(1).in_doubt.len() == 1 {

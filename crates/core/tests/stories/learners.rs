@@ -2,11 +2,7 @@
 //! 1 to 3 guard.
 
 use amalgam_core::{Placement, log::MemoryStorage};
-use amalgam_wire::{
-    HostId, Outcome, Style, TxnId, Vote, local,
-    peer::{Message, Stored},
-    replica::Body,
-};
+use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message, replica::Body};
 
 use crate::stage::{Process, Stage, hears};
 
@@ -61,24 +57,6 @@ fn half_of_the_replicas_are_not_enough() {
 
     stage.deliver_lost();
     assert!(stage.ended(store));
-}
-
-#[test]
-fn a_word_does_not_count_beside_that_of_a_replica_which_knows_of_a_restart() {
-    let (mut stage, owner, store, txn) = after_a_wait(4);
-    stage.lose(|from, _, _| from == 0);
-    stage.commit(owner, txn);
-    let mut tell = |from, incarnations: [u64; 4]| {
-        let stored = Stored { txn, epoch: 0, incarnations: incarnations.into() };
-        stage.input(4, amalgam_core::Input::Message(from, stored.into()));
-        stage.next(store)
-    };
-    assert_eq!(tell(0, [1, 1, 1, 1]), None);
-    assert_eq!(tell(1, [1, 1, 1, 1]), None);
-    assert_eq!(tell(1, [1, 1, 1, 1]), None, "a repeat");
-    assert_eq!(tell(7, [1, 1, 1, 1]), None, "a stranger");
-    assert_eq!(tell(2, [1, 2, 1, 1]), None, "host 1 may have forgotten");
-    assert!(tell(3, [1, 1, 1, 1]).is_some());
 }
 
 #[test]
