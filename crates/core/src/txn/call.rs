@@ -41,6 +41,8 @@ pub(super) enum Caller {
     Token(Stamp),
     /// The root itself, which makes the last calls when its owner has asked to commit.
     Root,
+    /// The branch itself, which retracts its votes at the root before it delivers the call of this number.
+    Retraction(u64),
     /// The owner or a handler, who has asked to confirm, and so calls every host that it rests on.
     Confirmer {
         session: SessionId,
@@ -74,7 +76,7 @@ impl Caller {
     pub fn session(self) -> Option<SessionId> {
         match self {
             Self::Session { session, .. } | Self::Confirmer { session, .. } => Some(session),
-            Self::Peer { .. } | Self::Token(_) | Self::Root => None,
+            Self::Peer { .. } | Self::Token(_) | Self::Root | Self::Retraction(_) => None,
         }
     }
 
@@ -82,7 +84,7 @@ impl Caller {
     pub fn within(self) -> Option<u64> {
         match self {
             Self::Session { within, .. } | Self::Confirmer { within, .. } => within,
-            Self::Peer { .. } | Self::Token(_) | Self::Root => None,
+            Self::Peer { .. } | Self::Token(_) | Self::Root | Self::Retraction(_) => None,
         }
     }
 
@@ -92,7 +94,7 @@ impl Caller {
         match self {
             Self::Session { session, .. } => cx.reserve(Recipient::Session(session), bytes),
             Self::Peer { host, .. } => cx.reserve(Recipient::Peer(host), bytes),
-            Self::Token(_) | Self::Root | Self::Confirmer { .. } => Ok(()),
+            Self::Token(_) | Self::Root | Self::Retraction(_) | Self::Confirmer { .. } => Ok(()),
         }
     }
 
@@ -111,7 +113,7 @@ impl Caller {
                 cx.send(host, Return { call, result, may_run_on: Some(true), ..Return::default() })
             }
             // Its issuer hears of an abort through the call that stands for the token.
-            Self::Token(_) | Self::Root => {}
+            Self::Token(_) | Self::Root | Self::Retraction(_) => {}
         }
     }
 }
@@ -151,7 +153,7 @@ impl Key {
             Caller::Session { session, within, .. } => Self::BySession(session, within.is_some()),
             Caller::Peer { host, call } => Self::ByPeer(host, call),
             Caller::Token(stamp) => Self::ByToken(stamp),
-            Caller::Root => Self::ByRoot,
+            Caller::Root | Caller::Retraction(_) => Self::ByRoot,
             Caller::Confirmer { session, tag, .. } => Self::ByConfirmer(session, tag),
         }
     }

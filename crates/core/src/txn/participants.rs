@@ -21,7 +21,7 @@ pub(super) struct Participants {
     strongest: Option<Vote>,
     /// One of them, or of those who have left, insists on plain two-phase commit.
     is_any_plain: bool,
-    /// One of them has changed only its memory, and so could not take back part of its work.
+    /// One of them, or of those who have left, has changed only its memory.
     is_any_volatile: bool,
 }
 
@@ -33,6 +33,8 @@ struct Participant {
     last_lsn: Option<Lsn>,
     /// The stamp of its last call.
     called_at: Stamp,
+    /// It has offered a volatile vote.
+    is_volatile: bool,
     /// It said with its offer that its recovery would take all of these locks again.
     locks_are_logged: bool,
     /// It takes part in the next transaction of the chain too.
@@ -130,6 +132,7 @@ impl Participants {
         if let Some(voter) = self.find(server).filter(may_offer) {
             let vote = voter.strength(vote);
             voter.standing = Standing::Offered(vote);
+            voter.is_volatile |= vote == Vote::Volatile;
             voter.locks_are_logged =
                 (locks_are_logged || planted!("every-offer-logged")) && voter.last_lsn.is_some();
             self.note_vote(vote);
@@ -239,6 +242,11 @@ impl Participants {
     /// Whether a server with locks has been called since the ballot in this position.
     pub fn has_worked_since(&self, position: Stamp) -> bool {
         self.list.iter().any(|it| it.style == Style::TwoPhase && it.called_at > position)
+    }
+
+    /// Whether all that the server has done is in its memory only, and is covered by the ballot in this position.
+    pub fn is_volatile_in(&self, server: ServerId, position: Stamp) -> bool {
+        self.any_as(server, |it| it.is_volatile && it.called_at < position)
     }
 
     /// Takes back the work that came after a ballot which has committed. Only a caller that was rolled back leaves
@@ -376,7 +384,7 @@ impl Participants {
 
     /// Whether their offers may count as votes, with no Prepare.
     pub fn may_vote_unasked(&self) -> bool {
-        !self.is_any_plain && (!self.is_any_volatile || planted!("volatile-votes-unasked"))
+        !self.is_any_plain
     }
 
     /// Whether a vote that only memory holds could be lost without any fence keeping its server closed.
@@ -426,6 +434,7 @@ impl Participant {
             standing: Standing::Working,
             last_lsn: None,
             called_at: Stamp::default(),
+            is_volatile: false,
             locks_are_logged: false,
             bequeaths: false,
             is_closed: false,

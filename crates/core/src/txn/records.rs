@@ -67,6 +67,11 @@ impl Records {
         self.votes.first().map(|&(position, _)| position)
     }
 
+    /// That of its last.
+    pub fn last_vote(&self) -> Option<Stamp> {
+        self.votes.last().map(|&(position, _)| position)
+    }
+
     /// After this a restart finds the transaction in doubt, and keeps these servers closed until its end.
     pub fn log_prepared(
         &mut self,

@@ -244,6 +244,7 @@ impl Branch {
         for host in self.calls.hosts().filter(|&host| host != cx.config.host).collect::<Vec<_>>() {
             cx.send(host, Cancel { txn, abort: abort.clone() });
         }
+        self.retracting.drain(..).for_each(|invocation| invocation.give_up(cx));
         for (_, unproved) in std::mem::take(&mut self.unproved) {
             if let Unproved::Reply(caller, _) = unproved {
                 callers.push((shared.next_stamp().sequence, caller));

@@ -176,8 +176,33 @@ impl Branch {
         }
     }
 
-    /// The transaction may have failed while the call was held.
+    /// If the call is from a history that its caller has forgotten, an earlier vote may still commit. A store then
+    /// starts again from its records, but a volatile one cannot. So before such a server is called again, the branch
+    /// makes a call to the root, which accounts for that call only with a later ballot.
     pub fn deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
+        let is_covered = |vote| self.participants.is_volatile_in(invocation.server, vote);
+        if self.is_late
+            || self.has_stopped()
+            || !self.records.last_vote().is_some_and(is_covered)
+            || planted!("no-retraction")
+        {
+            return self.deliver_now(cx, shared, invocation);
+        }
+        cx.out.count("votes_retracted");
+        let caller = Caller::Retraction(invocation.call);
+        self.retracting.push(invocation);
+        self.call_peer(cx, shared, caller, self.txn.birth, Target::Confirmation);
+    }
+
+    pub(super) fn handle_retracted(&mut self, cx: &mut Context, shared: &mut Shared, call: u64) {
+        if let Some(at) = self.retracting.iter().position(|it| it.call == call) {
+            let invocation = self.retracting.remove(at);
+            self.deliver_now(cx, shared, invocation);
+        }
+    }
+
+    /// The transaction may have failed while the call was held.
+    fn deliver_now(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
         if !self.calls.is_for(invocation.call, invocation.server) {
             return invocation.give_up(cx);
         }

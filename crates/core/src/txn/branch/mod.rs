@@ -39,8 +39,8 @@ use amalgam_wire::{
 pub(super) use self::calls::Target;
 use self::{abort::Stop, chain::Chain, returns::Unproved, watch::Inquiry};
 use super::{
-    accounts::Accounts, ballots::Ballots, call::Calls, owner::Owner, participants::Participants,
-    records::Records,
+    accounts::Accounts, ballots::Ballots, call::Calls, held::Invocation, owner::Owner,
+    participants::Participants, records::Records,
 };
 use crate::{
     SessionId, Time,
@@ -86,6 +86,8 @@ pub(super) struct Branch {
     /// The last entry that it has logged for its own sake, and what waits for such entries to be proved.
     pledge: Ticket,
     unproved: VecDeque<(Ticket, Unproved)>,
+    /// The calls that wait until the root has heard that its votes are retracted.
+    retracting: Vec<Invocation>,
     inquiry: Inquiry,
     chain: Chain,
 }
@@ -190,6 +192,7 @@ impl Branch {
             rests_on: Vec::new(),
             pledge: Ticket::default(),
             unproved: VecDeque::new(),
+            retracting: Vec::new(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),
         }

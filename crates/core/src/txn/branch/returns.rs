@@ -217,6 +217,7 @@ impl Branch {
                 self.calls.note_bearer_result(stamp, result);
                 self.close_token_if_done(cx, shared, stamp);
             }
+            (Caller::Retraction(call), _) => self.handle_retracted(cx, shared, call),
             (Caller::Root, Some(Answer::Rejected(why))) => {
                 self.fail(cx, shared, Abort::new(Reason::Vetoed, why))
             }
