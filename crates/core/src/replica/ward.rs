@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{HostId, Lsn, record::Record, replica::Point};
+use amalgam_wire::{HostId, Lsn, record::Record};
 
 use super::{Event, OWN, Replicas, Standing, Ticket, WARD, disk::Reader};
 use crate::{Outbox, Time, ledger::Ledger};
@@ -82,11 +82,6 @@ impl Replicas {
     pub fn hedge(&mut self, now: Time, out: &mut Outbox) -> Ticket {
         self.groups[OWN].hedge(&mut self.shared.turn(now, out));
         self.force()
-    }
-
-    /// Whether this host has written that entry, in the term in which it is open.
-    pub fn has_entry(&self, entry: Point) -> bool {
-        self.writer.open_term() == Some(entry.position.term) && self.groups[OWN].has_entry(entry)
     }
 
     /// A host that is about to stop forces all that it writes, so that its next start has no gap.

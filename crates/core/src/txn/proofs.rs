@@ -78,6 +78,8 @@ pub(super) struct Proofs {
     /// The branches that wait for those, and for forces.
     for_proof: Awaiting<TxnId>,
     for_force: Awaiting<TxnId>,
+    /// The entries that its messages have named lately, in order, and when.
+    named: VecDeque<(Point, Time)>,
     /// The hosts that have asked for a force, and the entries that they need.
     askers: Awaiting<Entry>,
 
@@ -147,6 +149,8 @@ impl Proofs {
     }
 
     pub fn handle_proposed(&mut self, cx: &mut Context, done: Ticket, proof: Proof) {
+        while self.named.pop_front_if(|(_, at)| cx.now.since(*at) >= PATIENCE).is_some() {}
+        self.named.push_back((proof.entry, cx.now));
         while let Some((to, mut message)) = self.proposing.pop_done(done) {
             self.bytes -= message.encoded_len();
             proof_of(&mut message).into_iter().for_each(|field| *field = Some(proof));
@@ -178,9 +182,10 @@ impl Proofs {
 
     /// The receiver of a message has not heard this host's guardians in time.
     pub fn handle_prove(&mut self, cx: &mut Context, from: HostId, Prove { entry }: Prove) {
-        if (cx.replicas.has_entry(entry) || planted!("any-entry-is-proved"))
-            && self.askers.len() < TALLIES_MAX
-        {
+        let is_own = self.named.binary_search_by_key(&entry, |&(named, _)| named).is_ok();
+        if entry.position.term < cx.news.table().term(cx.config.host) {
+            cx.out.send(from, cx.news.all_for(from));
+        } else if (is_own || planted!("any-entry-is-proved")) && self.askers.len() < TALLIES_MAX {
             cx.out.count("proofs_forced");
             self.askers.push(cx.replicas.hedge(cx.now, &mut cx.out), (from, entry));
         }
@@ -263,8 +268,10 @@ impl Proofs {
                 cx.out.send(host, Prove { entry });
             }
         }
-        let is_lost =
-            |&(host, _): &Entry, it: &mut Wait| host != own && cx.now.since(it.since) >= PATIENCE;
+        let is_lost = |&(host, entry): &Entry, it: &mut Wait| {
+            let is_closed = entry.position.term < cx.news.table().term(host);
+            host != own && (is_closed || cx.now.since(it.since) >= PATIENCE)
+        };
         for ((host, _), wait) in Vec::from_iter(self.waits.extract_if(.., is_lost)) {
             self.release(host, wait, false);
         }

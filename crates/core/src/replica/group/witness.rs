@@ -129,10 +129,6 @@ impl Group {
         self.quorum
     }
 
-    pub fn has_entry(&self, entry: Point) -> bool {
-        self.node.point(entry.position.index) == Some(entry)
-    }
-
     pub fn set_masking(&mut self, masks_restarts: bool) {
         self.leader.iter_mut().for_each(|leader| leader.roll.masks_restarts = masks_restarts);
     }

@@ -197,6 +197,8 @@ impl Branch {
             }
             self.interrupt(cx, shared, &abort, &mut callers);
             let mut stop = Stop::new(cx.now, abort.clone());
+            // Votes are collected only once all calls are accounted for, and every later call is proved first.
+            stop.was_accounted_for = self.is_late;
             if self.is_root() {
                 self.orphan_heir(&abort);
                 stop.force = self.has_called().then(|| {
