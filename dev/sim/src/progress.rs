@@ -161,7 +161,9 @@ impl World {
             let streams = ledger.streams().values();
             let records: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
             // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
-            records + 32 * ledger.decisions().milestones().len() as u64
+            records
+                + 32 * ledger.decisions().milestones().len() as u64
+                + ledger.watermarks().bytes() as u64
         });
         // So is the roster of every group that has changed.
         let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);

@@ -99,6 +99,11 @@ impl Watermarks {
         !self.runs.front().is_some_and(is_forgotten) && !self.runs.iter().any(reaches)
     }
 
+    /// What they take in a saved ledger.
+    pub fn bytes(&self) -> usize {
+        self.encode().as_ref().map_or(0, prost::Message::encoded_len)
+    }
+
     pub(super) fn begin_run(&mut self, &Run { host, id, generation }: &Run) {
         let serial = self.own().map_or(0, |last| last.serial.saturating_add(1));
         self.runs.retain(|run| run.generation == generation);
