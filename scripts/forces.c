@@ -8,6 +8,7 @@
 //   paired     the same, submitted together
 //   one-flush  two plain writes, and then a sync of one file, which only some file systems make enough
 //   two-syncs  two plain writes, and then a sync of each file
+//   all        those six in turn, for 25 ms each, so that they meet the same noise
 // CPU and switches are the whole machine's, so that the kernel's own threads count too.
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -30,11 +31,14 @@ enum { FILE_BYTES = 4 << 20, BATCH = 700, SECTOR = 512, PAGE = 4096, SAMPLES = 1
 #define MUST(ok) do { if (!(ok)) { perror(#ok); exit(1); } } while (0)
 #define WAY(name) (!strcmp(way, name))
 
+enum form { ONE, TWICE, MIRROR, PAIRED, ONE_FLUSH, TWO_SYNCS, FORMS, TURN_US = 25000 };
+static const char *forms[FORMS] = {"page", "twice", "mirror", "paired", "one-flush", "two-syncs"};
+
 struct log { int file, mirror, done; long at, len; char *bytes; sem_t asked; pthread_t loop; };
 static const char *way;
 static double pace, deadline;
-static float samples[SAMPLES];
-static long taken;
+static float samples[FORMS][SAMPLES];
+static long taken[FORMS];
 
 static double now(void) {
     struct timespec t;
@@ -102,16 +106,23 @@ static void ring_finish(struct ring *ring, int poller) {
     }
 }
 
-static void ring_force(struct ring *ring, struct log *log, int poller) {
-    int syncs_later = WAY("one-flush") || WAY("two-syncs"), flags = syncs_later ? 0 : RWF_DSYNC;
-    if (WAY("twice")) log->at = 2 * log->at % (FILE_BYTES - 4 * PAGE), log->len *= 2;
+// FORMS if this way writes no whole pages.
+static enum form form_at(double time) {
+    enum form form = ONE;
+    while (form < FORMS && !WAY(forms[form])) form++;
+    return WAY("all") ? (long)(time / TURN_US) % FORMS : form;
+}
+
+static void ring_force(struct ring *ring, struct log *log, int poller, enum form form) {
+    int syncs_later = form == ONE_FLUSH || form == TWO_SYNCS, flags = syncs_later ? 0 : RWF_DSYNC;
+    if (form == TWICE) log->at = 2 * log->at % (FILE_BYTES - 4 * PAGE), log->len *= 2;
     ring_write(ring, log, log->file, flags);
-    if (WAY("mirror")) ring_submit(ring);
-    if (WAY("mirror") || WAY("paired") || syncs_later) ring_write(ring, log, log->mirror, flags);
+    if (form == MIRROR) ring_submit(ring);
+    if (form == MIRROR || form == PAIRED || syncs_later) ring_write(ring, log, log->mirror, flags);
     ring_finish(ring, poller);
     if (!syncs_later) return;
     ring_sync(ring, log->file);
-    if (WAY("two-syncs")) ring_sync(ring, log->mirror);
+    if (form == TWO_SYNCS) ring_sync(ring, log->mirror);
     ring_finish(ring, poller);
 }
 
@@ -132,7 +143,7 @@ static void *loop(void *arg) {
     struct log *log = arg;
     aio_context_t aio = 0;
     struct ring ring = {0};
-    int is_paged = WAY("page") || WAY("twice") || WAY("mirror") || WAY("paired") || WAY("one-flush") || WAY("two-syncs");
+    int is_paged = form_at(0) < FORMS;
     int has_ring = is_paged || WAY("uring");
     int poller = epoll_create1(0), source = log->done = eventfd(0, 0);
     if (WAY("aio")) MUST(!syscall(SYS_io_setup, 1, &aio));
@@ -150,14 +161,15 @@ static void *loop(void *arg) {
                 .aio_buf = (long)log->bytes, .aio_nbytes = log->len, .aio_offset = log->at,
                 .aio_flags = IOCB_FLAG_RESFD, .aio_resfd = log->done};
             MUST(syscall(SYS_io_submit, aio, 1, &(struct iocb *){&write}) == 1);
-        } else if (has_ring) ring_force(&ring, log, poller);
+        } else if (has_ring) ring_force(&ring, log, poller, form_at(since));
         else if (WAY("inline")) force(log);
         else sem_post(&log->asked);
         if (!WAY("inline") && !has_ring) while (epoll_wait(poller, &event, 1, -1) < 1) {}
         struct io_event result;
         if (WAY("aio")) MUST(syscall(SYS_io_getevents, aio, 1, 1, &result, 0) == 1 && result.res == log->len);
         double took = now() - since;
-        samples[__atomic_fetch_add(&taken, 1, __ATOMIC_RELAXED) % SAMPLES] = took;
+        int row = WAY("all") ? form_at(since) : 0;
+        samples[row][__atomic_fetch_add(taken + row, 1, __ATOMIC_RELAXED) % SAMPLES] = took;
         if (took < pace) usleep(pace - took);
     }
     return 0;
@@ -168,6 +180,7 @@ static int by_size(const void *a, const void *b) { return (*(float *)a > *(float
 int main(int argc, char **argv) {
     MUST(argc == 6 && !chdir(argv[1]));
     way = argv[2], pace = atof(argv[4]);
+    MUST(form_at(0) < FORMS || WAY("inline") || WAY("thread") || WAY("direct") || WAY("aio") || WAY("uring"));
     int count = atoi(argv[3]);
     struct log *logs = calloc(count, sizeof *logs);
     for (struct log *log = logs; log < logs + count; log++) {
@@ -184,8 +197,13 @@ int main(int argc, char **argv) {
     for (int i = 0; i < count; i++) pthread_join(logs[i].loop, 0);
     machine(busy + 1, switches + 1), getrusage(RUSAGE_SELF, own + 1);
 #define US(t) (t.ru_utime.tv_sec * 1e6 + t.ru_utime.tv_usec + t.ru_stime.tv_sec * 1e6 + t.ru_stime.tv_usec)
-    qsort(samples, taken, sizeof *samples, by_size);
-    printf("%-6s x%d: %.0f/s p50 %.0f p99 %.0f cpu %.0f (own %.0f) switches %.1f\n", way, count, taken / atof(argv[5]),
-        samples[taken / 2], samples[taken * 99 / 100], (busy[1] - busy[0]) / taken, (US(own[1]) - US(own[0])) / taken,
-        (double)(switches[1] - switches[0]) / taken);
+    for (int row = 0, rows = WAY("all") ? FORMS : 1; row < rows; row++) {
+        long n = taken[row];
+        qsort(samples[row], n, sizeof **samples, by_size);
+        printf("%-9s x%d: %.0f/s p50 %.0f p99 %.0f", rows > 1 ? forms[row] : way, count, n * rows / atof(argv[5]),
+            samples[row][n / 2], samples[row][n * 99 / 100]);
+        if (rows == 1) printf(" cpu %.0f (own %.0f) switches %.1f", (busy[1] - busy[0]) / n, (US(own[1]) - US(own[0])) / n,
+            (double)(switches[1] - switches[0]) / n);
+        puts("");
+    }
 }
