@@ -69,7 +69,7 @@ def judged(title, record):
     outcomes = Counter(attempt.get("reason", attempt["outcome"]) for attempt in record.attempts)
     summary = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common())
     counts = evidence(record)
-    title = f"{title}: {len(record.faults)} faults, {counts['lost locks']} lost locks; {summary}"
+    title = f"{title}: {len(record.faults)} faults, {counts['reverts']} reverts, {counts['lost locks']} lost locks; {summary}"
     return report(title, broken, figures(record)), counts, broken
 
 
@@ -142,9 +142,12 @@ def main():
         "--landing-ms", type=int, default=LANDING // MS, help="how far off the times of its faults may be, if noted by hand"
     )
     parser.add_argument("--earlier", metavar="BINARY", help="also check an upgrade from this build")
+    parser.add_argument("--setting", metavar="'NAME = VALUE'", help="for every daemon of the scenarios in live/")
     options, verdicts = parser.parse_args(), Verdicts()
     if options.earlier:
         os.environ["AUDIT_EARLIER"] = options.earlier
+    if options.setting:
+        os.environ["AUDIT_SETTING"] = options.setting + "\n"
     (judge_history if options.history else run_scenarios)(options, verdicts)
     print("", *verdicts.lines(), sep="\n")
     if not options.history:

@@ -7,7 +7,7 @@ from fnmatch import fnmatch
 
 from twins import base
 
-COUNT = 90
+COUNT = 92
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -60,7 +60,7 @@ TRIED = {
     34: ("python_under_kills tower_* mixed_cycles responses_are_cached_or_cut", ALL_WELL),
     35: ("postgres_under_kills postgres_hears_late postgres_roles_and_rollbacks", f"{WHOLE} {MENDS} {AS_TOLD}"),
     36: ("postgres_* mixed_cycles", f"{FRESH} {CYCLES} stalls_pass expectations_are_met"),
-    37: ("storm_* hail fleet_power_loss long_logs_restart values_look_like_the_log", f"{WHOLE} runs_to_its_end"),
+    37: ("memory_* storm_* hail fleet_power_loss long_logs_restart values_look_like_the_log", f"{WHOLE} runs_to_its_end"),
     38: (f"{BAD_DISKS} learners_outlive_replicas old_copies_wake", RIGHT),
     39: ("blackout_* five_replicas_* dead_for_good guardian_lacks_much long_logs_restart one_disk_hangs", DECIDED),
     40: ("no_majority a_power_loss_* restarts_in_doubt operators_look_on", f"{RIGHT} {AS_TOLD}"),
@@ -109,7 +109,7 @@ TRIED = {
     86: ("alerts_*", AS_TOLD),
     87: ("debian_package", f"{WHOLE} runs_to_its_end"),
     88: ("simulations_are_replayed", AS_TOLD),
-    89: ("a_machine_*", f"{RIGHT} {AS_TOLD}"),
+    89: ("a_machine_* reverts_*", f"{RIGHT} {AS_TOLD}"),
     90: ("postgres_service_moves", AS_TOLD),
 }
 

@@ -9,7 +9,7 @@ from math import inf
 MS, SECOND = 1_000, 1_000_000
 LANDING = 30 * MS  # A fault lands within this of its time.
 KILLS = {"kill", "kill_manager", "power_loss", "wipe", "rollback"}
-STOPS = KILLS | {"pause"}
+STOPS = KILLS | {"pause", "revert"}
 
 
 def read_lines(path):
@@ -121,9 +121,17 @@ class Record:
         self.commands = [line for line in history[1:] if "command" in line]
         self.rosters = sorted((line for line in history[1:] if "groups" in line), key=lambda line: line["at_us"])
         self.by_name = {name(attempt): attempt for attempt in self.attempts}
-        self.tries = defaultdict(list)
+        self.tries, self.by_txn = defaultdict(list), defaultdict(list)
         for attempt in sorted(self.attempts, key=lambda attempt: attempt["try"]):
             self.tries[attempt["id"]].append(attempt)
+        reverted = {host for fault in self.faults if fault["fault"] == "revert" for host in fault["hosts"]}
+        for attempt in self.attempts if reverted else ():
+            if "txn" in attempt and attempt["from"] in reverted:
+                self.by_txn[attempt["txn"]].append(attempt)
+
+    def namesakes(self, attempt):
+        """All attempts with its id, itself included. Only a machine that was reverted may give an id out twice."""
+        return self.by_txn.get(attempt.get("txn"), [attempt])
 
     def marked(self, mark):
         """The plans that the generator marked for a rule, each with its last attempt."""

@@ -377,3 +377,10 @@ class Rules(unittest.TestCase):
             born_elsewhere(story)
             beside(story, kind, hosts, **fields)
             self.assertNotIn("cycles_are_broken", story.broken_rules())
+
+    def test_a_reverted_machine_may_give_a_commits_id_only_to_one_who_is_shown_nothing(self):
+        for kind, shown, is_wrong in (("revert", False, False), ("revert", True, True), ("pause", False, True)):
+            story = Story()
+            story.history[8 if not shown else 4].update(txn="0.1.1", remembered="committed")
+            beside(story, kind, [0], at_s=0.015)
+            self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong)

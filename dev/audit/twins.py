@@ -1,5 +1,7 @@
 """A scenario runs with the defaults, and again as NAME+log with the setting that allows the coordinator log. Both have one trace."""
 
+from fnmatch import fnmatch
+
 SUFFIX = "+log"
 NEVER_SET_BACK = "machines_are_never_set_back = true\n"
 
@@ -13,6 +15,8 @@ ONLY_WITH_THE_DEFAULTS = {
     "a_machine_goes_back_beside_an_empty_disk",  # The setting says that this never happens.
     "a_machine_of_three_goes_back",
     "a_machine_of_four_goes_back",
+    "reverts_*",
+    "memory_*",
     "first_commands_work",
     "mistakes_are_refused",
     "simulations_are_replayed",
@@ -33,7 +37,7 @@ def base(name):
 
 def with_twins(players):
     plain = {name: play for name, play in players.items() if name not in ONLY_WITH_THE_LOG}
-    return plain | {name + SUFFIX: play for name, play in players.items() if name not in ONLY_WITH_THE_DEFAULTS}
+    return plain | {name + SUFFIX: play for name, play in players.items() if not any(fnmatch(name, each) for each in ONLY_WITH_THE_DEFAULTS)}
 
 
 def settings(name):

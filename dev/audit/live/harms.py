@@ -10,7 +10,7 @@ from .cluster import DAEMON
 
 
 @contextlib.asynccontextmanager
-async def supervised(cluster):
+async def supervised(cluster, after=1):
     """Starts whatever stops by itself again after a second, as systemd would."""
 
     async def revive(host, machine, part):
@@ -18,8 +18,8 @@ async def supervised(cluster):
             if part in machine.processes and machine.processes[part].poll() is not None:
                 fault = cluster.note("kill_manager", host) if part == DAEMON else cluster.note("kill_service", host, service=part)
                 fault["at_us"] -= 100_000  # It was last seen alive then.
-                del machine.processes[part]
-                await asyncio.sleep(1)
+                fault.update(exit_code=machine.processes.pop(part).returncode, noted_us=cluster.now())
+                await asyncio.sleep(after)
                 machine.start()
                 cluster.end(fault)
 

@@ -12,6 +12,8 @@ import shutil
 import signal
 import socket
 import struct
+from collections.abc import Callable
+from typing import Any
 
 import amalgam
 from record import MS, SECOND
@@ -25,8 +27,10 @@ from .scenarios import LONG_ENOUGH, scenario
 # These start at once, and none is volatile, since a daemon that stops by itself does so at no known time.
 IN_RUST = [service | {"tower": True, "state": "recoverable"} for service in SERVICES]
 
+Make = Callable[[str], Any]
 
-def hazard(make):
+
+def hazard(make: Make) -> Make:
     return scenario(make) if isolation.IS_ROOT else make
 
 

@@ -153,7 +153,7 @@ class Player:
         names = {attempt["txn"]: name(attempt) for attempt in self.history if "txn" in attempt}
         for attempt in self.history:
             if "cycle" in attempt:
-                attempt["cycle"] = [names.get(txn, txn) for txn in attempt["cycle"]]
+                attempt["cycle"] = [name(attempt) if txn == attempt["txn"] else names.get(txn, txn) for txn in attempt["cycle"]]
 
     async def finish(self):
         await self.quiet()
@@ -162,7 +162,6 @@ class Player:
             steps = [add((host, service, "roll"), 1) for service in range(len(self.cluster.services))]
             self.start_now(steps, host, retries=12, must_commit=True)
         await self.quiet()
-        self.name_cycles()
         attempts = list(self.history)
         written = {cell(op) for attempt in attempts for op in attempt["ops"] if op["op"] == "add"}
         await asyncio.gather(*(self.read_last(each) for each in written if each[0] in hosts))

@@ -1,11 +1,12 @@
 """One live scenario, from an empty directory to its history."""
 
 import asyncio
+import os
 import shutil
 
 import twins
 
-from . import alerts, bad_moments, by_the_book, gone_back, hazards, isolation, odd_requests, own_servers, packaging  # noqa: F401 (they add their scenarios)
+from . import alerts, bad_moments, by_the_book, gone_back, hazards, isolation, lost_memory, odd_requests, own_servers, packaging, reverts  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS
@@ -14,7 +15,7 @@ from .scenarios import SCENARIOS
 def play(binary, scenario, seed, directory):
     """The trace as far as it ran, and its history."""
     trace, script = SCENARIOS[twins.base(scenario)](f"{twins.base(scenario)} {seed}")
-    trace.header["settings"] = twins.settings(scenario) + trace.header.get("settings", "")
+    trace.header["settings"] = os.environ.get("AUDIT_SETTING", "") + twins.settings(scenario) + trace.header.get("settings", "")
     trace.header["driver"] = "live"
     with isolation.own_namespaces(directory):
         return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 300))
@@ -36,8 +37,10 @@ async def run(cluster, trace, script):
         except RuntimeError as error:  # What was said until then is still judged.
             load.cancel()
             await player.quiet()
-            player.name_cycles()
             trace.header["gave_up"] = str(error)
+        if add_to_history := getattr(script, "add_to_history", None):
+            add_to_history(cluster, player)
+        player.name_cycles()
         return [trace.header, *player.plans], [trace.header, *player.history, *cluster.history, *cluster.shown_to_handlers(player.history)]
     finally:
         isolation.unmount_disks()

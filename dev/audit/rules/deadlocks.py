@@ -1,6 +1,7 @@
 """Every cycle is broken in 3 s, only members of real cycles are victims, and the labels are true."""
 
 from collections import defaultdict
+from itertools import product
 from math import inf
 
 from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
@@ -39,7 +40,8 @@ def victims_were_in_a_cycle(record):
             continue
         members, spans = [record.by_name[each] for each in cycle], [(0, inf)]
         for waiter, blocker in zip(members, members[1:] + members[:1]):
-            waits = list(possible_waits(record, waiter, blocker))
+            pairs = product(record.namesakes(waiter), record.namesakes(blocker))
+            waits = [span for pair in pairs for span in possible_waits(record, *pair)]
             spans = {(max(a, c), min(b, d)) for a, b in spans for c, d in waits if max(a, c) <= min(b, d)}
         if not spans:
             yield f"{name(victim)} died for {cycle}, whose waits never stood together"

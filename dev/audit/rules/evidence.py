@@ -57,6 +57,7 @@ def evidence(record):
         "lost locks": lost_locks(record),
         "views of doomed handlers": len(record.shown),
         "rejections": sum("rejected_us" in attempt for attempt in record.attempts),
+        "reverts": sum(fault["fault"] == "revert" for fault in record.faults),
         "faults": len(record.faults),
         "expectations": len(record.expectations),
         "fleet commands": sum(line["code"] == 0 and line["command"][0] != "show" for line in record.commands),

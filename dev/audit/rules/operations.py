@@ -6,9 +6,13 @@ from .evidence import evidence
 
 
 def outcomes_are_remembered(record):
-    """At the end another host is asked about every attempt. One that changed nothing may be called aborted."""
+    """At the end another host is asked about every attempt. One that changed nothing may be called aborted.
+
+    One that was shown nothing and never asked to commit may have the id of a commit that its reverted machine has forgotten.
+    """
     for attempt in record.attempts:
-        if "remembered" in attempt:
+        was_idle = "commit_us" not in attempt and not any("saw" in op for op in attempt["ops"])
+        if "remembered" in attempt and not (was_idle and any(map(committed, record.namesakes(attempt)))):
             wrote = any(op["op"] == "add" for op in attempt["ops"])
             allowed = ["aborted"] if not committed(attempt) else ["committed"] if wrote else ["committed", "aborted"]
             if attempt["remembered"] not in allowed:

@@ -29,7 +29,8 @@ def nobody_to_ask(record, attempt):
 def slow_decisions(record):
     """Each with the time at which its outcome was known."""
     for attempt in record.attempts:
-        if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN:
+        is_unasked = "resident" in attempt and "resolved" in attempt  # Its outcome was read from the cells at the end.
+        if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN and not is_unasked:
             yield attempt, min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
 
 

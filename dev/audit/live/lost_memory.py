@@ -1,0 +1,95 @@
+"""Several replicas of a busy group lose their memory at once, with replies that only they held."""
+
+import asyncio
+import signal
+from typing import Any
+
+from . import harms
+from .cluster import DAEMON
+from .hazards import hazard
+from .reverts import busy, rounds, soon, works_again
+
+
+def loaded(seed: str, hosts: int = 8) -> Any:
+    trace = busy(seed, hosts)
+    trace.header["needs"] = {"commits": 1000, "commits just before a crash": 10}
+    return trace
+
+
+async def kill_daemons(cluster: Any, hosts: list[int]) -> None:
+    """They stop at one instant, and start again one by one."""
+    for host in hosts:
+        cluster.machines[host].processes[DAEMON].send_signal(signal.SIGSTOP)
+    strikes = (cluster.strike("kill_manager", h, cluster.random.uniform(0, 0.3)) for h in hosts)
+    await asyncio.gather(*strikes)
+
+
+@hazard
+def memory_of_two_daemons_is_lost(seed: str) -> Any:
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        await kill_daemons(cluster, [host, guardians[0]])
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed), each_round)
+
+
+@hazard
+def memory_is_lost_again_in_recovery(seed: str) -> Any:
+    """Two to four daemons of a copyset die, and then any others while those recover."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        draw = cluster.random
+        await kill_daemons(cluster, [host, *guardians[: draw.randint(1, 3)]])
+        for _ in range(draw.randint(1, 3)):
+            await soon(cluster)
+            await kill_daemons(cluster, draw.sample(sorted(cluster.machines), draw.randint(1, 4)))
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed), each_round)
+
+
+@hazard
+def memory_is_lost_beside_a_silent_birth_host(seed: str) -> Any:
+    """Only the guardians of the silent one can say what it has decided."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        draw = cluster.random
+        silent = draw.choice(sorted(cluster.machines.keys() - {host, *guardians}))
+        kind = draw.choice(["pause", "kill_manager"])
+        silence = asyncio.ensure_future(cluster.strike(kind, silent, draw.uniform(0.3, 2)))
+        await asyncio.sleep(draw.uniform(0, 0.01))
+        await kill_daemons(cluster, [host, *guardians[: draw.randint(1, 3)]])
+        await silence
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed), each_round)
+
+
+@hazard
+def memory_is_lost_with_the_power(seed: str) -> Any:
+    """Of two machines of a copyset, of all four, or of the whole fleet."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        choices = [[host, guardians[0]], [host, *guardians], list(cluster.machines)]
+        outage = await harms.lose_power(cluster, cluster.random.choice(choices))
+        await soon(cluster)
+        await outage.end()
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed), each_round)
+
+
+@hazard
+def memory_is_lost_with_a_disk(seed: str) -> Any:
+    """One log is emptied or put back, as the other daemons of its copyset die."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        draw, kind = cluster.random, cluster.random.choice(["wipe", "rollback"])
+        if kind == "rollback":
+            await cluster.back_up(host)
+            await soon(cluster)
+        killed = kill_daemons(cluster, guardians[: draw.randint(1, 3)])
+        await asyncio.gather(cluster.strike(kind, host, 0.05), killed)
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed), each_round)

@@ -1,0 +1,218 @@
+"""Busy machines are reverted with their memory, alone and beside other faults."""
+
+import asyncio
+import json
+import re
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from traffic import Trace, add, at_once, bank, read, sleep, strangers, trees
+
+from . import harms, residents
+from .cluster import DAEMON
+from .hazards import IN_RUST, hazard
+from .odd_requests import alone
+from .scenarios import LONG_ENOUGH, calls, over_http
+from .snapshots import Snapshot
+
+Script = Callable[[Any], Awaitable[None]]
+Beside = Callable[[Any, int, list[int]], Awaitable[object]]  # The host, and its guardians.
+SECONDS = 40
+
+
+def busy(seed: str, hosts: int, **header: Any) -> Any:
+    """Three banks are far busier than the rest."""
+    needs = {"commits": 1000, "reverts": 5}
+    trace: Any = Trace(seed, hosts, LONG_ENOUGH, services=IN_RUST, needs=needs, **header)
+    bank(trace, 40, banks=3)
+    hot = sorted({(step["host"], step["service"], step["key"]) for step in calls(trace)})
+    for plan in trace.events:
+        plan.pop("sums_to_zero", None)  # The residents add to these accounts.
+    bank(trace, 40, banks=20)
+    trees(trace, 30, keys=200)
+    strangers(trace, 30)
+    trace.resident_plans = []
+    for _ in range(500):
+        first, second, third = sorted(trace.random.sample(hot, 3))
+        shapes = [
+            [add(first, 1)],
+            [read(first), read(second)],
+            [add(first, 1), add(second, 1)],
+            [add(first, 1), sleep(3000), read(third)],
+            [read(first), add(second, 1, add(third, 1))],
+            [at_once([add(first, 1), add(second, 1)])],
+        ]
+        trace.resident_plans.append({"steps": trace.random.choice(shapes), "timeout_ms": 3000})
+    return trace
+
+
+async def works_again(cluster: Any, host: int) -> None:
+    """A host that commits has either lost nothing, or has noticed."""
+    for _ in range(100):
+        if await alone(cluster, host, add((host, 0, "works"), 1), timeout=1) is not None:
+            await cluster.settle()
+            return
+        await asyncio.sleep(0.2)
+    raise RuntimeError(f"host {host} commits nothing after its revert")
+
+
+async def revert(cluster: Any, host: int, meanwhile: Callable[[], Awaitable[object]]) -> None:
+    """Most go back by milliseconds, since those are the hardest to notice."""
+    draw, machine = cluster.random, cluster.machines[host]
+    async with cluster.busy[host]:
+        if not machine.can_be_copied():
+            return
+        pause = cluster.note("pause", host)
+        snapshot = await asyncio.to_thread(Snapshot, machine)
+        cluster.end(pause)
+        other = asyncio.ensure_future(meanwhile())
+        await asyncio.sleep(0.002 * 200 ** draw.random())
+        fault = cluster.note("revert", host, to_us=pause["at_us"])
+        await asyncio.to_thread(snapshot.revert, draw.random() < 0.5, machine.note_end_of_life)
+        await asyncio.sleep(draw.choice([0, 0.002, 0.03]))
+        snapshot.descriptors.reset_broken()
+    await other
+    await works_again(cluster, host)
+    cluster.end(fault)
+
+
+def expect_no_other_exits(cluster: Any) -> None:
+    """The supervisor starts whatever stops, but only a daemon that was reverted has a reason to."""
+    reverts = [line for line in cluster.history if line.get("fault") == "revert"]
+    for stop in (line for line in cluster.history if "exit_code" in line):
+        since = [each["at_us"] for each in reverts if each["hosts"] == stop["hosts"]]
+        has_reason = stop["fault"] == "kill_manager" and min(since, default=1e18) < stop["noted_us"]
+        cluster.expect(f"whether {stop} had a reason", True, has_reason and stop["exit_code"] > 0)
+    for machine in cluster.every_machine:
+        text = (machine.directory / f"{DAEMON}.txt").read_text(errors="replace")
+        cluster.expect(f"the panics of host {machine.host}", [], re.findall("panicked.*\n.*", text))
+
+
+def rounds(trace: Any, each_round: Callable[[Any, int, list[int]], Awaitable[None]]) -> Any:
+    async def prepare(cluster: Any) -> None:
+        cluster.new_machine = residents.Inhabited
+
+    async def script(cluster: Any) -> None:
+        (plans := cluster.root / "plans.json").write_text(json.dumps(trace.resident_plans))
+        plans = plans.rename(cluster.root / "residents.json")
+        groups = {group["ward"]: group["members"] for group in (await cluster.settle())["groups"]}
+        try:
+            async with harms.supervised(cluster, after=0.05):
+                while cluster.now() < SECONDS * 1e6:
+                    await asyncio.sleep(cluster.random.uniform(0.2, 0.8))
+                    host = cluster.random.choice(trace.hosts)
+                    guardians = [each for each in groups[host] if each != host]
+                    cluster.random.shuffle(guardians)
+                    await each_round(cluster, host, guardians)
+                plans.unlink()
+                await asyncio.sleep(4)  # The residents' last deadlines pass.
+        finally:
+            expect_no_other_exits(cluster)
+
+    script.__dict__.update(prepare=prepare, add_to_history=residents.add_to_history)
+    return trace, script
+
+
+def reverts(trace: Any, before: Beside | None = None, during: Beside | None = None) -> Any:
+    """`before` begins a little before each snapshot, and `during` just after it."""
+
+    async def nothing(*_: object) -> None:
+        pass
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        earlier = asyncio.ensure_future((before or nothing)(cluster, host, guardians))
+        await asyncio.sleep(cluster.random.uniform(0, 0.15))
+        await revert(cluster, host, lambda: (during or nothing)(cluster, host, guardians))
+        await earlier
+
+    return rounds(trace, each_round)
+
+
+async def soon(cluster: Any) -> None:
+    await asyncio.sleep(0.001 * 300 ** cluster.random.random())
+
+
+async def a_guardian_lags(cluster: Any, host: int, guardians: list[int]) -> None:
+    await cluster.strike("pause", guardians[0], cluster.random.uniform(0.1, 0.7))
+
+
+async def a_guardian_restarts(cluster: Any, host: int, guardians: list[int]) -> None:
+    await soon(cluster)
+    await cluster.strike("kill_manager", guardians[0], cluster.random.uniform(0, 0.1))
+
+
+async def two_guardians_restart(cluster: Any, host: int, guardians: list[int]) -> None:
+    await soon(cluster)
+    await asyncio.gather(*(cluster.strike("kill_manager", each, 0.01) for each in guardians[1:3]))
+
+
+async def somebody_is_cut_off(cluster: Any, host: int, guardians: list[int]) -> None:
+    async with harms.cut_off(cluster, [cluster.random.choice([host, *cluster.machines])]):
+        await asyncio.sleep(cluster.random.uniform(0.2, 0.8))
+
+
+async def others_are_killed(cluster: Any, host: int, guardians: list[int]) -> None:
+    draw = cluster.random
+
+    async def kill(other: int) -> None:
+        await soon(cluster)
+        kind = draw.choice(["kill_manager", "kill_manager", "kill_service"])
+        await cluster.strike(kind, other, draw.uniform(0, 0.2), draw.randrange(2))
+
+    others = [each for each in cluster.machines if each != host]
+    await asyncio.gather(*map(kill, draw.sample(others, draw.randint(1, 3))))
+
+
+@hazard
+def reverts_of_busy_machines(seed: str) -> Any:
+    return reverts(busy(seed, 4))
+
+
+@hazard
+def reverts_in_two_copysets(seed: str) -> Any:
+    return reverts(busy(seed, 8))
+
+
+@hazard
+def reverts_beside_a_laggard(seed: str) -> Any:
+    return reverts(busy(seed, 8), before=a_guardian_lags)
+
+
+@hazard
+def reverts_beside_a_restart(seed: str) -> Any:
+    return reverts(busy(seed, 8), during=a_guardian_restarts)
+
+
+@hazard
+def reverts_beside_a_laggard_and_restarts(seed: str) -> Any:
+    """No process is left that remembers what the reverted one said."""
+    return reverts(busy(seed, 8), before=a_guardian_lags, during=two_guardians_restart)
+
+
+@hazard
+def reverts_beside_kills(seed: str) -> Any:
+    return reverts(busy(seed, 8), during=others_are_killed)
+
+
+@hazard
+def reverts_beside_a_cut(seed: str) -> Any:
+    return reverts(busy(seed, 8), before=somebody_is_cut_off, during=a_guardian_restarts)
+
+
+@hazard
+def reverts_in_both_copysets_at_once(seed: str) -> Any:
+    """So a transaction's birth host and its participant can both go back."""
+
+    async def another_goes_back(cluster: Any, host: int, guardians: list[int]) -> None:
+        other = cluster.random.choice(sorted(cluster.machines.keys() - {host, *guardians}))
+        await soon(cluster)
+        await revert(cluster, other, lambda: asyncio.sleep(0))
+
+    return reverts(busy(seed, 8), before=another_goes_back)
+
+
+@hazard
+def reverts_with_tokens(seed: str) -> Any:
+    trace = busy(seed, 4)
+    over_http(trace, [None])
+    return reverts(trace)
