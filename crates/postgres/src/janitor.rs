@@ -52,6 +52,10 @@ pub async fn run(adapter: &Adapter) {
             Ok(_) => {}
         }
         adapter.promises.set_away(swept.is_err());
+        // The detector's connection is made before it is needed, when PostgreSQL may have none left.
+        if swept.is_ok() {
+            _ = adapter.control.connection().await;
+        }
         let pause = if swept.unwrap_or(false) { PERIOD } else { PAUSE };
         _ = timeout(pause, adapter.promises.chores.notified()).await;
     }

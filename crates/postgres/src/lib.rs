@@ -14,7 +14,7 @@
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
-//! | `watch` | shows the deadlock detector PostgreSQL's lock waits, and those for the pool |
+//! | `watch`, `lookout` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod absences;
 mod adapter;
@@ -27,6 +27,7 @@ mod janitor;
 mod keyed;
 mod keys;
 mod locking;
+mod lookout;
 mod names;
 mod outsiders;
 mod parsed;

@@ -10,7 +10,7 @@ use tokio_postgres::error::SqlState;
 use crate::{
     Task,
     adapter::Adapter,
-    connection::{Backend, Connection, Trouble},
+    connection::{Backend, Connection, Trouble, promptly},
     history, janitor,
     keyed::Rows,
     lock,
@@ -205,6 +205,22 @@ impl Part {
             Ok(done)
         })
         .await
+    }
+
+    /// Lets `work` use its connection, if that is idle, and says whether it has been prepared. Nothing if a query
+    /// could take its snapshot too soon.
+    pub async fn lend<T>(&self, work: impl AsyncFnOnce(&Connection, bool) -> T) -> Option<T> {
+        let loan = self.loan.try_lock().ok().filter(|_| self.check().is_ok())?;
+        let connection = &loan.as_ref()?.connection;
+        let (is_prepared, has_queried) = {
+            let state = lock(&self.state);
+            (state.is_prepared, state.may_hide_code)
+        };
+        if !is_prepared && !has_queried {
+            let level = promptly(connection.texts("SHOW transaction_isolation")).await.ok()?;
+            level.concat().first().filter(|it| *it == "read committed")?;
+        }
+        Some(work(connection, is_prepared).await)
     }
 
     pub fn may_have_written(&self) -> bool {

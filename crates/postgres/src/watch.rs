@@ -32,6 +32,7 @@ use crate::{
     connection::{Backend, Trouble},
     keyed::Wanted,
     lock,
+    lookout::Lookout,
     names::txn_of,
     part::{Activity, Part},
 };
@@ -67,6 +68,7 @@ const BLOCKERS: &str = "
 
 pub struct Watch {
     waits: Waits,
+    lookout: Lookout,
     work_began: Notify,
     looks_begun: AtomicU64,
     reported: Mutex<Reported>,
@@ -107,7 +109,8 @@ struct Blocked {
 
 impl Watch {
     pub fn new(waits: Waits) -> Self {
-        Self { waits, work_began: Notify::new(), looks_begun: 0.into(), reported: Mutex::default() }
+        let (lookout, work_began, looks_begun, reported) = Default::default();
+        Self { waits, lookout, work_began, looks_begun, reported }
     }
 
     pub fn waits(&self) -> &Waits {
@@ -212,7 +215,7 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
     if waiters.is_empty() {
         return Ok(Vec::new());
     }
-    let rows = adapter.control.query(BLOCKERS, &[&waiters]).await?;
+    let rows = adapter.watch.lookout.ask(adapter, BLOCKERS, &waiters).await?;
     let after = read_stances(adapter).await?;
     // A part has one backend, once, so it had that between the readings too.
     let part_at = |pid: &i32| {
@@ -252,7 +255,7 @@ async fn read_stances(adapter: &Adapter) -> Result<HashMap<i32, Sighted>, Troubl
         return Ok(HashMap::new());
     }
     let pids: Vec<i32> = parts.keys().map(|backend| backend.pid).collect();
-    let rows = adapter.control.query(AWAITED, &[&pids]).await?;
+    let rows = adapter.watch.lookout.ask(adapter, AWAITED, &pids).await?;
     let live = lock(&adapter.parts);
     let sighted = rows.iter().filter_map(|row| {
         let backend = Backend { pid: row.get(0), started: row.get(1) };

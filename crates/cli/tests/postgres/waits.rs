@@ -836,3 +836,32 @@ async fn nor_is_one_that_has_locked_its_table() {
         others.into_iter().for_each(Result::unwrap);
     }
 }
+
+/// The adapter's own connections have closed, and PostgreSQL takes no new one.
+#[tokio::test]
+async fn a_cycle_is_broken_while_postgres_has_no_free_connection() {
+    let fleet = Fleet::start(4).await;
+    let admin = fleet.session(1, "postgres").await;
+    let tenant = "CREATE ROLE tenant; GRANT ALL ON cells TO tenant; GRANT tenant TO clerk";
+    admin.batch_execute(tenant).await.unwrap();
+    for (held, wanted) in [(&*bump(0), &*bump(0)), ("LOCK cells", "SELECT sum(n) FROM cells")] {
+        let (holder, waiter) = (fleet.begin_briefly().await, fleet.begin_briefly().await);
+        sql(&holder, 1, &format!("SET LOCAL ROLE tenant\n{held}")).await.unwrap();
+        sql(&waiter, 1, "SELECT 1").await.unwrap();
+        tea(&waiter).await.unwrap();
+        admin.batch_execute("ALTER ROLE clerk CONNECTION LIMIT 0").await.unwrap();
+        let close = "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+                     WHERE usename = 'clerk' AND state <> 'idle in transaction'";
+        admin.batch_execute(close).await.unwrap();
+        let row = async { sql(&waiter, 1, wanted).await.map(drop) };
+        assert_broken(held, first_abort(tea(&holder), row).await);
+
+        // The older one was spared, and its transaction is as it left it.
+        assert_eq!(sql(&holder, 1, "SELECT current_user::text").await.unwrap(), "tenant");
+        holder.commit().await.unwrap();
+        waiter.abort();
+        admin.batch_execute("ALTER ROLE clerk CONNECTION LIMIT -1").await.unwrap();
+        fleet.settle().await;
+    }
+    assert_eq!(fleet.read(1, 0).await, 1);
+}

@@ -1,0 +1,71 @@
+//! Finds a connection on which the detector can look at PostgreSQL's waits.
+//!
+//! That is the adapter's own, unless it has closed and PostgreSQL takes no new one. A cycle that PostgreSQL cannot
+//! see has a member that holds a lock here and waits elsewhere. Its connection is idle, so the look borrows that.
+
+use std::{sync::Mutex, time::Duration};
+
+use tokio::time::Instant;
+use tokio_postgres::{Row, types::Type};
+
+use crate::{
+    adapter::Adapter,
+    connection::{Connection, Trouble, promptly},
+    lock,
+};
+
+/// After PostgreSQL has refused a connection, each of which costs it a process.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Only the login role sees its backends, and a transaction keeps its first sight of them.
+const AS_OURSELVES: &str =
+    "SET LOCAL ROLE NONE; SET LOCAL statement_timeout = 0; SELECT pg_stat_clear_snapshot()";
+
+#[derive(Default)]
+pub struct Lookout {
+    refused: Mutex<Option<Instant>>,
+}
+
+impl Lookout {
+    /// Runs a query whose only parameter is a list of pids.
+    pub async fn ask(
+        &self,
+        adapter: &Adapter,
+        text: &str,
+        pids: &[i32],
+    ) -> Result<Vec<Row>, Trouble> {
+        if lock(&self.refused).is_none_or(|it| it.elapsed() > PAUSE) {
+            match adapter.control.connection().await {
+                Ok(_) => return adapter.control.query(text, &[&pids]).await,
+                Err(_) => *lock(&self.refused) = Some(Instant::now()),
+            }
+        }
+        let parts = Vec::from_iter(lock(&adapter.parts).values().cloned());
+        for part in parts {
+            let ask = async |connection: &Connection, is_prepared| {
+                promptly(ask_between(connection, is_prepared, text, pids)).await
+            };
+            if let Some(Ok(rows)) = part.lend(ask).await {
+                return Ok(rows);
+            }
+        }
+        Err(Trouble::Away("it has no connection to spare"))
+    }
+}
+
+/// Leaves the connection as it was. All three requests are sent at once, so that holds even if this is dropped.
+async fn ask_between(
+    connection: &Connection,
+    is_prepared: bool,
+    text: &str,
+    pids: &[i32],
+) -> Result<Vec<Row>, Trouble> {
+    let (begin, end) = match is_prepared {
+        true => ("BEGIN", "ROLLBACK"),
+        false => ("SAVEPOINT amalgam_look", "ROLLBACK TO amalgam_look; RELEASE amalgam_look"),
+    };
+    let (client, begin, pids) =
+        (&connection.client, format!("{begin}; {AS_OURSELVES}"), [(&pids as _, Type::INT4_ARRAY)]);
+    let (begun, rows, ended) = tokio::join!(biased; client.batch_execute(&begin), client.query_typed(text, &pids), client.batch_execute(end));
+    Ok(begun.and(ended).and(rows)?)
+}
