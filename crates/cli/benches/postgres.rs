@@ -16,7 +16,7 @@ use amalgam_postgres::{
     Database, Sql,
     tokio_postgres::{self, Client, NoTls},
 };
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -69,6 +69,27 @@ impl Workload {
     }
 }
 
+/// What one side did with a workload.
+struct Run {
+    transactions: u64,
+    rate: f64,
+    /// PostgreSQL's processor time for each transaction.
+    microseconds: f64,
+}
+
+impl Run {
+    async fn of(
+        server: &Instances,
+        clients: impl Iterator<Item = impl Future<Output = Result<[u64; 2]>>>,
+    ) -> Result<Self> {
+        let cpu = || server.cpu_seconds().context("PostgreSQL has stopped");
+        let (before, counts) = (cpu()?, try_join_all(clients).await?);
+        let [transactions, timed] = [0, 1].map(|at| counts.iter().map(|it| it[at]).sum());
+        let microseconds = (cpu()? - before) * 1e6 / transactions as f64;
+        Ok(Self { transactions, rate: timed as f64 / TIMED.as_secs_f64(), microseconds })
+    }
+}
+
 async fn connect(address: &str) -> Result<Client> {
     let (client, connection) = tokio_postgres::connect(address, NoTls).await?;
     tokio::spawn(connection);
@@ -76,7 +97,8 @@ async fn connect(address: &str) -> Result<Client> {
 }
 
 /// The client is the coordinator, and keeps no log.
-async fn plainly(workload: Workload, address: &str) -> Result<Vec<[u64; 2]>> {
+async fn plainly(workload: Workload, server: &Instances) -> Result<Run> {
+    let address = &server.address(0);
     let clients = try_join_all((0..CLIENTS).map(|_| connect(address))).await?;
     let start = Instant::now();
     let drive = async |(number, client): (usize, &Client)| {
@@ -92,10 +114,14 @@ async fn plainly(workload: Workload, address: &str) -> Result<Vec<[u64; 2]>> {
         };
         workload.drive(start, transact).await
     };
-    try_join_all(clients.iter().enumerate().map(drive)).await
+    let run = Run::of(server, clients.iter().enumerate().map(drive)).await;
+    // A backend's processor time leaves the server's sum when it exits.
+    drop(clients);
+    tokio::time::sleep(WARM_UP).await;
+    run
 }
 
-async fn through_amalgam(workload: Workload, host: &Host) -> Result<Vec<[u64; 2]>> {
+async fn through_amalgam(workload: Workload, server: &Instances, host: &Host) -> Result<Run> {
     let start = Instant::now();
     let transact = async |id: i32| {
         let request = &format!("{id} {}", workload.statement);
@@ -103,14 +129,16 @@ async fn through_amalgam(workload: Workload, host: &Host) -> Result<Vec<[u64; 2]
             .await?;
         Ok(())
     };
-    try_join_all((0..CLIENTS).map(|_| workload.drive(start, &transact))).await
+    Run::of(server, (0..CLIENTS).map(|_| workload.drive(start, &transact))).await
 }
 
 async fn handle(txn: Sql, request: Bytes) -> amalgam::Result<Bytes> {
     let request = String::from_utf8_lossy(&request);
     let (id, statement) = request.split_once(' ').expect("a row and a statement");
     let id: i32 = id.parse().expect("a number");
-    assert_eq!(txn.execute(statement, &[&id]).await?, 1);
+    if !statement.is_empty() {
+        assert_eq!(txn.execute(statement, &[&id]).await?, 1);
+    }
     Ok(Bytes::new())
 }
 
@@ -147,8 +175,9 @@ async fn main() -> Result<()> {
         .into_iter()
         .filter(|it| arguments.len() == 1 || arguments.iter().any(|name| name == it.name))
     {
-        let runs = [plainly(workload, &address).await?, through_amalgam(workload, &host).await?];
-        written += runs.iter().flatten().filter(|_| workload.writes()).map(|it| it[0]).sum::<u64>();
+        let (plain, ours) =
+            (plainly(workload, &server).await?, through_amalgam(workload, &server, &host).await?);
+        written += if workload.writes() { plain.transactions + ours.transactions } else { 0 };
         let sum = "SELECT sum(n)::bigint FROM cells";
         // This waits for the commits that are acknowledged and still prepared.
         session.batch_execute("BEGIN; LOCK cells IN SHARE MODE; COMMIT").await?;
@@ -156,13 +185,20 @@ async fn main() -> Result<()> {
             session.query_one(sum, &[]).await?.get::<_, i64>(0) as u64 == written,
             "an update is missing"
         );
-        let [plain, adapter] =
-            runs.map(|it| it.iter().map(|it| it[1]).sum::<u64>() as f64 / TIMED.as_secs_f64());
         println!(
-            "{}: {adapter:.0} a second, plain {plain:.0}, {:.0}%",
+            "{}: {:.0} a second, plain {:.0}, {:.0}%; PostgreSQL takes {:.0} us for each, plain {:.0}",
             workload.name,
-            100.0 * adapter / plain
+            ours.rate,
+            plain.rate,
+            100.0 * ours.rate / plain.rate,
+            ours.microseconds,
+            plain.microseconds
         );
     }
+    let nothing = Workload { name: "nothing", statement: "", is_uneven: false };
+    println!(
+        "a call with no SQL: {:.0} a second",
+        through_amalgam(nothing, &server, &host).await?.rate
+    );
     Ok(())
 }

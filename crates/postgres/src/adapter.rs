@@ -84,7 +84,14 @@ impl Adapter {
     /// must hear of that before the reply of a writer, who may have passed the locks that were lost.
     pub async fn quit_losers(&self, writer: &Part, connection: &Connection) -> Result<(), Trouble> {
         let mut holders = self.holders();
-        holders.retain(|(part, _)| part.serial != writer.serial);
+        {
+            // Two writers would otherwise each wait for the other's reach.
+            let _turn = lock(&self.parts);
+            let reach = lock(&writer.rows.reach);
+            holders.retain(|(part, _)| {
+                part.serial != writer.serial && reach.overlaps(&lock(&part.rows.reach))
+            });
+        }
         let working =
             if holders.is_empty() { Vec::new() } else { connection.working_pids().await? };
         let is_loser = |(part, backend): &(Arc<Part>, Backend)| {

@@ -22,6 +22,15 @@ const HAS_UNNAMED_CALLS: &str = "EXISTS (
                   WHERE contypid >= 16384 AND refclassid = 'pg_proc'::regclass) AS unnamed (function)
     WHERE (SELECT provolatile <> 'i' AND prolang <> 13 FROM pg_proc WHERE oid = function AND oid >= 16384))";
 
+/// The user has an operator that is not in C, or the table has a type, default or check with something of the user's.
+const RESTS_ON_CODE: &str = "(
+    EXISTS (SELECT FROM pg_operator o WHERE oid >= 16384 AND (SELECT prolang FROM pg_proc WHERE oid = oprcode) > 13)
+    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND atttypid >= 16384)
+    OR EXISTS (SELECT FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_type'::regclass)
+        AND refobjid >= 16384 AND (classid, objid) IN (
+            SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL
+            SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid)))";
+
 /// A column has no type here if equal values may differ in spelling, or if a statement does not show its value.
 /// An index that is still being built counts for `is_in_key`, and is no key yet.
 const COLUMNS_AND_KEYS: &str = "
@@ -53,6 +62,12 @@ pub struct Table {
     pub triggers: Triggers,
     /// The statement calls an aggregate, so it cannot lock its rows by itself.
     pub is_aggregated: bool,
+    /// It has a check that can be left for the end of the transaction.
+    pub can_defer: bool,
+    /// The role may take the statement's lock on the table by `LOCK`, which a right to some columns does not allow.
+    pub can_lock: bool,
+    /// All this could change with a function, a cast or a domain that the statement does not name.
+    pub rests_on_code: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -76,7 +91,6 @@ impl Table {
         self.columns.iter().position(|it| it.name == column)
     }
 
-    /// Asks afresh each time, since a table may get a trigger or lose its key.
     pub async fn of(shape: &Shape, connection: &Connection) -> Result<Option<Self>, Trouble> {
         let rows = connection.query(&question(shape), &[]).await?;
         let Some(row) = rows.first() else { return Ok(None) };
@@ -109,6 +123,9 @@ impl Table {
                 Some(false) => Triggers::Any,
             },
             is_aggregated: row.get("is_aggregated"),
+            can_defer: row.get("can_defer"),
+            can_lock: row.get("can_lock"),
+            rests_on_code: row.get("rests_on_code"),
         };
         let inserted = shape.insert.iter().flat_map(|it| &it.columns);
         let mut named = shape.assigned.iter().map(|it| &it.0).chain(inserted).chain(&shape.fields);
@@ -133,11 +150,14 @@ fn question(shape: &Shape) -> String {
         Verb::Select => ("NULL::bool".into(), "true".into()),
         _ => (triggers(shape), writes_are_plain()),
     };
+    let rights = if shape.verb == Verb::Insert { "INSERT" } else { "UPDATE, DELETE" };
     format!(
         "SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, columns.*, keys.*,
                 (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                  WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS root,
-                {after_the_lock} AS after_the_lock, {is_aggregated} AS is_aggregated
+                {after_the_lock} AS after_the_lock, {is_aggregated} AS is_aggregated,
+                EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
+                has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code
          FROM pg_class t, {COLUMNS_AND_KEYS}
          WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
            AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
@@ -174,7 +194,7 @@ fn triggers(shape: &Shape) -> String {
     )
 }
 
-fn names<'a>(names: impl Iterator<Item = &'a String>) -> String {
+pub fn names<'a>(names: impl Iterator<Item = &'a String>) -> String {
     format!("ARRAY[{}]::name[]", Vec::from_iter(names.map(|it| literal(it))).join(", "))
 }
 

@@ -18,7 +18,7 @@ use tokio_postgres::{
 use crate::{
     Task, history, lock,
     reasons::{describe, reason},
-    rivals,
+    rivals, stamps,
 };
 
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
@@ -136,6 +136,7 @@ pub struct Connection {
     tenure: Tenure,
     latest_server: LatestServer,
     statements: Mutex<HashMap<String, Statement>>,
+    pub tables: stamps::Tables,
     /// The role that a handler's statements have at first, if that is not the login role.
     role: Option<String>,
     isolation: String,
@@ -205,6 +206,7 @@ impl Address {
             tenure,
             latest_server,
             statements,
+            tables: Default::default(),
             role,
             isolation,
             life,

@@ -5,10 +5,14 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use amalgam::locks::Mode;
+use tokio_postgres::Statement;
 
 use crate::{
     absences::{self, Absences},
@@ -17,6 +21,7 @@ use crate::{
     keys::{Keys, Naming},
     lock,
     locking::{Done, Locking, Query},
+    reach::Reach,
     scans,
     shape::{OnConflict, Shape, Strength, Verb},
     values::{Arguments, Value},
@@ -29,6 +34,9 @@ pub struct Rows {
     held: Mutex<HashMap<String, Mode>>,
     wanted: Mutex<Option<Wanted>>,
     pub absences: Absences,
+    pub reach: Mutex<Reach>,
+    /// See [`crate::stamps`].
+    epoch: AtomicU64,
 }
 
 /// The row that the running statement locks first.
@@ -44,6 +52,16 @@ pub struct Wanted {
 pub struct Keyed<'a> {
     pub shape: &'a Shape,
     pub table: Arc<Table>,
+    /// Its savepoint has been ended with it.
+    is_released: AtomicBool,
+}
+
+/// A statement that is ready to be sent.
+#[derive(Clone, Copy)]
+struct Run<'a> {
+    query: Query<'a>,
+    statement: &'a Statement,
+    keyed: &'a Keyed<'a>,
 }
 
 /// Ends a wish for a row when it is dropped.
@@ -58,6 +76,21 @@ impl Drop for Wanting<'_> {
 impl Rows {
     pub fn shares(&self, row: &str) -> bool {
         lock(&self.held).get(row) == Some(&Mode::Shared)
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.epoch.load(Relaxed)
+    }
+
+    /// The part may have let go of a table, or changed one.
+    pub fn next_epoch(&self) {
+        self.epoch.fetch_add(1, Relaxed);
+    }
+
+    /// It is about to run a statement that may lock or change anything.
+    pub fn note_unkeyed(&self) {
+        self.next_epoch();
+        lock(&self.reach).add_everything();
     }
 
     pub fn let_go(&self) {
@@ -109,7 +142,25 @@ fn keys_of(columns: &[usize], rows: &[Vec<Value>]) -> Keys {
     Keys { columns: columns.to_vec(), values: rows.iter().map(key).collect() }
 }
 
-impl Keyed<'_> {
+impl<'s> Keyed<'s> {
+    pub fn new(shape: &'s Shape, table: Arc<Table>) -> Self {
+        Self { shape, table, is_released: false.into() }
+    }
+
+    /// Whether its savepoint is still open.
+    pub fn is_open(&self) -> bool {
+        !self.is_released.load(Relaxed)
+    }
+
+    /// The text with which it locks the rows that it finds, if it can.
+    pub fn text<'a>(&'a self, query: Query<'a>) -> &'a str {
+        self.shape
+            .sharing_text
+            .as_ref()
+            .filter(|_| !self.table.is_aggregated)
+            .map_or(query.text, String::as_str)
+    }
+
     pub fn naming<'a>(&'a self, arguments: Arguments<'a>) -> Naming<'a> {
         Naming { shape: self.shape, table: &self.table, arguments }
     }
@@ -133,9 +184,8 @@ impl Locking<'_> {
         query: Query<'_>,
         keyed: &Keyed<'_>,
     ) -> Result<Option<Done>, Trouble> {
-        let (Keyed { shape, table }, rows) = (keyed, &self.part.rows);
-        let sharing_text = shape.sharing_text.as_ref().filter(|_| !table.is_aggregated);
-        let query = Query { text: sharing_text.map_or(query.text, String::as_str), ..query };
+        let (Keyed { shape, table, .. }, rows) = (keyed, &self.part.rows);
+        let query = Query { text: keyed.text(query), ..query };
         let statement = self.parse(query, keyed).await?;
         let naming =
             keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
@@ -145,19 +195,30 @@ impl Locking<'_> {
             rows.absences.check(self.connection, Some(table)).await?;
         }
         let creations = naming.creations();
+        // A foreign key ties a row that is deleted, or whose key changes, to rows in other tables.
+        match shape.verb == Verb::Delete || !shape.assigned.is_empty() && !creations.is_empty() {
+            true => lock(&rows.reach).add_everything(),
+            false => lock(&rows.reach).add(table.id, naming.sought()),
+        }
         if self.adapter.claims.has_absences() {
             self.claimant().wait_for(creations.clone()).await;
         }
+        let run = Run { query, statement: &statement, keyed };
         let done = match shape.verb {
-            Verb::Insert => self.insert(query, naming).await?,
-            _ => self.find(query, keyed, naming).await?,
+            Verb::Insert => self.insert(run, naming).await?,
+            _ => self.find(run, naming).await?,
         };
         let Some(done) = done else { return Ok(None) };
         let may_have_written = shape.verb != Verb::Select && done.count > 0;
         if may_have_written {
             self.claimant().take(creations).await;
         }
-        Ok(Some(Done { may_have_written, may_hide_code: false, ..done }))
+        Ok(Some(Done {
+            may_have_written,
+            may_hide_code: false,
+            may_have_deferred: table.can_defer,
+            ..done
+        }))
     }
 
     /// For a statement that takes its own locks. It is only named to the detector.
@@ -174,11 +235,7 @@ impl Locking<'_> {
     }
 
     /// Parsing already waits for the table, and only then are the parameters' true types known.
-    async fn parse(
-        &self,
-        query: Query<'_>,
-        keyed: &Keyed<'_>,
-    ) -> Result<tokio_postgres::Statement, Trouble> {
+    async fn parse(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Result<Statement, Trouble> {
         if let Some(known) = self.connection.parsed(query.text) {
             return Ok(known);
         }
@@ -218,23 +275,36 @@ impl Locking<'_> {
         Ok(done)
     }
 
+    /// If it `is_final`, nothing but an error can make it need to be undone. Its savepoint then ends in the same
+    /// round trip, which an error prevents.
+    async fn send(&self, run: Run<'_>, is_final: bool) -> Result<Done, Trouble> {
+        let done = run.query.run_as(run.statement, self.connection);
+        if !is_final {
+            return done.await;
+        }
+        let (done, released) = tokio::join!(biased; done, self.command("RELEASE amalgam"));
+        run.keyed.is_released.store(released.is_ok(), Relaxed);
+        done.and_then(|done| released.map(|()| done))
+    }
+
     /// Runs a `SELECT`, `UPDATE` or `DELETE`. One key is likely to find its row, so that is tried first.
-    async fn find(
-        &self,
-        query: Query<'_>,
-        keyed: &Keyed<'_>,
-        naming: Naming<'_>,
-    ) -> Result<Option<Done>, Trouble> {
+    async fn find(&self, run: Run<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
+        let keyed = run.keyed;
         let Some(keys) = naming.sought() else { return Ok(None) };
         let mut has_missed = false;
         let is_tried = keys.single().is_some() && !keyed.table.is_aggregated;
         if is_tried {
+            // A miss changes nothing, so it need be undone only to make way for the table's lock.
+            let is_final = keys.are_exact() && self.claimant().room() > 0;
             let done =
-                self.queue_for_row(naming, query.run(self.connection), |it| it.count > 0).await?;
+                self.queue_for_row(naming, self.send(run, is_final), |it| it.count > 0).await?;
             if done.count > 0 {
                 return self.note_found(naming, &keys, mode(naming.shape)).map(|()| Some(done));
             }
             has_missed = naming.is_sure_of(&keys);
+            if keyed.is_released.swap(false, Relaxed) {
+                self.command("SAVEPOINT amalgam").await?;
+            }
         }
         if !keys.are_exact() {
             return Ok(None);
@@ -261,7 +331,7 @@ impl Locking<'_> {
             }
             self.lock_rows(naming, &mut missing).await?;
         }
-        let done = query.run(self.connection).await?;
+        let done = self.send(run, true).await?;
         let found = keys.values.len() - missing.values.len();
         if done.count > found as u64 && !keyed.table.is_aggregated {
             return Err(absences::conflict());
@@ -312,9 +382,10 @@ impl Locking<'_> {
         Ok(())
     }
 
-    async fn insert(&self, query: Query<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
-        let done = self.queue_for_row(naming, query.run(self.connection), |_| true).await?;
+    async fn insert(&self, run: Run<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
         let Some(insert) = &naming.shape.insert else { return Ok(None) };
+        let done = self.send(run, insert.on_conflict != OnConflict::DoNothing);
+        let done = self.queue_for_row(naming, done, |_| true).await?;
         let (absences, is_whole) =
             (&self.part.rows.absences, done.count == insert.rows.len() as u64);
         match insert.on_conflict {

@@ -5,9 +5,9 @@
 //!
 //! | module | |
 //! | --- | --- |
-//! | `sql`, `part` | run a part's statements, prepare it and finish it |
+//! | `sql`, `part`, `reach` | run a part's statements, prepare it and finish it |
 //! | `locking` | locks what a statement reads, in one of the two ways below |
-//! | `parsed`, `shape`, `catalog`, `values`, `keys` | find out which keys a statement names |
+//! | `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
 //! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
@@ -34,12 +34,14 @@ mod parsed;
 mod part;
 mod pool;
 mod promises;
+mod reach;
 mod reasons;
 mod recovery;
 mod rivals;
 mod scans;
 mod shape;
 mod sql;
+mod stamps;
 mod succession;
 mod tables;
 mod values;

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use amalgam::{Caller, Reason};
 use futures::TryStreamExt;
-use tokio_postgres::{Row, error::SqlState};
+use tokio_postgres::{Row, Statement, error::SqlState};
 
 use crate::{
     adapter::Adapter,
@@ -24,8 +24,9 @@ use crate::{
     part::Part,
     reasons::reason,
     scans::{self, Scans},
-    shape::{OnConflict, Shape, Strength},
+    shape::{OnConflict, Shape, Strength, Verb},
     sql::{first_word, words},
+    stamps::Known,
     tables::Tables,
     values::Arguments,
 };
@@ -72,6 +73,8 @@ pub struct Done {
     pub may_have_written: bool,
     /// If not, it has run nothing but what its text shows.
     pub may_hide_code: bool,
+    /// If not, nothing that it has written can leave a check for the end.
+    pub may_have_deferred: bool,
 }
 
 impl Query<'_> {
@@ -101,12 +104,27 @@ impl Query<'_> {
         if self.is_about_savepoint() {
             return Ok(Done::default());
         }
+        self.run_as(&statement, connection).await
+    }
+
+    /// The same once it has been parsed. Its request is sent at the first poll.
+    pub async fn run_as(
+        self,
+        statement: &Statement,
+        connection: &Connection,
+    ) -> Result<Done, Trouble> {
         let done = async {
             let parameters = self.parameters.iter().copied();
-            let mut stream = pin!(connection.client.query_raw(&statement, parameters).await?);
+            let mut stream = pin!(connection.client.query_raw(statement, parameters).await?);
             let rows = stream.as_mut().try_collect().await?;
             let count = stream.rows_affected().unwrap_or(0);
-            Ok(Done { rows, count, may_have_written: true, may_hide_code: true })
+            Ok(Done {
+                rows,
+                count,
+                may_have_written: true,
+                may_hide_code: true,
+                may_have_deferred: true,
+            })
         };
         // A change to a table can spoil a statement that was parsed before it.
         done.await.inspect_err(|_| connection.forget_statements())
@@ -122,10 +140,8 @@ pub struct Locking<'a> {
     pub part: &'a Part,
 }
 
-/// How a statement comes by its locks.
-enum Way<'a> {
-    /// It locks the keys that it names.
-    Keyed(&'a Keyed<'a>),
+/// How a statement that is not keyed comes by its locks.
+enum Way {
     /// Its tables must be locked.
     Scanning,
     /// It takes them by itself.
@@ -144,9 +160,105 @@ impl Locking<'_> {
             return self.run_setting(query).await;
         }
         let parsed = self.adapter.texts.parse(query.text);
-        match self.describe(parsed.shape.as_ref()).await? {
-            Some(keyed) if keyed.is_plain() => self.persist(query, Way::Keyed(&keyed)).await,
-            keyed => self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await,
+        let Some(shape) = &parsed.shape else { return self.persist(query, Way::Scanning).await };
+        let mut is_caught_up = self.adapter.promises.is_caught_up();
+        loop {
+            let keyed = match self.open_keyed(query, shape).await? {
+                Some(keyed) if keyed.is_plain() => keyed,
+                keyed => {
+                    return self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await;
+                }
+            };
+            let (done, is_open) = (self.run_keyed(query, &keyed).await, keyed.is_open());
+            match done {
+                Ok(Some(done)) if is_open => {
+                    return self.command("RELEASE amalgam").await.map(|()| done);
+                }
+                Ok(Some(done)) => return Ok(done),
+                Ok(None) => {
+                    let table = (keyed.table.name.clone(), shape.strength != Strength::Share);
+                    self.undo_and_lock(query, &[table].into()).await?;
+                    return self.persist(query, Way::Scanning).await;
+                }
+                Err(trouble) if is_open && !is_caught_up && reason(&trouble) == Reason::Vetoed => {
+                    self.undo_and_lock(query, &Tables::new()).await?;
+                    self.adapter.catch_up(self.txn).await?;
+                    is_caught_up = true;
+                }
+                Err(trouble) => return Err(trouble),
+            }
+        }
+    }
+
+    /// Describes the statement's table. If the statement is plain, this also opens the savepoint and takes the
+    /// statement's own lock on that table, so that the description stays true.
+    async fn open_keyed<'s>(
+        &self,
+        query: Query<'_>,
+        shape: &'s Shape,
+    ) -> Result<Option<Keyed<'s>>, Trouble> {
+        let (connection, tables) = (self.connection, &self.connection.tables);
+        loop {
+            let remembered = tables.get(query.text);
+            let known = match &remembered {
+                Some(known) => known.clone(),
+                None => match self.describe(shape).await? {
+                    Some(keyed) if keyed.is_plain() => Known::new(shape, keyed.table),
+                    other => return Ok(other),
+                },
+            };
+            let keyed = Keyed::new(shape, known.table.clone());
+            let opening = match (known.table.can_lock, shape.verb) {
+                (false, _) => "SAVEPOINT amalgam".to_owned(),
+                (_, Verb::Select) => {
+                    format!("SAVEPOINT amalgam; LOCK {} IN ROW SHARE MODE", shape.table)
+                }
+                _ => format!("SAVEPOINT amalgam; LOCK {} IN ROW EXCLUSIVE MODE", shape.table),
+            };
+            let statement = connection.parsed(keyed.text(query));
+            let arguments = Arguments {
+                values: query.parameters,
+                types: statement.as_ref().map(Statement::params),
+            };
+            let wanting = self.part.rows.want(keyed.naming(arguments));
+            let (opened, stamp) = tokio::join!(biased; self.command(&opening), known.read_stamp(connection, self.part.rows.epoch()));
+            drop(wanting);
+            match opened.and(stamp) {
+                Ok(stamp)
+                    if tables.confirm((query.text, shape), &known, stamp, connection).await? =>
+                {
+                    return Ok(Some(keyed));
+                }
+                Ok(_) => {}
+                // The table may have gone, or the role may be another.
+                Err(trouble) if remembered.is_some() && reason(&trouble) == Reason::Vetoed => {
+                    tables.forget(query.text)
+                }
+                Err(trouble) => return Err(trouble),
+            }
+            self.undo_and_lock(query, &Tables::new()).await?;
+        }
+    }
+
+    /// The same for an unlocked statement, whose table is described only for the detector's sake.
+    async fn recall<'s>(
+        &self,
+        query: Query<'_>,
+        shape: &'s Shape,
+    ) -> Result<Option<Keyed<'s>>, Trouble> {
+        let (connection, tables) = (self.connection, &self.connection.tables);
+        let known = match tables.get(query.text) {
+            Some(known) => known,
+            None => match self.describe(shape).await? {
+                Some(keyed) if keyed.is_plain() => Known::new(shape, keyed.table),
+                other => return Ok(other),
+            },
+        };
+        let stamp = known.read_stamp(connection, self.part.rows.epoch()).await?;
+        self.part.rows.next_epoch();
+        match tables.confirm((query.text, shape), &known, stamp, connection).await? {
+            true => Ok(Some(Keyed::new(shape, known.table))),
+            false => self.describe(shape).await,
         }
     }
 
@@ -163,7 +275,12 @@ impl Locking<'_> {
             None => shape.sharing_text.is_none(),
         };
         let shape = parsed.shape.as_ref().or(parsed.old_values.as_ref()).filter(locks_a_row);
-        let done = match self.describe(shape).await? {
+        self.part.rows.note_unkeyed();
+        let keyed = match shape {
+            Some(shape) => self.recall(query, shape).await?,
+            None => None,
+        };
+        let done = match keyed {
             Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed).await?,
             keyed => self.naming_row(query, keyed, query.run(self.connection)).await?,
         };
@@ -174,9 +291,8 @@ impl Locking<'_> {
         Ok(done)
     }
 
-    async fn describe<'s>(&self, shape: Option<&'s Shape>) -> Result<Option<Keyed<'s>>, Trouble> {
-        let Some(shape) = shape else { return Ok(None) };
-        Ok(Table::of(shape, self.connection).await?.map(|it| Keyed { shape, table: Arc::new(it) }))
+    async fn describe<'s>(&self, shape: &'s Shape) -> Result<Option<Keyed<'s>>, Trouble> {
+        Ok(Table::of(shape, self.connection).await?.map(|it| Keyed::new(shape, Arc::new(it))))
     }
 
     /// Runs a statement that is not keyed. If only triggers keep it from that, it still names the row that it locks first.
@@ -198,6 +314,7 @@ impl Locking<'_> {
 
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
     async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        self.part.rows.note_unkeyed();
         let done = query.run(self.connection).await?;
         Ok(Done { may_have_written: false, may_hide_code: false, ..done })
     }
@@ -240,19 +357,14 @@ impl Locking<'_> {
     }
 
     /// Each round but one locks another table, so they come to an end.
-    async fn persist(&self, query: Query<'_>, mut way: Way<'_>) -> Result<Done, Trouble> {
+    async fn persist(&self, query: Query<'_>, mut way: Way) -> Result<Done, Trouble> {
+        self.part.rows.note_unkeyed();
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             // This must be known beforehand, since a cursor that the trial closes stays closed.
-            let may_move_cursor = match way {
-                Way::Keyed(..) => self.command("SAVEPOINT amalgam").await.map(|()| false)?,
-                _ => {
-                    !self.connection.texts(OPEN).await?.is_empty()
-                        && self.may_move_cursor(query).await?
-                }
-            };
+            let may_move_cursor = !self.connection.texts(OPEN).await?.is_empty()
+                && self.may_move_cursor(query).await?;
             let (done, unlocked) = match way {
-                Way::Keyed(keyed) => self.try_keyed(query, keyed).await,
                 Way::Scanning => self.try_scanning(query, may_move_cursor).await?,
                 Way::Own => (query.run(self.connection).await, BTreeMap::new()),
             };
@@ -281,16 +393,6 @@ impl Locking<'_> {
 
     async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {
         Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
-    }
-
-    async fn try_keyed(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Trial {
-        match self.run_keyed(query, keyed).await.transpose() {
-            Some(done) => (done, Tables::new()),
-            None => {
-                let is_written = keyed.shape.strength != Strength::Share;
-                (Ok(Done::default()), [(keyed.table.name.clone(), is_written)].into())
-            }
-        }
     }
 
     async fn try_scanning(

@@ -175,7 +175,13 @@ impl Part {
             };
             // The two share a round trip.
             let both = tokio::join!(
-                async { if done.may_have_written { locking.deferred().await } else { Ok(None) } },
+                async {
+                    if done.may_have_written && done.may_have_deferred {
+                        locking.deferred().await
+                    } else {
+                        Ok(None)
+                    }
+                },
                 async {
                     if done.may_have_written {
                         adapter.quit_losers(self, connection).await
@@ -281,8 +287,8 @@ impl Part {
         if !self.rows.absences.is_empty() {
             self.attempt(adapter, self.rows.absences.check(connection, None)).await?;
         }
-        // This also shows that its transaction lives: in one that has failed, COMMIT and PREPARE
-        // would roll back without an error.
+        // In a transaction that has failed, COMMIT and PREPARE would roll back without an error. So each follows
+        // another statement in its script.
         let Effects { has_any, can_defer, may_change_catalog } =
             self.attempt(adapter, self.effects(connection)).await?;
         if !has_any {
@@ -389,7 +395,8 @@ impl Part {
         self.rows.let_go();
         let may_hide_code = lock(&self.state).may_hide_code;
         if !may_hide_code || connection.query(MAY_HAVE_NOTIFIED, &[]).await?.is_empty() {
-            return connection.script(LET_GO).await;
+            connection.script(LET_GO).await?;
+            return connection.check_server();
         }
         let (gid, _) = self.reserve(adapter);
         connection.script(&format!("{PREPARE_AS}; PREPARE TRANSACTION '{gid}'")).await?;
@@ -408,6 +415,14 @@ impl Part {
     }
 
     async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {
+        {
+            // Keyed statements and settings do nothing that the adapter has not seen.
+            let state = lock(&self.state);
+            if !state.may_hide_code {
+                let has_any = state.may_have_written || state.may_notify;
+                return Ok(Effects { has_any, can_defer: false, may_change_catalog: false });
+            }
+        }
         let row = &connection.query(EFFECTS, &[]).await?[0];
         connection.check_server()?;
         if row.get(1) {

@@ -67,6 +67,8 @@ pub struct Shape {
     pub calls: Vec<String>,
     /// The names after a dot. PostgreSQL takes one that is no column for a function.
     pub fields: Vec<String>,
+    /// It names a type that may be the user's, with casts or checks of its own.
+    pub has_other_types: bool,
 }
 
 /// These columns have one of these sets of values.
@@ -184,6 +186,7 @@ impl Shape {
             insert,
             calls,
             fields,
+            has_other_types: false,
         }
     }
 
@@ -262,6 +265,8 @@ impl Shape {
                     Some(last) if call.over.is_none() => self.calls.push(name(last)),
                     _ => return ControlFlow::Break(()),
                 },
+                Expr::Cast { data_type, .. } => self.has_other_types |= class(data_type).is_none(),
+                Expr::TypedString(_) | Expr::Prefixed { .. } => self.has_other_types = true,
                 Expr::CompoundIdentifier(parts) => self.fields.extend(parts.last().map(name)),
                 Expr::CompoundFieldAccess { access_chain, .. }
                     if access_chain

@@ -36,6 +36,7 @@ pub type Tables = BTreeMap<String, bool>;
 impl Locking<'_> {
     /// Undoes the savepoint and ends it. Then takes these locks, which stay.
     pub async fn undo_and_lock(&self, query: Query<'_>, tables: &Tables) -> Result<(), Trouble> {
+        self.part.rows.next_epoch();
         if tables.is_empty() {
             return self.command("ROLLBACK TO amalgam; RELEASE amalgam").await;
         }

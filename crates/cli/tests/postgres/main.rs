@@ -15,6 +15,7 @@ mod outsiders;
 mod restored_log;
 mod rivals;
 mod roles;
+mod stamps;
 mod statements;
 #[allow(dead_code)]
 #[path = "../sdk/tripwire.rs"]

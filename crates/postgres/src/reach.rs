@@ -1,0 +1,75 @@
+//! Where a part may have locks. If it loses them unnoticed, only a writer in the same place can get past them.
+
+use std::collections::HashMap;
+
+use crate::keys::Keys;
+
+#[derive(Default)]
+pub struct Reach {
+    is_anywhere: bool,
+    /// By id. Nothing for a table in which it may have any row.
+    tables: HashMap<u32, Option<Keys>>,
+}
+
+impl Reach {
+    pub fn add_everything(&mut self) {
+        self.is_anywhere = true;
+    }
+
+    /// Only exact values of one key tell rows apart.
+    pub fn add(&mut self, table: u32, keys: Option<Keys>) {
+        let keys = keys.filter(Keys::are_exact);
+        match (self.tables.get_mut(&table), keys) {
+            (None, keys) => _ = self.tables.insert(table, keys),
+            (Some(Some(known)), Some(keys)) if known.columns == keys.columns => {
+                known.values.extend(keys.values)
+            }
+            (Some(known), _) => *known = None,
+        }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let is_shared = |(table, keys): (&u32, &Option<Keys>)| match (keys, other.tables.get(table))
+        {
+            (_, None) => false,
+            (Some(ours), Some(Some(theirs))) if ours.columns == theirs.columns => {
+                !ours.values.is_disjoint(&theirs.values)
+            }
+            _ => true,
+        };
+        self.is_anywhere || other.is_anywhere || self.tables.iter().any(is_shared)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::values::Value;
+
+    fn reach(rows: &[(u32, usize, Value)]) -> Reach {
+        let mut reach = Reach::default();
+        for (table, column, value) in rows {
+            reach.add(
+                *table,
+                Some(Keys { columns: vec![*column], values: [vec![value.clone()]].into() }),
+            );
+        }
+        reach
+    }
+
+    #[test]
+    fn two_parts_are_apart_only_in_different_tables_or_by_exact_values_of_one_key() {
+        let (a, b) = (|| Value::Exact("a".into()), || Value::Exact("b".into()));
+        for (other, overlaps) in [
+            (reach(&[(1, 0, b()), (2, 0, a())]), false),
+            (reach(&[(1, 0, b()), (1, 0, a())]), true),
+            (reach(&[(1, 1, b())]), true),
+            (reach(&[(1, 0, b()), (1, 1, b()), (1, 0, b())]), true),
+            (reach(&[(1, 0, Value::Opaque("b".into()))]), true),
+            (Reach { is_anywhere: true, ..Reach::default() }, true),
+        ] {
+            let own = reach(&[(1, 0, a())]);
+            assert_eq!([own.overlaps(&other), other.overlaps(&own)], [overlaps; 2]);
+        }
+    }
+}

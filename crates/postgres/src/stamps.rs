@@ -1,0 +1,117 @@
+//! Remembers what the catalog has said of a statement's table, for as long as that cannot have changed.
+//!
+//! PostgreSQL parses a prepared statement again whenever a table that it names changes in any way, or the search path
+//! does. It works out `'now'::timestamptz` as it parses. So a statement with both gives a *stamp*, which is new after
+//! every such change, and costs almost nothing. Changes to functions, casts and domains do not count for that, so
+//! the stamp adds up the versions of those that matter.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::SystemTime,
+};
+
+use crate::{
+    catalog::{Table, names},
+    connection::{Connection, Trouble},
+    lock,
+    shape::Shape,
+    values::literal,
+};
+
+const TEXTS_MAX: usize = 512;
+const ALL_CODE: &str = "
+    SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+    UNION ALL SELECT xmin FROM pg_constraint WHERE contypid >= 16384
+    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'd'";
+
+/// One connection's memory, by the text of a handler's statement.
+#[derive(Default)]
+pub struct Tables(Mutex<HashMap<String, Known>>);
+
+#[derive(Clone)]
+pub struct Known {
+    pub table: Arc<Table>,
+    question: Arc<str>,
+    /// Nothing until the table has been read after a stamp.
+    stamp: Option<Stamp>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Stamp {
+    parsed: SystemTime,
+    code: Option<i64>,
+    /// Its name leads to the same table, in a transaction that may lock rows.
+    is_usable: bool,
+    /// `now` is when the transaction began, so a second change within that would not show. Such a stamp is good
+    /// only while the transaction keeps its lock on the table, and runs keyed statements alone. This counts the
+    /// times that it has not.
+    epoch: Option<u64>,
+}
+
+impl Known {
+    pub fn new(shape: &Shape, table: Arc<Table>) -> Self {
+        let versions = if table.rests_on_code || shape.has_other_types {
+            Some(ALL_CODE.to_owned())
+        } else {
+            let calls = names(shape.calls.iter());
+            (!shape.calls.is_empty())
+                .then(|| format!("SELECT xmin FROM pg_proc WHERE proname = ANY({calls})"))
+        };
+        let code = versions.map_or("NULL::bigint".into(), |it| {
+            format!("(SELECT sum(xmin::text::bigint)::bigint FROM ({it}) AS code)")
+        });
+        let name = literal(&shape.table);
+        let question = format!(
+            "SELECT 'now'::timestamptz, now(), {code}, coalesce({name}::regclass = {id} AND to_regclass({name}) = {id}
+                AND current_setting('transaction_isolation') = 'read committed'
+                AND current_setting('transaction_read_only') = 'off', false)",
+            id = format_args!("{}::oid", table.id)
+        );
+        Self { table, question: question.into(), stamp: None }
+    }
+
+    pub async fn read_stamp(&self, connection: &Connection, epoch: u64) -> Result<Stamp, Trouble> {
+        let row = &connection.query(&self.question, &[]).await?[0];
+        let (parsed, began): (SystemTime, SystemTime) = (row.get(0), row.get(1));
+        Ok(Stamp {
+            parsed,
+            code: row.get(2),
+            is_usable: row.get(3),
+            epoch: (parsed == began).then_some(epoch),
+        })
+    }
+}
+
+impl Tables {
+    pub fn get(&self, text: &str) -> Option<Known> {
+        lock(&self.0).get(text).cloned()
+    }
+
+    pub fn forget(&self, text: &str) {
+        lock(&self.0).remove(text);
+    }
+
+    /// Whether `known` is still true, given a stamp that has just been read. Asks the catalog if that is new.
+    pub async fn confirm(
+        &self,
+        (text, shape): (&str, &Shape),
+        known: &Known,
+        stamp: Stamp,
+        connection: &Connection,
+    ) -> Result<bool, Trouble> {
+        if known.stamp == Some(stamp) && stamp.is_usable {
+            return Ok(true);
+        }
+        let is_true = Table::of(shape, connection).await?.as_ref() == Some(&*known.table);
+        let mut all = lock(&self.0);
+        if all.len() >= TEXTS_MAX {
+            all.clear();
+        }
+        match is_true {
+            true => all.insert(text.to_owned(), Known { stamp: Some(stamp), ..known.clone() }),
+            false => all.remove(text),
+        };
+        Ok(is_true)
+    }
+}
