@@ -56,6 +56,8 @@ struct Cursor {
     promised_bytes: u64,
     forces: usize,
     scans: usize,
+    /// Where the records begin of each transaction that it was in doubt about when it attached.
+    in_doubt_from: FxHashMap<TxnId, Lsn>,
 }
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ struct Checkpoint {
 }
 
 enum AfterForce {
-    Attached { tag: u64, in_doubt: Vec<TxnId> },
+    Attached { tag: u64, in_doubt: Vec<(TxnId, Option<Lsn>)> },
     Forced { tag: u64 },
 }
 
@@ -354,9 +356,12 @@ impl Streams {
                 AfterForce::Forced { tag } => self.withheld.push((session, tag)),
                 AfterForce::Attached { tag, in_doubt } => {
                     let name = &cx.servers[id].name;
-                    let cursor =
+                    let mut cursor =
                         Cursor::new(cx, name, self.outgrown.get(name).copied().unwrap_or(0));
                     let (tail, next) = (cursor.tail, cursor.next);
+                    cursor.in_doubt_from =
+                        in_doubt.iter().map(|&(txn, first)| (txn, first.unwrap_or(next))).collect();
+                    let in_doubt = in_doubt.into_iter().map(|(txn, _)| txn).collect();
                     self.cursors.insert(session, cursor);
                     let takes_subjects = Some(true);
                     cx.notify(session, Attached { tag, tail, next, in_doubt, takes_subjects });
@@ -375,6 +380,7 @@ impl Streams {
         let records = found
             .into_iter()
             .filter(|record| record.lsn >= stream.tail)
+            .map(|record| Data { txn: cursor.txn_shown_for(&record), ..record })
             .filter(|record| scan.txn.is_none() || record.txn == scan.txn)
             .map(|Data { lsn, txn, data, .. }| {
                 let aborted = stream.aborted.contains(&lsn);
@@ -421,7 +427,22 @@ impl Cursor {
             promised_bytes: 0,
             forces: 0,
             scans: 0,
+            in_doubt_from: FxHashMap::default(),
         }
+    }
+
+    /// A birth host that was rolled back may have used the id of a commit again. That commit's records must not
+    /// pass for those of the transaction in doubt.
+    fn txn_shown_for(&self, record: &Data) -> Option<TxnId> {
+        let is_earlier =
+            |txn| self.in_doubt_from.get(&txn).is_some_and(|&first| record.lsn < first);
+        record.txn.map(|txn| {
+            if is_earlier(txn) && !planted!("reused-id-in-doubt") {
+                TxnId::none_at(txn.birth)
+            } else {
+                txn
+            }
+        })
     }
 
     fn used_bytes(&self) -> u64 {

@@ -29,7 +29,8 @@ struct Participant {
     server: ServerId,
     style: Style,
     standing: Standing,
-    /// The last record that it has written for the transaction.
+    /// The first and the last record that it has written for the branch.
+    first_lsn: Option<Lsn>,
     last_lsn: Option<Lsn>,
     /// The stamp of its last call.
     called_at: Stamp,
@@ -74,6 +75,7 @@ impl Participants {
             if !all.contains(server) {
                 let mut participant = Participant::new(server, Style::TwoPhase);
                 participant.standing = Standing::Voted;
+                participant.first_lsn = open.records.get(name).and_then(|it| it.front().copied());
                 participant.last_lsn = open.records.get(name).and_then(|it| it.back().copied());
                 if open.closed.contains(name) {
                     participant.close(servers);
@@ -107,7 +109,7 @@ impl Participants {
         if has_offered && is_bound {
             return Some(true);
         }
-        writer.last_lsn = Some(lsn);
+        (writer.first_lsn, writer.last_lsn) = (writer.first_lsn.or(Some(lsn)), Some(lsn));
         if has_offered {
             writer.standing = Standing::Working;
         }
@@ -346,6 +348,10 @@ impl Participants {
         self.any_as(server, |it| it.last_lsn.is_some())
     }
 
+    pub fn first_lsn(&self, server: ServerId) -> Option<Lsn> {
+        self.list.iter().find(|it| it.server == server)?.first_lsn
+    }
+
     pub fn keep_closed(&self, server: ServerId) -> bool {
         self.any_as(server, |it| it.is_closed)
     }
@@ -432,6 +438,7 @@ impl Participant {
             server,
             style,
             standing: Standing::Working,
+            first_lsn: None,
             last_lsn: None,
             called_at: Stamp::default(),
             is_volatile: false,

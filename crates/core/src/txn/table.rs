@@ -1,7 +1,7 @@
 //! The transaction table: every branch on this host, and the ids that it has given out.
 
 use amalgam_wire::{
-    HostId, Outcome, Stamp, TxnId,
+    HostId, Lsn, Outcome, Stamp, TxnId,
     inspect::{ClosedServer, Question, Report},
     local::InDoubt,
 };
@@ -116,9 +116,10 @@ impl Table {
         self.last.term > 0
     }
 
-    /// The transactions that a server has a part in.
-    pub fn joined_by(&self, server: ServerId) -> Vec<TxnId> {
-        self.select(|branch| branch.has_participant(server))
+    /// The transactions that a server has a part in, each with the first record of that part.
+    pub fn joined_by(&self, server: ServerId) -> Vec<(TxnId, Option<Lsn>)> {
+        let joined = self.iter().filter(|branch| branch.has_participant(server));
+        joined.map(|branch| (branch.txn(), branch.first_record_of(server))).collect()
     }
 
     /// Whether a server is being called for the transaction, or still takes part in it.

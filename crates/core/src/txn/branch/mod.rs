@@ -31,7 +31,7 @@ mod watch;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    Abort, HostId, Stamp, TxnId, inspect,
+    Abort, HostId, Lsn, Stamp, TxnId, inspect,
     local::InDoubt,
     peer::{self, HostTerm},
 };
@@ -321,6 +321,10 @@ impl Branch {
 
     pub fn has_participant(&self, server: ServerId) -> bool {
         self.participants.contains(server)
+    }
+
+    pub fn first_record_of(&self, server: ServerId) -> Option<Lsn> {
+        self.participants.first_lsn(server)
     }
 
     pub fn is_at_work_with_records_of(&self, server: ServerId) -> bool {
