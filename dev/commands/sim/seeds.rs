@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use amalgam_sim::{Campaign, Case, Cost, PLEDGED, REVERT, Tracer, cost};
+use amalgam_sim::{AMNESIA, Campaign, Case, Cost, DEFAULTS, REVERT, Tracer, cost};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,6 +30,9 @@ pub struct Args {
     /// Make short runs that each revert a whole machine to a snapshot with its memory. This adds 2^43 to the seed
     #[arg(long)]
     revert: bool,
+    /// With each revert, several replicas also lose votes that they held only in memory. This adds 2^44 to the seed
+    #[arg(long, requires = "revert")]
+    amnesia: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -45,8 +48,9 @@ pub struct Args {
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
-    args.seed |= if args.defaults { PLEDGED } else { 0 };
+    args.seed |= if args.defaults { DEFAULTS } else { 0 };
     args.seed |= if args.revert { REVERT } else { 0 };
+    args.seed |= if args.amnesia { AMNESIA } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,
         Args { trace: true, .. } => trace(&args),

@@ -374,13 +374,16 @@ fn the_cluster_reaches_the_rarer_paths() {
         "hand_overs",
         "tokens_redeemed",
         "epochs_entered",
-        "votes_implicit",
-        "votes_plain",
-        "large_redo_forces",
+        "votes_from_memory",
+        "votes_forced",
+        "votes_retracted",
         "objections",
-        "trust_withdrawals",
-        "fences_in_memory",
-        "fences_by_closed_terms",
+        "stopped_by_news",
+        "guardians_readmitted",
+        "gaps_closed_by_memory",
+        "gaps_closed_by_fence",
+        "fences_logged",
+        "fences_by_takeover",
         "records_collected",
     ] {
         assert!(seen.contains(&path.into()), "no {path}");
@@ -388,17 +391,25 @@ fn the_cluster_reaches_the_rarer_paths() {
 }
 
 #[test]
-fn and_sends_every_message_and_record_of_the_coordinator_log() {
+fn the_cluster_sends_every_message_and_record_of_the_commit() {
     let mut missing = vec![
-        "Dismiss(",
+        "Witnessed(",
+        "Prove(",
+        "proof: Some(",
+        "redo: [Data",
+        "Voted(",
+        "Cancel(",
         "Objection(",
+        "AskNews(",
+        "News(NewsUpdate",
         "Fence(",
         "Fenced(",
-        "AskLogged(",
-        "Logged(",
-        "redo: Some(",
-        "Trust(",
-        "term: None",
+        "AskSettled(",
+        "Settled(",
+        "News(NewsRow",
+        "Witnesses(",
+        "incarnations: []",
+        "Pledge(",
         "Released(",
         "Enrolled(",
         "Prepared(",
@@ -413,7 +424,9 @@ fn and_sends_every_message_and_record_of_the_coordinator_log() {
                     let batches = append.entries.iter().flat_map(|it| Batch::decode(&it.batch[..]));
                     for record in batches.flat_map(|it| it.records).filter_map(|it| it.record) {
                         note(match record {
-                            Record::Decided(it) if !it.redo.is_empty() => {
+                            Record::Decided(it)
+                                if it.parts.iter().any(|it| !it.redo.is_empty()) =>
+                            {
                                 "Decided with redo".into()
                             }
                             record => format!("{record:?}"),

@@ -14,7 +14,8 @@ use amalgam_wire::{
         Attach, Attached, CheckpointWanted, End, Hello, LogRecord, Notice, Request, Scanned, Write,
     },
     record::{
-        Data, Decided, Ended, Forget, Prepared, Record, RecordFrame, Redo, Released, Tail, Trust,
+        BallotName, Data, Decided, Ended, Forget, NewsRow, Part, Prepared, Record, RecordFrame,
+        Released, Tail, Trust, Voided, Witnesses,
     },
     replica::{Batch, Content, Entry, Frame, NumberedEntry},
 };
@@ -144,9 +145,12 @@ fn ledger_images() {
                 term: 2,
                 sequence: 5,
             });
-            let redo = Vec::from_iter(ledger.held().iter().take(2).cloned());
-            let Redo { host, position, .. } = redo.first().cloned().unwrap_or_default();
-            let records: [Record; 7] = [
+            let parts = Vec::from_iter(ledger.held().iter().take(2).cloned());
+            let Part { host, position, .. } = parts.first().cloned().unwrap_or_default();
+            let name = BallotName { branch: txn.stamp(), position, digest: rng.random() };
+            let complete_through = rng.random::<bool>().then_some(position);
+            let incarnations = vec![7; rng.random_range(0..5)];
+            let records: [Record; 11] = [
                 Data {
                     server: "disk".into(),
                     data: "redo".into(),
@@ -154,14 +158,23 @@ fn ledger_images() {
                     ..Data::default()
                 }
                 .into(),
+                Prepared { txn, closed: Vec::new(), name: Some(name), complete_through }.into(),
+                Voided { txn, server: "disk".into(), from: rng.random_range(0..8) }.into(),
                 if rng.random() {
                     Decided { txn, ..Decided::default() }.into()
                 } else {
                     Ended { txn, committed: false }.into()
                 },
                 Tail { server: "disk".into(), lsn: 3, kept_bytes: 0 }.into(),
-                Decided { txn, redo, learners: vec![txn.birth.wrapping_add(1)] }.into(),
-                Released { host, position }.into(),
+                Decided { txn, parts }.into(),
+                Released {
+                    host,
+                    position,
+                    except: Vec::from_iter(rng.random::<bool>().then_some(txn)),
+                }
+                .into(),
+                NewsRow { host, term: txn.term, dead: vec![3, rng.random_range(0..8)] }.into(),
+                Witnesses { term: txn.term, incarnations, ..Witnesses::default() }.into(),
                 Trust { birth: host, term: rng.random::<bool>().then_some(txn.term) }.into(),
                 Forget { below: txn.stamp() }.into(),
             ];
@@ -256,7 +269,8 @@ fn start_on(records: Vec<Record>) -> Option<Fatal> {
 /// Seeds stop meaning the same when the code changes, so these two are spelled out.
 #[test]
 fn what_took_millions_of_inputs_to_find_stays_fixed() {
-    let stranger = Prepared { txn: TxnId { birth: 9, term: 1, sequence: 1 }, closed: vec![] };
+    let stranger =
+        Prepared { txn: TxnId { birth: 9, term: 1, sequence: 1 }, ..Prepared::default() };
     assert!(matches!(start_on(vec![stranger.into()]), Some(Fatal::Unusable(_))));
     let huge = Tail { server: "disk".into(), lsn: 0, kept_bytes: u64::MAX };
     assert!(start_on(vec![huge.into()]).is_none());

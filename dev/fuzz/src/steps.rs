@@ -8,6 +8,7 @@ use amalgam_wire::{
     Abort, Answer, HostId, Outcome, Reason, Stamp, TxnId, Vote,
     local::{self, Request},
     peer::{self, Ballot, Message},
+    record::{NewsRow, Part},
 };
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 
@@ -43,13 +44,15 @@ struct Heckler {
     calls: Recent<peer::Call>,
     ballots: Recent<Ballot>,
     fences: Recent<peer::Fence>,
+    witnessed: Recent<peer::Witnessed>,
 }
 
 impl Heckler {
     fn overhear(&mut self, input: &Input) {
         match input {
             Input::Message(_, Message::Call(call)) => self.calls.note(call.clone()),
-            Input::Message(_, Message::Fence(fence)) => self.fences.note(fence.clone()),
+            Input::Message(_, Message::Fence(fence)) => self.fences.note(*fence),
+            Input::Message(_, Message::Witnessed(witnessed)) => self.witnessed.note(*witnessed),
             Input::Message(
                 _,
                 Message::Return(peer::Return { ballots, .. })
@@ -68,58 +71,98 @@ impl Heckler {
     fn ballots(&self, rng: &mut SmallRng) -> Vec<Ballot> {
         let ballot = |_| {
             let vote = VOTES.into_iter().map(Into::into).choose(rng).filter(|_| rng.random());
-            let (serial, superior) = (rng.random_range(0..4), rng.random_range(0..HOSTS));
-            Ballot { vote, serial, superior, delayed: Some(rng.random()), ..self.ballots.any(rng) }
+            let (ballot, superior) = (self.ballots.any(rng), Some(rng.random_range(0..HOSTS)));
+            let sequence = ballot.position.sequence + rng.random_range(0..4);
+            let position = Stamp { sequence, ..ballot.position };
+            Ballot { vote, position, superior, delayed: Some(rng.random()), ..ballot }
         };
         (0..2).map(ballot).collect()
+    }
+
+    fn parts(&self, rng: &mut SmallRng, txn: TxnId) -> Vec<Part> {
+        let part = |Ballot { host, branch, position, digest, redo, forced, .. }| Part {
+            host,
+            position,
+            txn,
+            redo,
+            forced,
+            branch: Some(branch),
+            digest: Some(digest),
+        };
+        (0..2).map(|_| part(self.ballots.any(rng))).collect()
     }
 
     fn message(&self, rng: &mut SmallRng) -> (HostId, Message) {
         let (txn, round) = (self.txns.any(rng), rng.random_range(0..4));
         let (call, branch) = (self.calls.any(rng), self.ballots.any(rng).branch);
         let abort = Abort::new(Reason::Failure, "out of turn");
-        let message = match rng.random_range(0..14) {
+        let peer::Witnessed { host, entry } = self.witnessed.any(rng);
+        let proof =
+            rng.random::<bool>().then(|| peer::Proof { entry, guardians: rng.random_range(0..3) });
+        let message = match rng.random_range(0..18) {
             0 => {
                 let next = Stamp { sequence: call.call.sequence + 1, ..call.call };
-                peer::Call { txn, call: next, late: rng.random(), ..call }.into()
+                let kind = rng.random_ratio(1, 4).then(|| rng.random_range(0..3));
+                peer::Call { txn, call: next, late: rng.random(), kind, ..call }.into()
             }
             1 => {
                 let (result, ballots) = (Answer::Reply(call.payload).into(), self.ballots(rng));
-                peer::Return { call: call.call, result, ballots, ..Default::default() }.into()
+                let may_run_on = rng.random_ratio(1, 8).then_some(true);
+                peer::Return {
+                    call: call.call,
+                    result,
+                    ballots,
+                    proof,
+                    may_run_on,
+                    ..Default::default()
+                }
+                .into()
             }
             2 | 3 => {
                 let heir = peer::Heir { txn: self.txns.any(rng), timeout_ms: 500 };
                 let (heir, hosts) = (rng.random_ratio(1, 3).then_some(heir), (0..HOSTS).collect());
-                peer::Prepare { txn, branch, round, hosts, heir }.into()
+                peer::Prepare { txn, branch, round, hosts, heir, news: None }.into()
             }
-            4 => peer::Voted { txn, round, ballots: self.ballots(rng) }.into(),
-            5 => peer::Commit { txn, delayed: rng.random() }.into(),
-            6 => peer::Dismiss { txn }.into(),
+            4 => peer::Voted { txn, round, ballots: self.ballots(rng), proof, news: None }.into(),
+            5 => {
+                let ballots = self.ballots(rng).iter().map(|it| it.digest).collect();
+                peer::Commit { txn, delayed: rng.random(), ballots, news: None }.into()
+            }
+            6 => peer::Cancel { txn, abort }.into(),
             7 => peer::Heard { txn }.into(),
             8 => peer::Finish { txn }.into(),
-            9 => peer::Abort {
-                txn,
-                abort,
-                is_final: Some(rng.random()),
-                is_pending: Some(rng.random()),
-            }
-            .into(),
+            9 => peer::Abort { txn, abort, news: None }.into(),
             10 => peer::Objection { txn, abort }.into(),
             11 => {
                 let outcome = OUTCOMES[rng.random_range(0..4)].into();
-                peer::Verdicts { verdicts: vec![peer::Verdict { txn, outcome }] }.into()
+                peer::Verdicts {
+                    verdicts: vec![peer::Verdict { txn, outcome, parts: self.parts(rng, txn) }],
+                    news: None,
+                }
+                .into()
             }
-            12 => {
-                let proof = rng.random::<bool>().then_some(1);
-                let (era, host, is_repeat) =
-                    (call.era + 1, rng.random_range(0..HOSTS), rng.random());
-                let route =
-                    (0..rng.random_range(0..3)).map(|_| rng.random_range(0..=HOSTS)).collect();
-                peer::Vouch { txn, branch, era, proof, host, route, is_repeat }.into()
+            12 => peer::Witnessed { host, entry }.into(),
+            13 => peer::Prove { entry }.into(),
+            14 => {
+                // A term that a host has yet to reach would end all its transactions, and so the round.
+                let (host, term, dead) =
+                    (txn.birth, txn.term, vec![txn.sequence, txn.sequence + 1]);
+                peer::NewsUpdate {
+                    digest: 0,
+                    since: Some(0),
+                    rows: vec![NewsRow { host, term, dead }],
+                }
+                .into()
             }
+            15 => {
+                let position = self.ballots.any(rng).position;
+                peer::Settled { birth: txn.birth, position, except: vec![self.txns.any(rng)] }
+                    .into()
+            }
+            16 => peer::Fence { birth: txn.birth, ..self.fences.any(rng) }.into(),
             _ => {
-                let redo = self.ballots(rng).into_iter().filter_map(|it| it.redo).collect();
-                peer::Fenced { fence: self.fences.any(rng), redo, has_more: rng.random() }.into()
+                let (fence, parts) = (self.fences.any(rng), self.parts(rng, txn));
+                peer::Fenced { fence, parts, has_more: rng.random(), news: None }.into()
             }
         };
         (if rng.random() { txn.birth } else { rng.random_range(0..HOSTS) }, message)

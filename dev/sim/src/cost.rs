@@ -18,11 +18,13 @@ const UNIT: Duration = ms(1);
 const LARGE_BYTES: u32 = 16 << 10;
 /// By then every birth host has dropped the redo that it held.
 const AFTERMATH: Duration = ms(15_000);
+/// With this as `trust_idle`, a host goes on proving from memory through the aftermath, as a busy one does.
+const NEVER_IDLE: Duration = ms(1_000_000);
 
 /// A transaction that writes on each of its hosts.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Case {
-    /// The owner calls all hosts at once, and they already trust its own.
+    /// The owner calls all hosts at once, and they have had calls from its host before.
     Flat,
     /// Like the first, but each host calls the next.
     Deep,
@@ -32,23 +34,12 @@ pub enum Case {
     LargeRedo,
     /// Like the first, but every store insists on plain two-phase commit.
     Plain,
-    /// Like the first, but with the default settings. The others have `machines_are_never_set_back`.
-    Pledged,
-    /// Like the second, with the default settings.
-    PledgedDeep,
 }
 
 impl Case {
     /// The usual ones first.
-    pub const ALL: [Self; 7] = [
-        Self::Flat,
-        Self::Deep,
-        Self::FirstContact,
-        Self::LargeRedo,
-        Self::Plain,
-        Self::Pledged,
-        Self::PledgedDeep,
-    ];
+    pub const ALL: [Self; 5] =
+        [Self::Flat, Self::Deep, Self::FirstContact, Self::LargeRedo, Self::Plain];
 }
 
 /// The cost of one transaction.
@@ -96,7 +87,7 @@ pub struct TotalCost {
 /// Counts the cost of a transaction on so many hosts, its birth host among them, which share no guardian.
 pub fn cost(case: Case, hosts: u32, replicas: u32) -> Result<Cost, Violation> {
     let mut config = Config::new(0, Placement::ring(hosts * replicas, replicas));
-    config.machines_are_never_set_back = !matches!(case, Case::Pledged | Case::PledgedDeep);
+    config.trust_idle = NEVER_IDLE;
     let plain = if case == Case::Plain { 1000 } else { 0 };
     let hosts = Vec::from_iter((0..hosts).map(|nth| nth * replicas));
     let TotalCost { round_trips, forces, fsyncs, packets } =
@@ -107,8 +98,9 @@ pub fn cost(case: Case, hosts: u32, replicas: u32) -> Result<Cost, Violation> {
     Ok(Cost { round_trips: round_trips.ceil() as u64, forces, packets, fsyncs })
 }
 
-/// Counts the cost of a transaction whose hosts have worked together before.
-pub fn total_cost(shape: Shape) -> Result<TotalCost, Violation> {
+/// Counts the cost of a transaction whose hosts have worked together before. If `is_idle`, they have had no work
+/// for longer than `trust_idle` since, so their first proofs are forces.
+pub fn total_cost(shape: Shape, is_idle: bool) -> Result<TotalCost, Violation> {
     const REPLICAS: u32 = 4;
     let nths = match shape {
         Shape::OneHost => 0..=0,
@@ -117,7 +109,10 @@ pub fn total_cost(shape: Shape) -> Result<TotalCost, Violation> {
         | Shape::Serial(hosts)
         | Shape::Chain(hosts) => 1..=hosts,
     };
-    let config = Config::new(0, Placement::ring((nths.end() + 1) * REPLICAS, REPLICAS));
+    let mut config = Config::new(0, Placement::ring((nths.end() + 1) * REPLICAS, REPLICAS));
+    if !is_idle {
+        config.trust_idle = NEVER_IDLE;
+    }
     measure(&config, 0, "sim_transaction_us", |world, _| {
         let mut jobs = Vec::new();
         for nth in nths.clone() {
@@ -174,11 +169,11 @@ fn transact(world: &mut World, case: Case, hosts: &[u32]) {
     for &host in hosts.iter().rev() {
         let mut job = Job::plain(host, Service::Stock, 0, true);
         match case {
-            Case::Deep | Case::PledgedDeep => {
+            Case::Deep => {
                 job.nested.extend(jobs.pop().map(|below| world.jobs.add(below)));
             }
             Case::LargeRedo => job.write_bytes = Some(LARGE_BYTES),
-            Case::Flat | Case::FirstContact | Case::Plain | Case::Pledged => {}
+            Case::Flat | Case::FirstContact | Case::Plain => {}
         }
         jobs.push(job);
     }

@@ -133,7 +133,6 @@ impl Mix {
         let hosts = hosts.unwrap_or(replicas + dice.below(4)).max(replicas);
         self.config.placement = Placement::ring(hosts, replicas);
         self.config.grace = Config::new(0, self.config.placement.clone()).grace;
-        // A site that uses leases has said that no running machine is ever paused or moved.
         let noise = if dice.chance(300) { self.weather.noise } else { Noise::default() };
         self.weather = Weather { noise, ..Weather::default() };
         let workload = &mut self.workload;
@@ -141,6 +140,14 @@ impl Mix {
         // Time is owed only if servers write no faster than the disks.
         workload.rest = dice.span(ms(1), ms(30)).max(self.speeds.fsync);
         workload.stages_max = workload.stages_max.min(3);
+    }
+
+    /// The same, with room for two groups that share no host, and with most calls going to one of them.
+    pub fn suit_amnesia(&mut self, dice: &mut Dice, hosts: Option<u32>) {
+        let drawn = dice.between(8, 12);
+        self.suit_a_revert(dice, hosts.or(Some(drawn)));
+        self.weather.noise = Noise::default();
+        self.workload.hosts_called = dice.spread(1, self.hosts());
     }
 
     pub fn hosts(&self) -> u32 {

@@ -133,7 +133,7 @@ impl World {
             .or_else(|| self.fleet_unrest())
     }
 
-    /// A group that never opens keeps its transactions' locks, and the stores that trusted it may stay
+    /// A group that never opens keeps its transactions' locks, and the stores that must fence at it may stay
     /// closed. But every other host must open, and its owners must hear how their transactions ended.
     fn unrest_beside_ruins(&self) -> Option<String> {
         self.hosts().filter(|&host| !self.is_excused(host)).find_map(|host| {

@@ -15,10 +15,11 @@
 //!    then restored, and tries a *revival* of the old epoch with those that were missing.
 //! 4. **Audit.** Every host must commit, show all its cells, and tell how old transactions ended.
 //! 5. **Mirage.** In some runs, faults are aimed at what readers are shown.
-//! 6. **Ambush.** In some, they are aimed at implicit votes that stand. At last no ledger may hold redo.
+//! 6. **Ambush.** In some, they are aimed at votes that stand. At last no ledger may hold redo.
 //! 7. **Harassment.** In some, faults keep striking beside one majority, and work has its price.
 //!
 //! A seed with the bit [`REVERT`] has only two seasons: a whole machine is reverted, and the audit follows.
+//! With [`AMNESIA`] too, several replicas lose their memory at about the same time.
 
 use std::time::Duration;
 
@@ -63,15 +64,18 @@ const AUDIT_KEY: u8 = u8::MAX;
 /// One seed in four gives the gate its timeout. With this bit a seed draws the same, but for that setting.
 pub const TWIN: u64 = 1 << 40;
 
-/// Seeds set `machines_are_never_set_back`, under which there are more paths to take. With this bit a seed
-/// draws the same, but leaves that off as the defaults do, and is more likely to have a machine set back.
-pub const PLEDGED: u64 = 1 << 41;
+/// Seeds set `machines_are_never_set_back`, which changes reopenings and the quorum of five replicas. With this bit
+/// a seed draws the same, but leaves that off as the defaults do, and is more likely to have a machine set back.
+pub const DEFAULTS: u64 = 1 << 41;
 
 /// With this bit a third of the servers' replies ask for a last call.
 pub const LAST_CALLS: u64 = 1 << 42;
 
 /// With this bit a run is short, and reverts one machine to a snapshot: its daemon, disk, servers and owners.
 pub const REVERT: u64 = 1 << 43;
+
+/// With this bit beside [`REVERT`], several replicas also lose votes that they held only in memory.
+pub const AMNESIA: u64 = 1 << 44;
 
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
@@ -89,13 +93,15 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
     let draw = || {
-        let mut dice = Dice::new(seed & !(TWIN | PLEDGED | LAST_CALLS | REVERT));
+        let mut dice = Dice::new(seed & !(TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA));
         let mut mix = Mix::draw(&mut dice, hosts);
-        if seed & REVERT != 0 {
+        if seed & REVERT != 0 && seed & AMNESIA != 0 {
+            mix.suit_amnesia(&mut dice, hosts);
+        } else if seed & REVERT != 0 {
             mix.suit_a_revert(&mut dice, hosts);
         }
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
-        mix.config.machines_are_never_set_back = seed & PLEDGED == 0;
+        mix.config.machines_are_never_set_back = seed & DEFAULTS == 0;
         mix.workload.has_last_calls = seed & LAST_CALLS != 0;
         (mix, dice)
     };
@@ -110,10 +116,13 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
         World::new(mix, dice, None)
     };
     let audit = if seed & REVERT != 0 {
-        world.revert_and_audit(twin())
+        match seed & AMNESIA {
+            0 => world.revert_and_audit(twin(), World::work_until_snapshot, World::stage_revert),
+            _ => world.revert_and_audit(twin(), World::work_before_amnesia, World::stage_amnesia),
+        }
     } else {
         if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10
-            || seed & PLEDGED != 0 && seed.is_multiple_of(3)
+            || seed & DEFAULTS != 0 && seed.is_multiple_of(3)
         {
             world.prologue(twin());
         }
@@ -142,14 +151,19 @@ impl World {
         audit
     }
 
-    /// Returns how many transactions began before the audit.
-    fn revert_and_audit(&mut self, mut twin: Self) -> usize {
+    /// `approach` runs up to the snapshot, and `stage` from there. Returns how many transactions began before the audit.
+    fn revert_and_audit<Plot>(
+        &mut self,
+        mut twin: Self,
+        approach: fn(&mut Self) -> Plot,
+        stage: fn(&mut Self, Plot, Self),
+    ) -> usize {
         self.announce("revert");
         let [plot, _] = [&mut *self, &mut twin].map(|world| {
             world.expect_rest(RECOVERY_TIME_MAX);
-            world.work_until_snapshot()
+            approach(world)
         });
-        self.stage_revert(plot, twin);
+        stage(self, plot, twin);
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         self.run_until(self.now() + GRUDGE);
         self.close_fork();

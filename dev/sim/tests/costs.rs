@@ -3,7 +3,19 @@
 use amalgam_sim::{Shape, TotalCost, total_cost};
 
 /// Round trips in a row, forces in a row, fsyncs in all, and packets.
-const LIMITS: [(Shape, f64, u64, u64, u64); 6] = [
+type Limits = [(Shape, f64, u64, u64, u64); 6];
+
+const WHEN_BUSY: Limits = [
+    (Shape::OneHost, 2.0, 1, 8, 18),
+    (Shape::ReadOnly(3), 7.0, 4, 48, 105),
+    (Shape::Parallel(3), 8.0, 5, 64, 147),
+    (Shape::Parallel(4), 8.0, 5, 80, 188),
+    (Shape::Serial(4), 20.0, 11, 92, 206),
+    (Shape::Chain(4), 29.0, 17, 104, 224),
+];
+
+/// These include the forces with which each host names its witnesses, and does without them again.
+const AFTER_A_PAUSE: Limits = [
     (Shape::OneHost, 2.0, 1, 8, 18),
     (Shape::ReadOnly(3), 7.0, 4, 48, 105),
     (Shape::Parallel(3), 8.0, 5, 64, 147),
@@ -14,10 +26,21 @@ const LIMITS: [(Shape, f64, u64, u64, u64); 6] = [
 
 #[test]
 fn no_common_transaction_takes_more_round_trips_forces_or_packets_than_it_did() {
+    assert_within(WHEN_BUSY, false);
+}
+
+#[test]
+fn the_first_transaction_after_a_pause_costs_no_more_than_it_did() {
+    assert_within(AFTER_A_PAUSE, true);
+}
+
+fn assert_within(limits: Limits, is_idle: bool) {
     let mut dearer = Vec::new();
-    for (shape, round_trips, forces, fsyncs, packets) in LIMITS {
-        let (cost, limit) =
-            (total_cost(shape).unwrap(), TotalCost { round_trips, forces, fsyncs, packets });
+    for (shape, round_trips, forces, fsyncs, packets) in limits {
+        let (cost, limit) = (
+            total_cost(shape, is_idle).unwrap(),
+            TotalCost { round_trips, forces, fsyncs, packets },
+        );
         println!("{shape:?}: {cost:?}");
         assert!(cost.round_trips > 0.0 && cost.packets > 0, "nothing was counted for {shape:?}");
         if cost.round_trips > round_trips

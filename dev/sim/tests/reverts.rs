@@ -1,12 +1,12 @@
 //! Whole machines are reverted to snapshots with their memory. `amalgam sim --revert` runs more seeds.
 
-use amalgam_sim::{Campaign, Judge, PLEDGED, REVERT, run};
+use amalgam_sim::{Campaign, DEFAULTS, Judge, REVERT, run};
 
 const THREADS: usize = 4;
 
 #[test]
 fn a_reverted_machine_breaks_no_promise() {
-    let first = REVERT | PLEDGED;
+    let first = REVERT | DEFAULTS;
     let campaign =
         Campaign::run(first..first + 1000, None, THREADS, |_, it| it.violation.is_none());
     if let Some((seed, violation)) = campaign.violations.first_key_value() {
@@ -29,7 +29,7 @@ fn a_revert_loses_commits_where_a_site_has_said_that_it_never_happens() {
 
 #[test]
 fn a_seed_with_a_revert_replays_exactly_with_a_trace_or_without() {
-    for seed in (0..8).map(|seed| seed | REVERT | PLEDGED) {
+    for seed in (0..8).map(|seed| seed | REVERT | DEFAULTS) {
         assert_eq!(run(seed, None, Some(Box::new(|_| {}))), run(seed, None, None));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use amalgam_sim::{
-    Campaign, Case, Cost, LAST_CALLS, PLEDGED, SEEDS_FOR_RARE_PATHS, TWIN, cost, run,
+    Campaign, Case, Cost, DEFAULTS, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, cost, run,
 };
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
@@ -30,18 +30,18 @@ fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
 
 /// So each seed runs once with the gate's timeout, and once without.
 #[test]
-fn nor_do_their_twins() {
+fn the_twins_of_two_thousand_seeds_break_no_promise() {
     run_two_thousand_seeds(TWIN);
 }
 
 #[test]
-fn nor_do_they_where_machines_may_be_set_back() {
-    run_two_thousand_seeds(PLEDGED);
+fn the_default_settings_break_no_promise_in_two_thousand_seeds() {
+    run_two_thousand_seeds(DEFAULTS);
 }
 
 #[test]
 fn servers_that_ask_for_last_calls_break_no_promise() {
-    for first in [LAST_CALLS, LAST_CALLS | PLEDGED] {
+    for first in [LAST_CALLS, LAST_CALLS | DEFAULTS] {
         let campaign = Campaign::run(first..first + 300, None, 4, |_, _| true);
         assert_eq!(campaign.violations.first_key_value(), None);
         assert!(campaign.reached["sim_last_calls"] > 250);

@@ -81,6 +81,7 @@ impl Manager {
 
     /// Records from a format before 8 are about to be restored to these servers.
     pub fn expect_restored(&mut self, cx: &mut Context, is_restored: impl Fn(&str) -> bool) {
-        self.step_all(cx, Branch::is_recovered, |it, cx, _| it.close_servers(cx, &is_restored));
+        let is_in_doubt = |it: &Branch| it.is_recovered() && !planted!("commit-above-a-doubt");
+        self.step_all(cx, is_in_doubt, |it, cx, _| it.close_servers(cx, &is_restored));
     }
 }

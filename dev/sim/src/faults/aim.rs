@@ -17,6 +17,10 @@ const TRAPS_MAX: usize = 4;
 enum Moment {
     Called,
     VotesAsked,
+    /// A guardian proves an entry from its memory, or a host asks for a force in its place.
+    Proving,
+    /// A host has missed some news.
+    NewsAsked,
     /// At the root, the last of these is followed by the proposal.
     Voted,
     CommitSent,
@@ -24,7 +28,7 @@ enum Moment {
     OwnerTold,
     ServerTold,
     ServerRecovers,
-    /// A host that has started asks for its redo, or is given it.
+    /// A host with a gap asks for its redo, or is given it.
     Fencing,
     OutcomeAsked,
     DeadlockSought,
@@ -46,9 +50,12 @@ pub struct Trap {
 }
 
 impl Moment {
-    const ALL: [Self; 20] = [
+    const ALL: [Self; 23] = [
         Self::Called,
         Self::VotesAsked,
+        Self::Proving,
+        Self::Proving,
+        Self::NewsAsked,
         Self::Voted,
         Self::Voted,
         Self::Voted,
@@ -76,6 +83,8 @@ impl Moment {
                 Message::Call(_) | Message::Return(_) | Message::Redeem(_) => Self::Called,
                 Message::Prepare(_) => Self::VotesAsked,
                 Message::Voted(_) => Self::Voted,
+                Message::Witnessed(_) | Message::Prove(_) => Self::Proving,
+                Message::AskNews(_) | Message::News(_) => Self::NewsAsked,
                 Message::Commit(_) => Self::CommitSent,
                 Message::Abort(_) | Message::Cancel(_) | Message::Objection(_) => Self::AbortSent,
                 Message::Fence(_) | Message::Fenced(_) => Self::Fencing,
@@ -88,7 +97,7 @@ impl Moment {
             Output::Notice(_, notice) => match notice {
                 Notice::Prepare(_) => Self::VotesAsked,
                 Notice::Finished(_) | Notice::Forced(_) => Self::OwnerTold,
-                Notice::End(_) => Self::ServerTold,
+                Notice::End(_) | Notice::Interrupt(_) => Self::ServerTold,
                 Notice::Attached(_) | Notice::Scanned(_) => Self::ServerRecovers,
                 _ => return None,
             },

@@ -1,5 +1,5 @@
-//! Faults around implicit votes that stand. Slow transactions have voted on one host, and writers queue
-//! for their cells. Then that host loses a server, its daemon or its trust, several times in a row, while
+//! Faults around votes that stand. Slow transactions have voted on one host, and writers queue
+//! for their cells. Then that host loses a server, its daemon or its replicas' memory, several times in a row, while
 //! some kinds of message go missing. In a storm few votes stand for long enough to meet two faults.
 
 use amalgam_wire::{HostId, peer::Message, replica::Body};
@@ -39,18 +39,23 @@ impl World {
     pub fn stage_ambush(&mut self) -> HostId {
         let hosts = Vec::from_iter(self.hosts());
         let [voter, birth, other] = [(); 3].map(|()| self.dice.pick(&hosts));
+        let birth = self.distant_host(voter).filter(|_| self.dice.chance(700)).unwrap_or(birth);
         let cast = Cast { voter, birth, other };
         self.nemesis.standing = false;
         self.count("sim_ambushes", 1);
         if self.dice.chance(200) {
-            // The first makes all its hosts trust the birth host.
+            // After the first, its hosts know the birth host and vote from memory.
             (0..2).for_each(|_| self.commit_wide_writer(cast));
             self.deal_blow(cast);
         }
         for _ in 0..self.dice.between(1, 3) {
             self.send_quick_writer(cast);
             self.let_a_moment_pass();
+            if self.dice.chance(500) {
+                self.lose_committed_votes(cast);
+            }
             self.censor(cast);
+            self.censor_the_commit([voter, birth]);
             for _ in 0..self.dice.spread(1, 12) {
                 self.send_quick_writer(cast);
             }
@@ -90,6 +95,15 @@ impl World {
         let (script, from) =
             (self.jobs.errand([job]), self.dice.pick(&[birth, birth, other, voter]));
         self.send_messenger(from, script);
+    }
+
+    /// Writers commit while the voter's disks stall, and then its replicas lose their memory.
+    fn lose_committed_votes(&mut self, cast @ Cast { voter, birth, .. }: Cast) {
+        let stalled_until = self.stall_disks(voter);
+        let writers = self.dice.spread(1, 12) as usize;
+        (0..writers).for_each(|_| self.send_quick_writer(Cast { other: birth, ..cast }));
+        self.await_commits(writers, stalled_until);
+        self.erase_memories(voter, None);
     }
 
     /// It writes on other hosts first, so that its decision has no room for the voter's redo.

@@ -2,6 +2,7 @@
 
 mod aim;
 mod ambush;
+mod amnesia;
 mod disks;
 mod fleet;
 mod harassment;

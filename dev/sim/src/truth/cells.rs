@@ -173,7 +173,7 @@ impl Truth {
         self.judge_views(&by_data, &overwriters);
     }
 
-    /// A transaction commits only if it had all its locks when it asked to. Eras and leases hide nearly
+    /// A transaction commits only if it had all its locks when it asked to. The news hides nearly
     /// every loss of a lock from the other judges, so this one looks for the loss itself.
     fn judge_locks(&self, committed: impl Iterator<Item = Access> + Clone) {
         let writes = committed.clone().filter(|it| it.wrote);

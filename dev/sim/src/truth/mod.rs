@@ -100,8 +100,6 @@ pub struct Truth {
     pub clock_leapt_at: Option<Time>,
     /// For each group, when the clock of one of its replicas last jumped while its daemon ran.
     pub clock_broke_at: BTreeMap<HostId, Time>,
-    /// Whether calls are served under leases. If not, no clock excuses a stale reply.
-    pub has_leases: bool,
     /// How long hosts must remember outcomes.
     pub retention: Duration,
     /// Whether the hosts have room for only a few transactions.

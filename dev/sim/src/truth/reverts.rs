@@ -133,10 +133,6 @@ impl Truth {
 
     /// An owner is shown, or has confirmed, nothing that was overwritten and acknowledged before it asked.
     pub(super) fn judge_freshness(&self, txn: TxnId, shown: impl Iterator<Item = AccessId>) {
-        // Under a lease, an old copy whose clock has failed may be stale.
-        if self.has_leases {
-            return;
-        }
         let asked_at = self.attempts[&txn].asked_at;
         for access in shown.map(|id| self.cells[id]) {
             let published = self

@@ -126,6 +126,9 @@ impl Branch {
 
     pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
         let (is_overdue, still) = (self.deadline <= cx.now, cx.now.since(self.moved_at));
+        if planted!("presume-abort") && self.is_bound && cx.peers.is_down(cx.now, self.txn.birth) {
+            return self.handle_abort(cx, shared, unreachable(self.txn.birth));
+        }
         match self.state {
             State::Committed if is_overdue => return self.finish(cx),
             State::Committed | State::Ended(_) => return,
@@ -155,7 +158,9 @@ impl Branch {
         if let Some(abort) = not_open(cx).filter(|_| needs_own_group) {
             // No return of its calls could be proved, and they may be waiting in a cycle.
             Some(abort)
-        } else if self.inquiry.is_in_vain() {
+        } else if self.inquiry.is_in_vain()
+            || planted!("two-strangers-fail-all") && cx.peers.down().count() > 1
+        {
             Some(Abort::lost(
                 self.txn.birth,
                 format!("host {} no longer answers for it", self.txn.birth),
