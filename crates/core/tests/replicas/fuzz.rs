@@ -17,7 +17,7 @@ use amalgam_core::{
     log::{MemoryStorage, Storage},
     replica::{Replicas, Standing},
 };
-use amalgam_wire::{HostId, Outcome};
+use amalgam_wire::HostId;
 use rand::{Rng, seq::IteratorRandom};
 
 use crate::world::{NO_DISK_WAS_RESTORED, Process, Run, SEGMENT_BYTES, Weather, World, ms};
@@ -382,7 +382,7 @@ fn nothing_is_lost_when_records_are_fetched_slowly() {
 }
 
 #[test]
-fn what_a_learner_could_commit_is_committed() {
+fn what_was_proved_is_in_the_log_unless_the_host_is_told_to_fence() {
     let run = |seed: u64| {
         let replicas = [4, 1, 2, 3, 4, 5, 6][seed as usize % 7];
         let spoiling = match replicas >= 4 && seed.is_multiple_of(4) {
@@ -390,24 +390,20 @@ fn what_a_learner_could_commit_is_committed() {
             false => Spoiling::OneAtATime,
         };
         let mut world = world_of(seed, replicas, replicas);
-        world.truth.learners = vec![0];
+        world.truth.listeners = vec![0];
         let world = Fuzzer::run_in(world, seed, spoiling, Duration::ZERO);
-        for &txn in &world.truth.learnt {
-            let ledger = world.process(txn.birth).replicas.ledger(txn.birth).unwrap();
-            assert_eq!(ledger.outcome(txn), Outcome::Committed, "{txn}");
-        }
-        world.truth.learnt.len()
+        world.truth.whole_memories.min(world.truth.proofs)
     };
-    let (mut learnt, mut failed) = (0, Vec::new());
+    let (mut checked, mut failed) = (0, Vec::new());
     for seed in seeds().step_by(2) {
         match panic::catch_unwind(|| run(seed)) {
-            Ok(count) => learnt += count,
+            Ok(count) => checked += count,
             Err(_) => failed.push(seed),
         }
     }
-    println!("{learnt} commits were learnt");
+    println!("{checked} runs began without a fence");
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
-    assert!(learnt > 0);
+    assert!(checked > 0);
 }
 
 #[test]

@@ -548,13 +548,16 @@ fn a_host_that_guards_hundreds_of_idle_groups_finishes_cleaning() {
 }
 
 #[test]
-fn words_to_learners_crowd_out_no_acknowledgement() {
+fn words_to_listeners_crowd_out_no_acknowledgement() {
     let mut world = open(1, 4);
-    world.truth.learners = (0..32).collect();
-    world.turn(world.runs[0], |Process { replicas, ward, .. }, truth| {
-        (0..40).for_each(|_| _ = ward.decide(replicas, truth));
-        ward.force(replicas);
-    });
-    assert!(world.finish_force().unwrap() < ms(20));
-    assert_eq!(world.truth.learnt.len(), 40);
+    world.truth.listeners = (0..32).collect();
+    // The first force is that of the witnesses.
+    for _ in 0..2 {
+        world.turn(world.runs[0], |Process { replicas, ward, .. }, truth| {
+            (0..40).for_each(|_| _ = ward.decide(replicas, truth));
+            ward.force(replicas);
+        });
+        assert!(world.finish_force().unwrap() < ms(20));
+    }
+    assert!(world.truth.proofs > 0);
 }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use amalgam_core::replica::{Event, Replicas, Ticket};
+use amalgam_core::{Time, replica::{Event, Memory, Replicas, Ticket}};
 use amalgam_wire::{
     HostId, Lsn, Outcome, TxnId,
-    record::{Data, Decided, Record, Tail},
+    peer::Witnessed,
+    record::{Data, Decided, Record, Tail, Witnesses},
+    replica::Point,
 };
 use bytes::Bytes;
 
@@ -25,10 +27,16 @@ pub struct Truth {
     latest_run: BTreeMap<HostId, usize>,
     outcomes: BTreeMap<TxnId, Outcome>,
     recent: VecDeque<TxnId>,
-    /// What decisions name from now on.
-    pub learners: Vec<HostId>,
-    /// The transactions that a learner could have committed, had it heard just the right words.
-    pub learnt: BTreeSet<TxnId>,
+    /// Who wants a proof of each decision's entry from now on.
+    pub listeners: Vec<HostId>,
+    /// For each such entry: how many more witnesses it needs, and where each server's records end in it.
+    proposed: BTreeMap<(HostId, Point), (u32, [Lsn; 3])>,
+    witnesses: BTreeSet<(HostId, Point, HostId)>,
+    /// Where each host's proved records end, unless it has had to fence since.
+    proved: BTreeMap<HostId, [Lsn; 3]>,
+    pub proofs: usize,
+    /// How often a new run has been told that its log has all that was proved.
+    pub whole_memories: usize,
 }
 
 impl Truth {
@@ -42,6 +50,20 @@ impl Truth {
             }
         }
     }
+
+    fn note_witness(&mut self, from: HostId, Witnessed { host, entry }: Witnessed) {
+        if let Some((needed, ends)) = self.proposed.get_mut(&(host, entry))
+            && self.witnesses.insert((host, entry, from))
+            && let Some(left) = needed.checked_sub(1)
+        {
+            *needed = left;
+            if left == 0 {
+                self.proofs += 1;
+                let proved = self.proved.entry(host).or_default();
+                *proved = std::array::from_fn(|server| proved[server].max(ends[server]));
+            }
+        }
+    }
 }
 
 /// One run of a host.
@@ -52,9 +74,15 @@ pub struct Ward {
     /// The last term in which it was open.
     pub term: Option<u64>,
     pub is_open: bool,
+    pub now: Time,
     next: [Lsn; 3],
     sequence: u64,
     unforced: Vec<(usize, Data)>,
+    proofs: VecDeque<(Ticket, [Lsn; 3])>,
+    /// Its log began without a record that had been proved.
+    lacks_proved: bool,
+    /// The last term in which it has closed a gap, or found none.
+    closed_term: Option<u64>,
     forces: VecDeque<(Ticket, Vec<(usize, Data)>)>,
     /// With whether a later run had already been open when it was asked.
     confirmations: VecDeque<(Ticket, bool)>,
@@ -90,9 +118,35 @@ impl Ward {
         self.sequence += 1;
         let txn = TxnId { birth: self.host, term: self.term.unwrap(), sequence: self.sequence };
         replicas.write(Record::Decided(Decided { txn, parts: Vec::new() }));
+        self.close_gap(replicas, truth);
+        if !truth.listeners.is_empty() && replicas.can_prove(self.now) {
+            self.proofs.extend(truth.listeners.iter().map(|&it| (replicas.prove(it), self.next)));
+        }
         truth.recent.push_front(txn);
         truth.recent.truncate(40);
         txn
+    }
+
+    /// A host may do without a fence only if its log has all that was proved.
+    fn close_gap(&mut self, replicas: &mut Replicas, truth: &mut Truth) {
+        let ledger = replicas.own_ledger();
+        let (term, has_gap) = (ledger.term(), ledger.has_gap());
+        if !self.is_open || self.closed_term == Some(term) {
+            return;
+        }
+        match if has_gap { replicas.memory() } else { Memory::Whole } {
+            Memory::Unknown => return,
+            Memory::Whole => {
+                assert!(!self.lacks_proved, "host {} has lost a proved record", self.host);
+                truth.whole_memories += usize::from(has_gap && self.closed_term.is_none());
+            }
+            Memory::Lost => _ = truth.proved.remove(&self.host),
+        }
+        (self.closed_term, self.lacks_proved) = (Some(term), false);
+        if has_gap {
+            replicas.write(Witnesses { term, ..Witnesses::default() }.into());
+            replicas.force();
+        }
     }
 
     pub fn force(&mut self, replicas: &mut Replicas) {
@@ -128,6 +182,7 @@ impl Ward {
                 while let Some((_, records)) = self.forces.pop_front_if(|force| force.0 <= ticket) {
                     self.note_forced(records, replicas, truth);
                 }
+                self.proofs.retain(|asked| asked.0 > ticket);
                 truth.check_outcomes(replicas, self.host);
             }
             Event::Confirmed(ticket) => {
@@ -136,7 +191,12 @@ impl Ward {
                 }
             }
             Event::Advanced(group) => truth.check_outcomes(replicas, group),
-            Event::Proposed(..) | Event::Witnessed(..) => {}
+            Event::Proposed(ticket, proof) => {
+                while let Some((_, ends)) = self.proofs.pop_front_if(|asked| asked.0 <= ticket) {
+                    truth.proposed.insert((self.host, proof.entry), (proof.guardians, ends));
+                }
+            }
+            Event::Witnessed(_, witnessed) => truth.note_witness(self.host, witnessed),
             Event::Read(token, records) => self.check_read(token, records, replicas, truth),
         }
     }
@@ -148,6 +208,8 @@ impl Ward {
         for (server, name) in SERVERS.into_iter().enumerate() {
             let stream = ledger.stream(name).cloned().unwrap_or_default();
             self.next[server] = stream.next;
+            self.lacks_proved |= *latest == self.run
+                && truth.proved.get(&self.host).is_some_and(|ends| stream.next < ends[server]);
             let beyond = (self.host, server, stream.next);
             assert!(*latest > self.run || !truth.forced.contains_key(&beyond), "lost {beyond:?}");
             assert!(stream.tail <= truth.tails.get(&(self.host, server)).copied().unwrap_or(0));

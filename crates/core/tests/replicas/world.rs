@@ -253,6 +253,7 @@ impl World {
     /// One turn of a process, which starts with `input`.
     pub fn turn<T>(&mut self, run: Run, input: impl FnOnce(&mut Process, &mut Truth) -> T) -> T {
         let process = self.processes.get_mut(&run).unwrap();
+        process.ward.now = self.now;
         let result = input(process, &mut self.truth);
         process.replicas.flush(self.now, &mut process.out);
         while let Some(event) = process.replicas.poll_event() {

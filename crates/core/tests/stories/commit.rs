@@ -29,10 +29,10 @@ fn a_deep_tree_commits_and_a_reader_hears_no_more() {
 }
 
 /// A chain of nested calls over so many hosts commits or not, while each message takes 75 ms.
-fn end_of_a_slow_chain(depth: u32) -> Result<Outcome, Reason> {
-    let mut stage = Stage::new(10);
+fn end_of_a_slow_chain(depth: u32, name: &'static str) -> Result<Outcome, Reason> {
+    let mut stage = Stage::new(10.max(depth + 1));
     let owner = stage.owner(0);
-    let servers = Vec::from_iter((1..=depth).map(|host| stage.server(host, "s")));
+    let servers = Vec::from_iter((1..=depth).map(|host| stage.server(host, name)));
     let txn = stage.begin(owner);
     servers.iter().for_each(|&server| stage.offer(server, txn, Vote::Recoverable));
     stage.call(txn, &[&[owner], &servers[..]].concat());
@@ -48,48 +48,49 @@ fn end_of_a_slow_chain(depth: u32) -> Result<Outcome, Reason> {
 
 #[test]
 fn a_chain_of_four_hosts_commits_over_round_trips_of_150_ms() {
-    assert_eq!(end_of_a_slow_chain(4), Ok(Outcome::Committed));
+    assert_eq!(end_of_a_slow_chain(4, "s"), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_chain_of_nine_hosts_commits_over_round_trips_of_150_ms() {
+    assert_eq!(end_of_a_slow_chain(9, "s"), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_chain_of_twenty_stores_commits_over_round_trips_of_150_ms() {
+    assert_eq!(end_of_a_slow_chain(20, "store"), Ok(Outcome::Committed));
 }
 
 // Known issue: journal/bugs/deep-chains-outlast-the-vote.md
 #[test]
 #[should_panic(expected = "Err(Timeout)")]
-fn so_does_a_chain_of_nine_hosts() {
-    assert_eq!(end_of_a_slow_chain(9), Ok(Outcome::Committed));
+fn a_chain_of_twelve_plain_servers_commits_over_round_trips_of_150_ms() {
+    assert_eq!(end_of_a_slow_chain(12, "s"), Ok(Outcome::Committed));
 }
 
 #[test]
-fn each_vote_costs_only_what_it_must() {
-    let cost_of = |vote| forces_of(Stage::implicit(5), vote);
-    assert_eq!(cost_of(Vote::ReadOnly), [0, 0]);
-    assert_eq!(cost_of(Vote::Volatile), [1, 0]);
-    assert_eq!(cost_of(Vote::Recoverable), [1, 1]);
+fn a_plain_vote_takes_a_force_only_if_it_has_changed_something() {
+    assert_eq!(forces_of("s", Vote::ReadOnly), [0, 0]);
+    assert_eq!(forces_of("s", Vote::Volatile), [1, 1]);
+    assert_eq!(forces_of("s", Vote::Recoverable), [1, 1]);
 }
 
 #[test]
-fn and_where_machines_may_be_set_back_the_call_the_return_prepare_and_the_vote_each_take_a_force() {
-    let cost_of = |vote| forces_of(Stage::new(5), vote);
-    assert_eq!(cost_of(Vote::ReadOnly), [2, 2]);
-    assert_eq!(cost_of(Vote::Volatile), [3, 2]);
-    assert_eq!(cost_of(Vote::Recoverable), [3, 2]);
+fn a_stores_vote_takes_no_force() {
+    assert_eq!(forces_of("store", Vote::ReadOnly), [0, 0]);
+    assert_eq!(forces_of("store", Vote::Volatile), [1, 0]);
+    assert_eq!(forces_of("store", Vote::Recoverable), [1, 0]);
 }
 
-// Known issue: journal/bugs/readers-force-by-default.md
-#[test]
-#[should_panic(expected = "a reader forced the log")]
-fn a_reader_forces_nothing_with_the_defaults_too() {
-    assert_eq!(forces_of(Stage::new(5), Vote::ReadOnly), [0, 0], "a reader forced the log");
-}
-
-/// On the birth host and on the voter's.
-fn forces_of(mut stage: Stage, vote: Vote) -> [u64; 2] {
-    let (owner, server) = (stage.owner(0), stage.server(1, "s"));
+/// On the birth host and on the voter's, once both are in use.
+fn forces_of(name: &'static str, vote: Vote) -> [u64; 2] {
+    let mut stage = Stage::new(5);
+    let (owner, server) = (stage.owner(0), stage.server(1, name));
+    stage.warm_up(owner, &[server]);
     let forces = |stage: &Stage| [0, 1].map(|host| stage.counter(host, "forces"));
     let before = forces(&stage);
-    let txn = stage.begin(owner);
-    stage.call(txn, &[owner, server]);
+    let txn = stage.work(owner, &[server], vote);
     stage.commit(owner, txn);
-    stage.vote(server, vote);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     [0, 1].map(|host| forces(&stage)[host] - before[host])
 }

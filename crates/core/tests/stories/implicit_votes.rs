@@ -1,4 +1,4 @@
-//! The coordinator log while nobody restarts. The owner is on host 0, which hosts 1 to 3 guard.
+//! Votes that come with the returns, while nobody restarts. The owner is on host 0, which hosts 1 to 3 guard.
 
 use amalgam_core::Intake;
 use amalgam_wire::{HostId, Outcome, Reason, Style, Vote, local, peer::Message};
@@ -7,13 +7,37 @@ use crate::stage::{Process, Stage, hears};
 
 /// Stores on hosts 4 and 8, which share no guardian with each other or with host 0.
 fn two_stores() -> (Stage, Process, [Process; 2]) {
-    let mut stage = Stage::implicit(12);
+    let mut stage = Stage::new(12);
     let (owner, stores) = (stage.owner(0), [4, 8].map(|host| stage.server(host, "store")));
+    stage.warm_up(owner, &stores);
     (stage, owner, stores)
+}
+
+/// The call's return waits until the disks of host 4's group work again.
+fn assert_vote_is_forced(stage: &mut Stage, owner: Process, store: Process) {
+    let before = stage.counter(4, "votes_forced");
+    let txn = stage.write_once(owner, store);
+    stage.pass_ms(10);
+    assert_eq!(stage.next(owner), None);
+
+    stage.resume_disks();
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(stage.counter(4, "votes_forced") - before, 1, "it needs no second force");
 }
 
 fn held_by_host_0(stage: &mut Stage) -> usize {
     stage.host(0).replicas().own_ledger().held().iter().count()
+}
+
+fn redo_held_by_host_0(stage: &mut Stage) -> usize {
+    stage.host(0).replicas().own_ledger().held().iter().map(|part| part.redo.len()).sum()
+}
+
+/// Those that came after each host's first, which warmed it up.
+fn forced_votes(stage: &Stage, hosts: impl IntoIterator<Item = HostId>) -> u64 {
+    hosts.into_iter().map(|host| stage.counter(host, "votes_forced") - 1).sum()
 }
 
 fn stop_the_forces_of(stage: &mut Stage, host: HostId) {
@@ -39,34 +63,31 @@ fn a_commit_needs_nobody_but_the_birth_group() {
 }
 
 #[test]
-fn no_vote_counts_until_the_trust_in_its_birth_host_is_forced() {
-    let (mut stage, owner, [store, _]) = two_stores();
-    stop_the_forces_of(&mut stage, 4);
-    let txn = stage.work(owner, &[store], Vote::Recoverable);
-    stage.commit(owner, txn);
-    stage.pass_ms(10);
-    assert_eq!(stage.next(owner), None);
-
-    stage.deliver_lost();
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    assert_eq!(stage.counter(4, "votes_implicit"), 1, "it needs no second force");
+fn no_vote_comes_from_memory_until_the_witnesses_are_forced() {
+    let mut stage = Stage::new(12);
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.hang_disks(4..8);
+    assert_vote_is_forced(&mut stage, owner, store);
 }
 
 #[test]
-fn nor_does_trust_that_is_granted_again_while_its_withdrawal_is_under_way() {
+fn no_vote_comes_from_memory_until_the_name_of_its_birth_host_is_forced() {
+    let (mut stage, _, [store, _]) = two_stores();
+    let stranger = stage.owner(9);
+    stage.hang_disks(4..8);
+    assert_vote_is_forced(&mut stage, stranger, store);
+}
+
+#[test]
+fn no_vote_comes_from_memory_while_the_host_gives_up_its_witnesses() {
     let (mut stage, owner, [store, _]) = two_stores();
     stage.transact(owner, &[store]);
-    stop_the_forces_of(&mut stage, 4);
+    stage.hang_disks(4..8);
     for intake in [Intake::Nothing, Intake::All] {
         stage.host(4).set_intake(intake);
         stage.pass_ms(1);
     }
-    let txn = stage.work(owner, &[store], Vote::Recoverable);
-    stage.commit(owner, txn);
-    assert_eq!(stage.next(owner), None);
-
-    stage.deliver_lost();
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert_vote_is_forced(&mut stage, owner, store);
 }
 
 #[test]
@@ -84,14 +105,32 @@ fn a_host_that_has_voted_never_aborts_alone() {
     assert!(stage.ended(store));
 }
 
+/// A root that was rolled back may have forgotten the second call, and may commit the first.
 #[test]
-fn but_it_may_while_it_owes_a_return() {
+fn a_host_that_has_voted_keeps_its_locks_although_it_owes_a_later_return() {
     let (mut stage, owner, [store, _]) = two_stores();
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.send_call(owner, None, txn, store);
     hears!(stage, store, Invoke);
     stage.lose(|from, _, _| from < 4);
     stage.pass_ms(3000);
+    hears!(stage, store, Interrupt);
+    assert_eq!(stage.next(store), None);
+
+    stage.heal();
+    stage.pass_ms(500);
+    assert!(!stage.ended(store));
+}
+
+#[test]
+fn a_host_that_owes_its_first_return_may_abort_alone() {
+    let (mut stage, owner, [store, _]) = two_stores();
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, store);
+    hears!(stage, store, Invoke);
+    stage.lose(|from, _, _| from < 4);
+    stage.pass_ms(3000);
+    hears!(stage, store, Interrupt);
     assert!(!stage.ended(store));
 }
 
@@ -131,7 +170,7 @@ fn prepare_goes_only_to_a_host_that_has_not_voted() {
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     assert!(stage.ended(store) && stage.ended(plain) && stage.lost.is_empty());
-    assert_eq!([4, 8].map(|host| stage.counter(host, "votes_plain")), [0, 1]);
+    assert_eq!(forced_votes(&stage, [4, 8]), 1);
 }
 
 #[test]
@@ -147,38 +186,41 @@ fn the_latest_ballot_counts_whichever_way_it_came() {
 }
 
 #[test]
-fn and_an_earlier_one_that_comes_after_it_does_not() {
+fn an_earlier_ballot_does_not_replace_a_later_one_that_has_overtaken_it() {
     let (mut stage, owner, [relay, store]) = two_stores();
     let txn = stage.work(owner, &[relay], Vote::ReadOnly);
     stage.offer(store, txn, Vote::Recoverable);
     stage.send_call(owner, None, txn, relay);
     let call = hears!(stage, relay, Invoke).call;
     stage.call_within(txn, Some(call), &[relay, store]);
-    stage.call(txn, &[owner, store]);
+    stage.send_call(owner, None, txn, store);
+    stage.reply_if_called(store);
+    assert_eq!(stage.next(owner), None, "the relay has yet to confirm its call to the store");
     stage.reply(relay, call);
-    assert_eq!(stage.returned(owner), Ok(()));
+    assert_eq!([(); 2].map(|()| stage.returned(owner)), [Ok(()); 2]);
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    let held = stage.host(0).replicas().own_ledger().held();
-    assert_eq!(held.iter().flat_map(|redo| &redo.redo).count(), 2);
+    assert_eq!(redo_held_by_host_0(&mut stage), 2);
 }
 
 #[test]
-fn large_redo_is_forced_by_its_own_host_while_its_return_travels() {
+fn large_redo_is_forced_by_its_own_host_before_its_return_leaves() {
     let (mut stage, owner, [small, large]) = two_stores();
     stage.transact(owner, &[small, large]);
     let txn = stage.work(owner, &[small], Vote::Recoverable);
     stage.redo_bytes = 8000;
-    stop_the_forces_of(&mut stage, 8);
+    stage.hang_disks(8..12);
     stage.offer(large, txn, Vote::Recoverable);
-    stage.call(txn, &[owner, large]);
-    assert_eq!(stage.counter(8, "large_redo_forces"), 1);
-    stage.commit(owner, txn);
+    stage.send_call(owner, None, txn, large);
+    stage.reply_if_called(large);
     assert_eq!(stage.next(owner), None);
 
-    stage.deliver_lost();
+    stage.resume_disks();
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.lose(|_, _, it| matches!(it, Message::Prepare(_)));
+    stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    assert_eq!([4, 8].map(|host| stage.counter(host, "votes_plain")), [0, 0]);
+    assert_eq!([4, 8].map(|host| forced_votes(&stage, [host])), [0, 1]);
     assert!(stage.host(0).replicas().own_ledger().held().bytes() < 1000);
 }
 
@@ -187,34 +229,38 @@ fn redo_that_does_not_fit_the_decision_is_forced_by_its_own_host() {
     let mut stage = Stage::implicit(12);
     let owner = stage.owner(0);
     let stores = Vec::from_iter((4..12).map(|host| stage.server(host, "store")));
+    stage.warm_up(owner, &stores);
     stage.redo_bytes = 3900;
     stage.transact(owner, &stores);
-    let plain: u64 = (4..12).map(|host| stage.counter(host, "votes_plain")).sum();
-    assert_eq!((held_by_host_0(&mut stage), plain), (4, 4));
+    assert_eq!((redo_held_by_host_0(&mut stage), forced_votes(&stage, 4..12)), (4, 4));
 }
 
 #[test]
-fn those_who_only_read_let_go_before_the_decision_is_forced() {
+fn those_who_only_read_keep_their_locks_until_the_decision_is_forced() {
     let (mut stage, owner, [reader, writer]) = two_stores();
     let txn = stage.work(owner, &[reader], Vote::ReadOnly);
     stage.offer(writer, txn, Vote::Recoverable);
     stage.call(txn, &[owner, writer]);
     stop_the_forces_of(&mut stage, 0);
     stage.commit(owner, txn);
-    assert!(!stage.ended(reader));
-    assert_eq!((stage.next(owner), stage.next(writer)), (None, None));
+    assert_eq!([owner, reader, writer].map(|it| stage.next(it)), [None, None, None]);
+
+    stage.deliver_lost();
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    assert!(!stage.ended(reader) && stage.ended(writer));
 }
 
 #[test]
-fn a_transaction_that_only_read_forces_nothing() {
-    let (mut stage, owner, stores) = two_stores();
-    stage.transact(owner, &stores);
-    stage.pass_ms(20_000);
-    let forces = |stage: &Stage| [0, 4, 8].map(|host| stage.counter(host, "forces"));
-    let before = forces(&stage);
-    let txn = stage.work(owner, &stores, Vote::ReadOnly);
-    stage.commit(owner, txn);
-    assert_eq!((stage.finished(owner), forces(&stage)), (Ok(Outcome::Committed), before));
+fn a_transaction_that_only_read_forces_nothing_unless_its_hosts_were_long_idle() {
+    for (idle_ms, expected) in [(5000, 0), (20_000, 1)] {
+        let (mut stage, owner, stores) = two_stores();
+        stage.transact(owner, &stores);
+        stage.pass_ms(idle_ms);
+        let forces = |stage: &Stage| [0, 4, 8].map(|host| stage.counter(host, "forces"));
+        let before = forces(&stage);
+        stage.warm_up(owner, &stores);
+        assert_eq!(forces(&stage), before.map(|it| it + expected));
+    }
 }
 
 #[test]
@@ -231,14 +277,14 @@ fn the_birth_host_drops_redo_once_its_own_host_has_logged_it() {
 }
 
 #[test]
-fn and_not_before() {
+fn the_birth_host_keeps_redo_that_its_own_host_cannot_force() {
     let (mut stage, owner, [store, _]) = two_stores();
-    stage.transact(owner, &[store]);
-    stage.pass_ms(20_000);
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
     stop_the_forces_of(&mut stage, 4);
-    stage.transact(owner, &[store]);
+    stage.commit(owner, txn);
+    assert!(stage.ended(store));
     stage.pass_ms(20_000);
-    assert_eq!(held_by_host_0(&mut stage), 1);
+    assert_eq!(redo_held_by_host_0(&mut stage), 1);
 }
 
 #[test]
@@ -251,7 +297,7 @@ fn a_record_that_comes_after_the_vote_aborts() {
 }
 
 #[test]
-fn a_host_with_only_stateless_servers_votes_without_any_trust() {
+fn a_host_with_only_stateless_servers_votes_with_its_return() {
     let (mut stage, owner, [store, _]) = two_stores();
     let gateway = stage.styled_server(8, "gateway", Style::Stateless);
     let txn = stage.begin(owner);
@@ -260,7 +306,7 @@ fn a_host_with_only_stateless_servers_votes_without_any_trust() {
     stage.lose(|_, _, it| matches!(it, Message::Prepare(_)));
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    assert_eq!(stage.counter(8, "trust_grants"), 0);
+    assert_eq!(forced_votes(&stage, [8]), 0);
 }
 
 #[test]
@@ -279,9 +325,9 @@ fn a_chained_transaction_asks_every_host_whose_locks_it_has_inherited() {
 fn one_setting_requires_plain_two_phase_commit_of_everybody() {
     let mut stage = Stage::implicit_with(8, |config| config.coordinator_log = false);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
-    stage.transact(owner, &[store]);
-    assert_eq!(["votes_plain", "trust_grants"].map(|name| stage.counter(4, name)), [1, 0]);
-    assert_eq!(held_by_host_0(&mut stage), 0);
+    (0..2).for_each(|_| _ = stage.transact(owner, &[store]));
+    assert_eq!(["votes_forced", "votes_from_memory"].map(|name| stage.counter(4, name)), [2, 0]);
+    assert_eq!(redo_held_by_host_0(&mut stage), 0);
 }
 
 #[test]

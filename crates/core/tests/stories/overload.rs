@@ -460,6 +460,9 @@ fn commits_over(stage: &mut Stage, [owner, server]: [Process; 2], ms: u64, one_w
             }
         }
         while let Some(notice) = stage.next(owner) {
+            if std::env::var_os("DBG").is_some() {
+                eprintln!("{} {notice:?}", stage.now.0 / 1000 % 1000000);
+            }
             match notice {
                 Notice::Begun(it) => stage.send_call(owner, None, it.txn, server),
                 Notice::Returned(_) => stage.commit(owner, called.pop_front().unwrap()),

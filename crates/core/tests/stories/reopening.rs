@@ -140,14 +140,14 @@ fn a_group_of_five_is_reopened_from_three() {
 }
 
 #[test]
-fn a_commit_that_only_a_learner_knew_of_is_kept() {
+fn a_commit_that_no_host_has_learnt_is_kept() {
     let mut stage = Stage::implicit(8);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.contended.push(store);
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     stage.lose(|_, to, _| to == 0 || to == 3);
     stage.commit(owner, txn);
-    assert!(stage.ended(store));
+    assert_eq!(stage.next(store), None);
     [0, 1].into_iter().for_each(|host| stage.crash(host));
     stage.heal();
 
@@ -155,6 +155,7 @@ fn a_commit_that_only_a_learner_knew_of_is_kept() {
     stage.publish(roster, &[2, 3, 6]);
     stage.pass_ms(1000);
     assert_eq!(stage.outcome(5, txn), Outcome::Committed);
+    assert!(stage.ended(store));
 }
 
 #[test]

@@ -1,23 +1,33 @@
-//! A host that has voted implicitly starts again. It is host 4, and the owner is on host 0, which hosts 1
-//! to 3 guard.
+//! A host that has voted from memory starts again, alone or with its whole group. It is host 4, which hosts
+//! 5 to 7 guard. The owner is on host 0, which hosts 1 to 3 guard.
 
 use std::time::Duration;
 
 use amalgam_core::{Intake, log::MemoryStorage};
-use amalgam_wire::{
-    Outcome, Reason, Style, TxnId, Vote, local, peer::Message, replica::group_message::Body,
-};
+use amalgam_wire::{Outcome, Reason, Style, TxnId, Vote, local, peer::Message};
 
 use crate::stage::{Process, Stage, hears};
 
-fn one_store() -> (Stage, Process, Process) {
-    let mut stage = Stage::implicit(12);
+/// Only the second loses the memory of the replicas, and so needs a fence.
+const RESTARTS: [fn(&mut Stage); 2] = [|stage| stage.restart(4), lose_power];
+
+pub fn one_store() -> (Stage, Process, Process) {
+    one_store_on(Stage::new(12))
+}
+
+fn one_store_on(mut stage: Stage) -> (Stage, Process, Process) {
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.warm_up(owner, &[store]);
     (stage, owner, store)
 }
 
+fn lose_power(stage: &mut Stage) {
+    stage.lose_power(4..8);
+    stage.pass_ms(0);
+}
+
 /// The store asks to attach, and has had time to be answered.
-fn start_store(stage: &mut Stage) -> Process {
+pub fn start_store(stage: &mut Stage) -> Process {
     stage.pass_ms(10);
     let store = stage.start(4, "store", Style::TwoPhase);
     stage.pass_ms(1000);
@@ -25,18 +35,17 @@ fn start_store(stage: &mut Stage) -> Process {
 }
 
 /// What each of its records belongs to, unless it is aborted.
-fn committed(stage: &mut Stage, store: Process) -> Vec<Option<TxnId>> {
+pub fn committed(stage: &mut Stage, store: Process) -> Vec<Option<TxnId>> {
     stage.ask(store, local::Scan { tag: 1, from: 0, limit: None, txn: None });
     let records = hears!(stage, store, Scanned).records;
     records.iter().map(|record| record.txn.filter(|_| !record.aborted)).collect()
 }
 
-/// Host 4 can go on serving calls, but nothing more of its log reaches its guardians.
-fn lose_appends(stage: &mut Stage) {
-    stage.lose(|from, _, message| {
-        let Message::Replica(message) = message else { return false };
-        from == 4 && !matches!(message.body, Some(Body::Poll(_)))
-    });
+/// The store is open, and hears that all which it is in doubt about has committed.
+pub fn end_doubts(stage: &mut Stage, store: Process) {
+    let in_doubt = stage.attached(store).expect("it is not closed");
+    stage.ask(store, local::Ready {});
+    in_doubt.iter().for_each(|_| assert!(stage.ended(store)));
 }
 
 fn crash_all(stage: &mut Stage, hosts: impl IntoIterator<Item = u32>) {
@@ -45,60 +54,72 @@ fn crash_all(stage: &mut Stage, hosts: impl IntoIterator<Item = u32>) {
 
 #[test]
 fn redo_that_was_never_forced_comes_back_in_the_order_of_its_locks() {
-    let (mut stage, owner, store) = one_store();
-    let other = stage.owner(8);
-    let mut expected = [owner, other].map(|owner| Some(stage.transact(owner, &[store]))).to_vec();
-    expected.push(Some(stage.transact(other, &[store])));
-    let txn = stage.work(owner, &[store], Vote::Recoverable);
-    stage.ask(owner, local::Cancel { txn });
-    assert!(!stage.ended(store));
-    expected.extend([None, Some(stage.transact(owner, &[store]))]);
+    for is_alone in [true, false] {
+        let (mut stage, owner, store) = one_store();
+        let other = stage.owner(8);
+        stage.warm_up(other, &[store]);
+        stage.hang_disks(4..8);
+        let mut expected =
+            [owner, other, other].map(|owner| Some(stage.transact(owner, &[store]))).to_vec();
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.ask(owner, local::Cancel { txn });
+        assert!(!stage.ended(store));
+        expected.extend(is_alone.then_some(None));
+        expected.push(Some(stage.transact(owner, &[store])));
 
-    stage.swap_disk(4, MemoryStorage::new());
-    let store = start_store(&mut stage);
-    assert_eq!(stage.attached(store), Some(vec![]));
-    assert_eq!(committed(&mut stage, store), expected);
-    assert!(stage.counter(4, "records_collected") >= 3 && stage.counter(4, "gaps_filled") == 1);
+        stage.put_disk(4, MemoryStorage::new());
+        stage.lose_power(if is_alone { 4..5 } else { 4..8 });
+        stage.resume_disks();
+        let store = start_store(&mut stage);
+        assert_eq!(stage.attached(store), Some(vec![]));
+        assert_eq!(committed(&mut stage, store), expected);
+        let counts = ["records_collected", "gaps_closed_by_fence"].map(|it| stage.counter(4, it));
+        assert_eq!(counts, if is_alone { [0, 0] } else { [4, 1] });
+    }
 }
 
 #[test]
 fn much_redo_comes_back_in_pages() {
     let (mut stage, owner, store) = one_store();
     stage.transact(owner, &[store]);
-    lose_appends(&mut stage);
+    stage.hang_disks(4..8);
     stage.redo_bytes = 3000;
     (0..20).for_each(|_| _ = stage.transact(owner, &[store]));
-    stage.crash(4);
-    stage.heal();
-    stage.swap_disk(4, MemoryStorage::new());
+    stage.put_disk(4, MemoryStorage::new());
+    lose_power(&mut stage);
     stage.pass_ms(1000);
     assert!(stage.counter(4, "records_collected") >= 20 && stage.counter(0, "fence_pages") > 2);
 }
 
 #[test]
 fn no_earlier_vote_counts_after_the_fence_not_even_a_readers() {
-    for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
-        let (mut stage, owner, store) = one_store();
-        let txn = stage.work(owner, &[store], vote);
-        stage.restart(4);
-        stage.pass_ms(10);
-        stage.commit(owner, txn);
-        assert_eq!(stage.finished(owner), Err(Reason::Failure), "{vote:?}");
+    for restart in RESTARTS {
+        for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
+            let (mut stage, owner, store) = one_store();
+            let txn = stage.work(owner, &[store], vote);
+            restart(&mut stage);
+            stage.pass_ms(10);
+            stage.commit(owner, txn);
+            assert_eq!(stage.finished(owner), Err(Reason::Failure), "{vote:?}");
+        }
     }
 }
 
 #[test]
-fn nor_does_one_for_a_later_term_of_the_birth_host() {
-    let (mut stage, owner, store) = one_store();
-    stage.transact(owner, &[store]);
-    stage.restart(0);
-    stage.pass_ms(1000);
-    let owner = stage.owner(0);
-    let txn = stage.work(owner, &[store], Vote::ReadOnly);
-    stage.restart(4);
-    stage.pass_ms(10);
-    stage.commit(owner, txn);
-    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+fn no_earlier_vote_counts_in_a_later_term_of_the_birth_host_either() {
+    for restart in RESTARTS {
+        let (mut stage, owner, store) = one_store();
+        stage.transact(owner, &[store]);
+        stage.restart(0);
+        stage.pass_ms(1000);
+        let owner = stage.owner(0);
+        stage.warm_up(owner, &[store]);
+        let txn = stage.work(owner, &[store], Vote::ReadOnly);
+        restart(&mut stage);
+        stage.pass_ms(10);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure));
+    }
 }
 
 #[test]
@@ -107,7 +128,7 @@ fn the_answer_to_an_earlier_runs_fence_opens_nothing() {
     let first = stage.transact(owner, &[store]);
     let restart_unanswered = |stage: &mut Stage| {
         stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));
-        stage.restart(4);
+        lose_power(stage);
         stage.pass_ms(10);
         std::mem::take(&mut stage.lost)
     };
@@ -117,6 +138,8 @@ fn the_answer_to_an_earlier_runs_fence_opens_nothing() {
     let store = start_store(&mut stage);
     stage.attached(store);
     stage.ask(store, local::Ready {});
+    stage.warm_up(owner, &[store]);
+    stage.hang_disks(4..8);
     let second = stage.transact(owner, &[store]);
 
     restart_unanswered(&mut stage);
@@ -135,7 +158,7 @@ fn a_fence_waits_for_a_decision_that_holds_its_redo() {
         from == 0 && matches!(it, Message::Replica(_)) || from == 4 && (1..4).contains(&to)
     });
     stage.commit(owner, txn);
-    stage.restart(4);
+    lose_power(&mut stage);
     let store = stage.start(4, "store", Style::TwoPhase);
     stage.pass_ms(50);
     assert_eq!(stage.attached(store), None);
@@ -147,7 +170,7 @@ fn a_fence_waits_for_a_decision_that_holds_its_redo() {
 }
 
 #[test]
-fn the_birth_host_answers_alone_and_without_a_majority() {
+fn after_a_lone_restart_the_birth_host_answers_without_a_majority() {
     let (mut stage, owner, store) = one_store();
     let txn = stage.transact(owner, &[store]);
     crash_all(&mut stage, 1..4);
@@ -159,14 +182,16 @@ fn the_birth_host_answers_alone_and_without_a_majority() {
 
 #[test]
 fn the_guardians_of_a_dead_birth_host_take_over_and_answer() {
-    let (mut stage, owner, store) = one_store();
-    let txn = stage.transact(owner, &[store]);
-    stage.crash(0);
-    stage.restart(4);
-    let store = start_store(&mut stage);
-    stage.pass_further_patience();
-    assert_eq!(stage.attached(store), Some(vec![]));
-    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+    for restart in RESTARTS {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.transact(owner, &[store]);
+        stage.crash(0);
+        restart(&mut stage);
+        let store = start_store(&mut stage);
+        stage.pass_further_patience();
+        end_doubts(&mut stage, store);
+        assert_eq!(committed(&mut stage, store), [Some(txn)]);
+    }
 }
 
 /// Host 0 is silent, and its links do not break.
@@ -182,7 +207,7 @@ fn restart_beside_a_silent_birth_host(has_been_taken_over: bool) -> (Stage, Proc
         stage.ask(asker, local::AskOutcome { tag: 1, txn: undecided });
         stage.pass_ms(300);
     }
-    stage.restart(4);
+    lose_power(&mut stage);
     stage.pass_ms(10);
     let store = stage.start(4, "store", Style::TwoPhase);
     stage.pass_ms(200);
@@ -206,17 +231,19 @@ fn but_they_take_over_for_a_fence_only_once_it_is() {
 
 #[test]
 fn a_reader_whose_root_was_deposed_unawares_does_not_commit() {
-    let (mut stage, owner, store) = one_store();
-    let txn = stage.work(owner, &[store], Vote::ReadOnly);
-    stage.lose(|from, to, _| from == 0 || to == 0);
-    stage.restart(4);
-    let store = start_store(&mut stage);
-    stage.pass_further_patience();
-    assert_eq!(stage.attached(store), Some(vec![]));
-    stage.heal();
-    stage.commit(owner, txn);
-    stage.pass_ms(100);
-    assert_eq!(stage.finished(owner), Err(Reason::Failure));
+    for restart in RESTARTS {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.work(owner, &[store], Vote::ReadOnly);
+        stage.lose(|from, to, _| from == 0 || to == 0);
+        restart(&mut stage);
+        let store = start_store(&mut stage);
+        stage.pass_further_patience();
+        assert_eq!(stage.attached(store), Some(vec![]));
+        stage.heal();
+        stage.commit(owner, txn);
+        stage.pass_ms(100);
+        assert_eq!(stage.finished(owner), Err(Reason::Failure));
+    }
 }
 
 #[test]
@@ -224,7 +251,7 @@ fn without_an_answer_only_the_stores_stay_closed_and_the_host_says_why() {
     let (mut stage, owner, store) = one_store();
     let txn = stage.transact(owner, &[store]);
     crash_all(&mut stage, 0..2);
-    stage.restart(4);
+    lose_power(&mut stage);
     let store = start_store(&mut stage);
     stage.pass_ms(10_000);
     assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (None, vec![0]));
@@ -239,38 +266,41 @@ fn without_an_answer_only_the_stores_stay_closed_and_the_host_says_why() {
 
 #[test]
 fn a_host_that_stopped_in_order_waits_for_nobody() {
-    let (mut stage, owner, store) = one_store();
-    let txn = stage.transact(owner, &[store]);
-    stage.host(4).set_intake(Intake::Nothing);
-    stage.pass_ms(1);
-    assert!(stage.host(4).is_drained());
-    crash_all(&mut stage, 0..4);
-    stage.restart(4);
-    let store = start_store(&mut stage);
-    assert_eq!(stage.attached(store), Some(vec![]));
-    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+    for restart in RESTARTS {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.transact(owner, &[store]);
+        stage.host(4).set_intake(Intake::Nothing);
+        stage.pass_ms(1);
+        assert!(stage.host(4).is_drained());
+        crash_all(&mut stage, 0..4);
+        restart(&mut stage);
+        let store = start_store(&mut stage);
+        assert_eq!(stage.attached(store), Some(vec![]));
+        assert_eq!(committed(&mut stage, store), [Some(txn)]);
+    }
 }
 
 #[test]
-fn nor_does_one_that_has_long_had_no_call_from_there() {
-    let mut stage = Stage::implicit_with(12, |config| config.trust_idle = Duration::from_secs(3));
-    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
-    stage.transact(owner, &[store]);
-    stage.pass_ms(3100);
-    crash_all(&mut stage, 0..4);
-    stage.restart(4);
-    let store = start_store(&mut stage);
-    assert_eq!(stage.attached(store), Some(vec![]));
+fn a_host_that_was_idle_waits_for_nobody() {
+    for restart in RESTARTS {
+        let stage = Stage::with(12, |config| config.trust_idle = Duration::from_secs(3));
+        let (mut stage, owner, store) = one_store_on(stage);
+        stage.transact(owner, &[store]);
+        stage.pass_ms(3100);
+        crash_all(&mut stage, 0..4);
+        restart(&mut stage);
+        let store = start_store(&mut stage);
+        assert_eq!(stage.attached(store), Some(vec![]));
+    }
 }
 
-/// Host 4 has voted, has withdrawn its trust when it lost touch with the whole birth group, and has restarted.
-fn after_a_withdrawal(vote: Vote, reads: bool) -> (Stage, Process, TxnId, Process) {
+/// Host 4 has replied, has lost touch with the whole birth group, and has restarted alone.
+fn restart_cut_off(vote: Vote, reads: bool) -> (Stage, Process, TxnId, Process) {
     let (mut stage, owner, store) = one_store();
     stage.readers.extend(reads.then_some(store));
     let txn = stage.work(owner, &[store], vote);
     stage.lose(|from, to, _| (from == 4) != (to == 4) && from.min(to) < 4);
     stage.pass_ms(4000);
-    assert_eq!(stage.counter(4, "trust_withdrawals"), 1);
     stage.restart(4);
     let store = start_store(&mut stage);
     assert_eq!(stage.status(4).awaited_groups, []);
@@ -278,8 +308,8 @@ fn after_a_withdrawal(vote: Vote, reads: bool) -> (Stage, Process, TxnId, Proces
 }
 
 #[test]
-fn after_a_withdrawal_a_successor_takes_the_write_locks_again() {
-    let (mut stage, owner, txn, store) = after_a_withdrawal(Vote::Recoverable, false);
+fn a_successor_that_is_cut_off_from_the_birth_group_takes_the_write_locks_again() {
+    let (mut stage, owner, txn, store) = restart_cut_off(Vote::Recoverable, false);
     assert_eq!(stage.attached(store), Some(vec![txn]));
     stage.ask(store, local::Ready {});
     stage.commit(owner, txn);
@@ -289,10 +319,11 @@ fn after_a_withdrawal_a_successor_takes_the_write_locks_again() {
     assert!(stage.ended(store));
 }
 
+
 #[test]
-fn and_keeps_a_server_closed_whose_locks_it_could_not() {
+fn a_successor_keeps_a_server_closed_whose_locks_it_could_not_take_again() {
     for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {
-        let (mut stage, owner, txn, store) = after_a_withdrawal(vote, true);
+        let (mut stage, owner, txn, store) = restart_cut_off(vote, true);
         assert_eq!(stage.attached(store), None, "{vote:?}");
         stage.commit(owner, txn);
         assert_eq!(stage.finished(owner), Ok(Outcome::Committed), "nothing has fenced its vote");
@@ -324,34 +355,29 @@ fn a_server_that_dies_with_read_locks_stays_closed_until_its_vote_is_spent() {
 fn a_server_never_finds_a_commit_above_a_record_whose_end_was_lost() {
     let (mut stage, owner, store) = one_store();
     stage.transact(owner, &[store]);
-    // The first is prepared plainly, for a birth host that is never trusted for the store's sake alone.
+    // The first is prepared plainly, so its records are forced and its end is not.
     let (other, plain) = (stage.owner(8), stage.server(4, "plain"));
     let first = stage.transact(other, &[store, plain]);
-    lose_appends(&mut stage);
+    stage.hang_disks(4..8);
     let second = stage.transact(owner, &[store]);
-    stage.crash(4);
 
     stage.lose(|_, _, it| matches!(it, Message::Verdicts(_)));
-    for _ in 0..2 {
-        stage.restart(4);
+    for _ in 0..3 {
+        lose_power(&mut stage);
         let store = start_store(&mut stage);
-        assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (None, vec![]));
+        assert_eq!(stage.attached(store), Some(vec![]));
+        assert_eq!(committed(&mut stage, store)[1..], [Some(first), Some(second)]);
     }
-    stage.restart(4);
-    stage.heal();
-    let store = start_store(&mut stage);
-    assert_eq!(stage.attached(store), Some(vec![]));
-    assert_eq!(committed(&mut stage, store)[1..], [Some(first), Some(second)]);
 }
 
 #[test]
 fn nothing_is_forgotten_while_a_host_has_yet_to_collect_it() {
-    let mut stage =
-        Stage::implicit_with(12, |config| config.outcome_retention = Duration::from_secs(1));
-    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+    let (mut stage, owner, store) = one_store_on(stage);
+    stage.hang_disks(4..8);
     let txn = stage.transact(owner, &[store]);
     stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));
-    stage.restart(4);
+    lose_power(&mut stage);
     stage.pass_ms(5000);
     assert_eq!(stage.outcome(8, txn), Outcome::Committed);
     stage.heal();
@@ -361,21 +387,23 @@ fn nothing_is_forgotten_while_a_host_has_yet_to_collect_it() {
 
 #[test]
 fn a_vote_stands_although_its_server_has_come_back_as_a_plain_one() {
-    let (mut stage, owner, store) = one_store();
-    let txn = stage.work(owner, &[store], Vote::Recoverable);
-    stage.lose(|from, to, _| (from == 4) != (to == 4) && from.min(to) < 4);
-    stage.commit(owner, txn);
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    stage.kill(store);
-    let admin = stage.owner(4);
-    stage.ask(admin, local::Seize { tag: 1, name: "store".into() });
-    hears!(stage, admin, Attached);
+    for restart in RESTARTS {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.lose(|from, to, _| (from == 4) != (to == 4) && from.min(to) < 4);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        stage.kill(store);
+        let admin = stage.owner(4);
+        stage.ask(admin, local::Seize { tag: 1, name: "store".into() });
+        hears!(stage, admin, Attached);
 
-    stage.restart(4);
-    stage.heal();
-    let store = start_store(&mut stage);
-    assert_eq!(stage.attached(store), Some(vec![]));
-    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+        restart(&mut stage);
+        stage.heal();
+        let store = start_store(&mut stage);
+        end_doubts(&mut stage, store);
+        assert_eq!(committed(&mut stage, store), [Some(txn)]);
+    }
 }
 
 #[test]
@@ -395,13 +423,15 @@ fn a_birth_host_that_runs_on_with_a_decision_and_no_majority_keeps_no_store_clos
 
 #[test]
 fn a_birth_host_that_fell_silent_while_nobody_needed_it_keeps_no_store_closed() {
-    let (mut stage, owner, store) = one_store();
-    stage.transact(owner, &[store]);
-    stage.pass_ms(2000);
-    crash_all(&mut stage, 0..2);
-    stage.pass_ms(12_000);
+    for restart in RESTARTS {
+        let (mut stage, owner, store) = one_store();
+        stage.transact(owner, &[store]);
+        stage.pass_ms(2000);
+        crash_all(&mut stage, 0..2);
+        stage.pass_ms(12_000);
 
-    stage.restart(4);
-    let store = start_store(&mut stage);
-    assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (Some(vec![]), vec![]));
+        restart(&mut stage);
+        let store = start_store(&mut stage);
+        assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (Some(vec![]), vec![]));
+    }
 }

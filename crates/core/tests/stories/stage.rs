@@ -68,8 +68,8 @@ pub struct Stage {
     /// This host may stop because its log is overruled, and is then started again.
     pub may_be_overruled: Option<HostId>,
     clogged: Vec<Process>,
-    /// A host whose disk hangs, and what it has asked of it since.
-    hung: Option<(HostId, Vec<Output>)>,
+    /// The hosts whose disks hang, and what each has asked of its disk since.
+    hung: BTreeMap<HostId, Vec<Output>>,
     old_copy: Option<HostId>,
     loses: Filter,
     /// What the network has lost, in case a story wants it to turn up after all.
@@ -82,7 +82,7 @@ impl Stage {
         Self::with(hosts, |_| {})
     }
 
-    /// The site has given its word that no machine is set back, so stores vote implicitly.
+    /// The site has given its word that no machine is set back.
     pub fn implicit(hosts: u32) -> Self {
         Self::implicit_with(hosts, |_| {})
     }
@@ -118,7 +118,7 @@ impl Stage {
             redo_bytes: 4,
             may_be_overruled: None,
             clogged: Vec::new(),
-            hung: None,
+            hung: BTreeMap::new(),
             old_copy: None,
             loses: Box::new(|_, _, _| false),
             lost: Vec::new(),
@@ -317,10 +317,30 @@ impl Stage {
 
     /// The host's disk does nothing while this happens, and then catches up.
     pub fn hang_disk(&mut self, host: HostId, meanwhile: impl FnOnce(&mut Self)) {
-        self.hung = Some((host, Vec::new()));
+        self.hang_disks([host]);
         meanwhile(self);
-        self.hung.take().unwrap().1.into_iter().for_each(|request| self.carry_out(host, request));
+        self.resume_disks();
+    }
+
+    pub fn hang_disks(&mut self, hosts: impl IntoIterator<Item = HostId>) {
+        hosts.into_iter().for_each(|host| _ = self.hung.entry(host).or_default());
+    }
+
+    pub fn resume_disks(&mut self) {
+        for (host, requests) in std::mem::take(&mut self.hung) {
+            requests.into_iter().for_each(|request| self.carry_out(host, request));
+        }
         self.settle();
+    }
+
+    /// These hosts lose power together, and with it all that a hanging disk has yet to do. They start
+    /// again, but have had no turn yet.
+    pub fn lose_power(&mut self, hosts: impl IntoIterator<Item = HostId>) {
+        for host in hosts {
+            self.hung.remove(&host);
+            self.crash(host);
+            self.boot(host);
+        }
     }
 
     /// From now on the network loses these messages, and no others.
@@ -407,9 +427,7 @@ impl Stage {
     }
 
     fn carry_out(&mut self, from: HostId, output: Output) {
-        if let (Some((host, requests)), Output::Disk(_)) = (&mut self.hung, &output)
-            && *host == from
-        {
+        if let (Some(requests), Output::Disk(_)) = (self.hung.get_mut(&from), &output) {
             return requests.push(output);
         }
         let (to, input) = match output {
@@ -615,6 +633,28 @@ impl Stage {
         self.commit(owner, txn);
         assert_eq!(self.finished(owner), Ok(Outcome::Committed));
         servers.iter().for_each(|&server| assert!(self.ended(server)));
+        txn
+    }
+
+    /// A whole transaction that only reads. After it the hosts know each other and have named their
+    /// witnesses, so proofs come from memory.
+    pub fn warm_up(&mut self, owner: Process, servers: &[Process]) {
+        let txn = self.work(owner, servers, Vote::ReadOnly);
+        self.commit(owner, txn);
+        assert_eq!(self.finished(owner), Ok(Outcome::Committed));
+        for &server in servers {
+            hears!(self, server, End);
+            self.offers.remove(&server.session);
+        }
+    }
+
+    /// The owner begins a transaction and calls the server, which writes and replies.
+    pub fn write_once(&mut self, owner: Process, server: Process) -> TxnId {
+        let txn = self.begin(owner);
+        self.offer(server, txn, Vote::Recoverable);
+        self.send_call(owner, None, txn, server);
+        let call = hears!(self, server, Invoke).call;
+        self.reply(server, call);
         txn
     }
 

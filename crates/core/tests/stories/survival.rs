@@ -139,9 +139,9 @@ fn a_host_that_restarted_cannot_commit_the_later_half() {
     }
 }
 
-/// It held no lock, so it gave no voucher. Only its stamp shows that the way to the leaf is lost.
+/// It held no lock, but the way to the leaf is lost.
 #[test]
-fn nor_can_one_that_only_passed_a_call_on() {
+fn a_host_that_only_passed_a_call_on_cannot_join_again_after_a_restart() {
     for is_second_path in [false, true] {
         let mut stage = Stage::new(8);
         let passer = |stage: &mut Stage, host| stage.styled_server(host, "s", Style::Stateless);
@@ -155,12 +155,12 @@ fn nor_can_one_that_only_passed_a_call_on() {
         if is_second_path {
             stage.send_call(owner, None, txn, relay);
             let call = hears!(stage, relay, Invoke).call;
-            stage.call_within(txn, Some(call), &[relay, again]);
+            stage.send_call(relay, Some(call), txn, again);
+            stage.reply_if_called(again);
             stage.reply(relay, call);
         } else {
             stage.send_call(owner, None, txn, again);
-            let call = hears!(stage, again, Invoke).call;
-            stage.reply(again, call);
+            stage.reply_if_called(again);
         }
         assert_eq!(stage.returned(owner), Err(Reason::Failure));
         stage.commit(owner, txn);

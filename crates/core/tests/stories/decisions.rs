@@ -1,8 +1,12 @@
-//! A host whose lock is in demand hears of a commit from the replicas. The owner is on host 0, which hosts
-//! 1 to 3 guard.
+//! The root's group is hit while it forces a decision. The owner is on host 0, which hosts 1 to 3 guard.
 
 use amalgam_core::{Placement, log::MemoryStorage};
-use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message, replica::Body};
+use amalgam_wire::{
+    HostId, Outcome, Style, TxnId, Vote,
+    local::{self, Notice},
+    peer::Message,
+    replica::Body,
+};
 
 use crate::stage::{Process, Stage, hears};
 
@@ -13,6 +17,7 @@ fn after_a_wait(store_host: HostId) -> (Stage, Process, Process, TxnId) {
 
 fn after_a_wait_on(mut stage: Stage, store_host: HostId) -> (Stage, Process, Process, TxnId) {
     let (owner, store) = (stage.owner(0), stage.server(store_host, "store"));
+    stage.warm_up(owner, &[store]);
     stage.contended.push(store);
     let txn = stage.work(owner, &[store], Vote::Recoverable);
     (stage, owner, store, txn)
@@ -23,29 +28,19 @@ fn is_append(message: &Message) -> bool {
 }
 
 #[test]
-fn it_lets_go_before_the_root_knows() {
+fn a_decision_that_the_guardians_hold_commits_although_the_root_dies_before_it_knows() {
     for store_host in [4, 2] {
         let (mut stage, owner, store, txn) = after_a_wait(store_host);
         stage.lose(|_, to, _| to == 0);
         stage.commit(owner, txn);
-        assert!(stage.ended(store));
-        assert_eq!(stage.next(owner), None);
+        assert_eq!([owner, store].map(|it| stage.next(it)), [None, None]);
 
         stage.crash(0);
         stage.heal();
         assert_eq!(stage.outcome(8, txn), Outcome::Committed);
+        stage.pass_ms(1000);
+        assert!(stage.ended(store));
     }
-}
-
-#[test]
-fn a_host_with_cold_locks_costs_no_packet_more() {
-    let mut stage = Stage::implicit(12);
-    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
-    let txn = stage.work(owner, &[store], Vote::Recoverable);
-    stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
-    stage.commit(owner, txn);
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    assert_eq!(stage.next(store), None);
 }
 
 #[test]
@@ -74,15 +69,13 @@ fn a_decision_that_reaches_the_log_in_a_later_term_is_not_announced() {
 }
 
 #[test]
-fn it_takes_a_majority_of_any_number_of_replicas() {
+fn a_decision_takes_a_majority_of_any_number_of_replicas() {
     for replicas in 1..=6 {
         for holders in 1..=replicas {
             let stage =
                 Stage::implicit_with(13, |config| config.placement = Placement::ring(13, replicas));
             let (mut stage, owner, store, txn) = after_a_wait_on(stage, 6);
-            stage.lose(move |from, to, it| {
-                from == 0 && to >= holders && is_append(it) || matches!(it, Message::Commit(_))
-            });
+            stage.lose(move |from, to, it| from == 0 && to >= holders && is_append(it));
             stage.commit(owner, txn);
             // A guardian that rests is asked only after a while.
             stage.pass_ms(40);
@@ -122,13 +115,13 @@ fn a_replica_that_has_lost_its_disk_since_it_spoke_makes_no_majority() {
 }
 
 #[test]
-fn a_learner_that_restarts_before_the_root_knows_waits_for_its_redo() {
+fn a_store_that_loses_power_before_the_root_knows_waits_for_its_redo() {
     let (mut stage, owner, store, txn) = after_a_wait(4);
     stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
     stage.commit(owner, txn);
-    assert!(stage.ended(store));
+    assert_eq!(stage.next(store), None);
 
-    stage.restart(4);
+    stage.lose_power(4..8);
     stage.pass_ms(20);
     let store = stage.start(4, "store", Style::TwoPhase);
     assert_eq!(stage.attached(store), None);
@@ -139,22 +132,20 @@ fn a_learner_that_restarts_before_the_root_knows_waits_for_its_redo() {
 }
 
 #[test]
-fn a_learner_deep_in_the_tree_tells_those_below_it() {
-    let mut stage = Stage::implicit(12);
-    let (owner, [above, learner, below]) =
-        (stage.owner(0), [4, 5, 6].map(|host| stage.server(host, "store")));
-    stage.contended.push(learner);
+fn nobody_in_a_deep_tree_lets_go_before_the_root_knows() {
+    let mut stage = Stage::new(12);
+    let (owner, stores) = (stage.owner(0), [4, 5, 6].map(|host| stage.server(host, "store")));
+    stage.contended.push(stores[1]);
     let txn = stage.begin(owner);
-    [above, learner, below].into_iter().for_each(|it| stage.offer(it, txn, Vote::Recoverable));
-    stage.call(txn, &[owner, above, learner, below]);
+    stores.into_iter().for_each(|it| stage.offer(it, txn, Vote::Recoverable));
+    stage.call(txn, &[&[owner], &stores[..]].concat());
     stage.lose(|_, to, _| to == 0);
     stage.commit(owner, txn);
-    assert!(stage.ended(learner) && stage.ended(below));
-    assert_eq!(stage.next(above), None);
+    assert_eq!(stores.map(|it| stage.next(it)), [None, None, None]);
 
     stage.deliver_lost();
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    assert!(stage.ended(above) && stage.is_idle());
+    assert!(stores.into_iter().all(|it| stage.ended(it)) && stage.is_idle());
 }
 
 #[test]
@@ -171,17 +162,22 @@ fn a_delayed_server_still_hears_last_and_at_once() {
 }
 
 #[test]
-fn locks_that_a_learner_has_bequeathed_go_if_the_root_dies_before_it_knows() {
+fn the_locks_of_a_checkpoint_go_if_the_root_dies_before_it_knows_of_the_commit() {
     let (mut stage, owner, store, txn) = after_a_wait(4);
     stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
     stage.ask(owner, local::Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
-    let bequest = hears!(stage, store, Bequeath);
-    assert!(bequest.committed);
     assert_eq!(stage.next(owner), None);
 
     stage.crash(0);
     stage.pass_ms(2000);
-    let end = hears!(stage, store, End);
-    assert_eq!((end.txn, end.committed), (bequest.heir, false));
+    match stage.next(store) {
+        Some(Notice::End(end)) => assert_eq!((end.txn, end.committed), (txn, true)),
+        Some(Notice::Bequeath(bequest)) => {
+            let end = hears!(stage, store, End);
+            assert_eq!((bequest.committed, end.txn, end.committed), (true, bequest.heir, false));
+        }
+        other => panic!("{other:?}"),
+    }
+    assert!(stage.is_idle());
     assert_eq!(stage.outcome(8, txn), Outcome::Committed);
 }

@@ -1,0 +1,215 @@
+//! Commits that only the memory of host 4's group holds, and when that group needs a fence to get them back.
+
+use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message};
+
+use crate::{
+    restarts::{committed, end_doubts, one_store, start_store},
+    stage::{Process, Stage},
+};
+
+/// Six commits from two birth hosts, of which no disk of host 4's group has anything.
+fn commit_in_memory() -> (Stage, [Process; 2], Vec<TxnId>) {
+    let (mut stage, owner, store) = one_store();
+    let other = stage.owner(8);
+    stage.warm_up(other, &[store]);
+    stage.hang_disks(4..8);
+    let owners = [other, owner, owner, other, owner, other];
+    let commits = owners.map(|owner| stage.transact(owner, &[store]));
+    (stage, [owner, store], commits.into())
+}
+
+/// The store starts, and finds just these commits in this order.
+#[track_caller]
+fn assert_finds(stage: &mut Stage, commits: &[TxnId], case: &str) -> Process {
+    let store = start_store(stage);
+    stage.pass_ms(1000);
+    end_doubts(stage, store);
+    let found = Vec::from_iter(committed(stage, store).into_iter().flatten());
+    assert_eq!(found, commits, "{case}");
+    store
+}
+
+fn forbid_fences(stage: &mut Stage) {
+    stage.lose(|_, _, it| {
+        assert!(!matches!(it, Message::Fence(_)), "a fence was needed");
+        false
+    });
+}
+
+/// The hosts of the group that a number's four bits choose.
+fn subset(bits: u32) -> Vec<HostId> {
+    (4..8).filter(|host| bits >> (host - 4) & 1 == 1).collect()
+}
+
+#[test]
+fn commits_come_back_whichever_replicas_lose_power_with_the_host() {
+    for hosts in (1..16).step_by(2).map(subset) {
+        let (mut stage, _, commits) = commit_in_memory();
+        stage.lose_power(hosts.clone());
+        stage.resume_disks();
+        assert_finds(&mut stage, &commits, &format!("{hosts:?}"));
+        assert_eq!(stage.counter(4, "gaps_closed_by_fence"), u64::from(hosts.len() > 1));
+    }
+}
+
+#[test]
+fn commits_come_back_once_although_power_fails_again_at_any_step_of_the_restore() {
+    for again in [4..5, 4..6, 5..8, 4..8] {
+        for steps in 0.. {
+            let (mut stage, _, commits) = commit_in_memory();
+            stage.lose_power(4..8);
+            stage.crawl_ms(steps, 1);
+            let was_done = !stage.host(4).replicas().own_ledger().has_gap()
+                && stage.counter(4, "gaps_closed_by_fence") > 0;
+            stage.lose_power(again.clone());
+            assert_finds(&mut stage, &commits, &format!("{again:?} after {steps} steps"));
+            assert!(steps < 200, "the restore never ends");
+            if was_done {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn commits_come_back_after_two_losses_of_power_in_a_row_that_each_spare_some_replicas() {
+    for (first, second) in (1..16).flat_map(|first| [1, 3, 13, 15].map(|it| (first, it))) {
+        for steps in [0, 2, 4, 8, 12, 16] {
+            let (mut stage, _, commits) = commit_in_memory();
+            stage.lose_power(subset(first));
+            stage.crawl_ms(steps, 1);
+            stage.lose_power(subset(second));
+            stage.resume_disks();
+            assert_finds(&mut stage, &commits, &format!("{first:b}, {steps} steps, {second:b}"));
+        }
+    }
+}
+
+#[test]
+fn commits_come_back_when_every_host_loses_power() {
+    let (mut stage, _, commits) = commit_in_memory();
+    stage.lose_power(0..12);
+    assert_finds(&mut stage, &commits, "");
+    assert_eq!(stage.counter(4, "records_collected"), 6);
+}
+
+#[test]
+fn restored_commits_stay_after_their_birth_hosts_have_dropped_them() {
+    let (mut stage, [owner, _], mut commits) = commit_in_memory();
+    stage.lose_power(4..8);
+    let store = assert_finds(&mut stage, &commits, "the first time");
+    stage.pass_ms(9000);
+    assert_eq!(stage.host(0).replicas().own_ledger().held().bytes(), 0);
+    stage.warm_up(owner, &[store]);
+    stage.hang_disks(4..8);
+    commits.push(stage.transact(owner, &[store]));
+    stage.lose_power(4..8);
+    assert_finds(&mut stage, &commits, "the second time");
+}
+
+/// The fence closes only the stores that the log knows of.
+#[test]
+fn the_first_commit_of_a_new_store_comes_back() {
+    let mut stage = Stage::new(12);
+    let (owner, plain) = (stage.owner(0), stage.server(4, "plain"));
+    stage.warm_up(owner, &[plain]);
+    let store = stage.server(4, "store");
+    stage.hang_disks(4..8);
+    let txn = stage.transact(owner, &[store]);
+    stage.lose_power(4..8);
+    assert_finds(&mut stage, &[txn], "");
+}
+
+#[test]
+fn a_lone_crash_needs_no_fence() {
+    let (mut stage, _, commits) = commit_in_memory();
+    forbid_fences(&mut stage);
+    stage.lose_power([4]);
+    stage.resume_disks();
+    assert_finds(&mut stage, &commits, "");
+}
+
+#[test]
+fn a_rolling_restart_needs_no_fence() {
+    for order in [[4, 5, 6, 7], [5, 6, 7, 4], [7, 4, 5, 4]] {
+        let (mut stage, owner, mut store) = one_store();
+        forbid_fences(&mut stage);
+        let mut commits = Vec::new();
+        for host in order {
+            stage.warm_up(owner, &[store]);
+            commits.push(stage.transact(owner, &[store]));
+            stage.restart(host);
+            stage.pass_ms(100);
+            if host == 4 {
+                store = assert_finds(&mut stage, &commits, &format!("{order:?}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn the_move_of_a_guardian_needs_no_fence() {
+    let (mut stage, owner, store) = one_store();
+    forbid_fences(&mut stage);
+    let mut commits = vec![stage.transact(owner, &[store])];
+    let now = stage.now;
+    stage.host(4).move_guardian(now, 4, 5, Some(9)).unwrap();
+    stage.pass_ms(200);
+    assert_eq!(stage.host(4).replicas().roster(4).unwrap().members, [4, 9, 6, 7]);
+    (0..2).for_each(|_| commits.push(stage.transact(owner, &[store])));
+    stage.restart(4);
+    assert_finds(&mut stage, &commits, "");
+}
+
+#[test]
+fn commits_come_back_although_power_fails_at_any_step_of_a_guardians_move() {
+    for steps in 0..30 {
+        let (mut stage, owner, store) = one_store();
+        let commits = [(); 2].map(|()| stage.transact(owner, &[store]));
+        let now = stage.now;
+        stage.host(4).move_guardian(now, 4, 5, Some(9)).unwrap();
+        stage.crawl_ms(steps, 1);
+        stage.lose_power([4, 5, 6, 7, 9]);
+        assert_finds(&mut stage, &commits, &format!("after {steps} steps"));
+    }
+}
+
+#[test]
+fn an_idle_host_needs_no_fence_even_after_a_loss_of_power() {
+    let (mut stage, owner, store) = one_store();
+    forbid_fences(&mut stage);
+    let txn = stage.transact(owner, &[store]);
+    stage.pass_ms(10_100);
+    stage.lose_power(0..12);
+    assert_finds(&mut stage, &[txn], "");
+}
+
+#[test]
+fn a_running_store_works_on_after_all_its_guardians_have_lost_power() {
+    let (mut stage, [owner, store], mut commits) = commit_in_memory();
+    stage.lose_power(5..8);
+    stage.resume_disks();
+    stage.pass_ms(2000);
+    (0..2).for_each(|_| commits.push(stage.transact(owner, &[store])));
+    stage.lose_power(4..8);
+    assert_finds(&mut stage, &commits, "");
+}
+
+/// Its read lock has left no trace, so only the fence keeps a writer from slipping in before its commit.
+#[test]
+fn a_store_stays_closed_until_a_lost_reader_can_no_longer_commit() {
+    let (mut stage, owner, store) = one_store();
+    stage.hang_disks(4..8);
+    let txn = stage.work(owner, &[store], Vote::ReadOnly);
+    stage.lose(|from, to, _| from > 3 && to < 4);
+    stage.lose_power(4..8);
+    let store = stage.start(4, "store", Style::TwoPhase);
+    stage.pass_ms(100);
+    assert_eq!(stage.attached(store), None);
+
+    stage.deliver_lost();
+    assert_eq!(stage.attached(store), Some(vec![]));
+    stage.ask(store, local::Ready {});
+    stage.commit(owner, txn);
+    assert_ne!(stage.finished(owner), Ok(Outcome::Committed));
+}
