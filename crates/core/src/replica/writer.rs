@@ -186,7 +186,9 @@ impl Writer {
             self.force_at = self.force_at.into_iter().chain([until]).min();
         }
         let is_asked = self.has_forced;
+        // A handover waits until all entries are committed, which lazy ones never are by themselves.
         let is_due = self.force_at.is_some_and(|at| at <= turn.now)
+            || group.moving().is_some() && self.has_unforced()
             || !self.listeners.is_empty()
                 && (self.last_batch() > self.last_forced + LAZY_BATCHES_MAX
                     || self.backlog_bytes() > self.batch_bytes_max);

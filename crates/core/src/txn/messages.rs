@@ -6,7 +6,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Outcome, Reason, Stamp, TxnId,
+    Abort, HostId, Outcome, Reason, Stamp, TxnId,
     peer::{
         Call, CallKind, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem,
         Return, Verdicts,
@@ -80,7 +80,9 @@ impl Manager {
             }
             Message::Abort(it) => {
                 self.step(cx, it.txn, |branch, cx, shared| {
-                    branch.handle_abort(cx, shared, it.abort)
+                    if branch.could_hear_of_abort_from(from) {
+                        branch.handle_abort(cx, shared, it.abort)
+                    }
                 });
                 self.shared.untold.handle_aborted(cx, it.txn);
             }
@@ -171,9 +173,7 @@ impl Manager {
                 }
                 CallKind::Plain => it.call(cx, shared, caller, service, Some(call.payload)),
                 CallKind::Last => it.call(cx, shared, caller, service, None),
-                CallKind::Confirm => {
-                    it.answer_for_host(cx, shared, caller, Answer::Reply(Bytes::new()).into())
-                }
+                CallKind::Confirm => it.handle_confirmation(cx, shared, from, caller),
             })),
         }
     }

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use amalgam_core::{Time, replica::{Event, Memory, Replicas, Ticket}};
+use amalgam_core::{
+    Time,
+    replica::{Event, Memory, Replicas, Ticket},
+};
 use amalgam_wire::{
     HostId, Lsn, Outcome, TxnId,
     peer::Witnessed,

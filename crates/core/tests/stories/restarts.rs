@@ -319,7 +319,6 @@ fn a_successor_that_is_cut_off_from_the_birth_group_takes_the_write_locks_again(
     assert!(stage.ended(store));
 }
 
-
 #[test]
 fn a_successor_keeps_a_server_closed_whose_locks_it_could_not_take_again() {
     for vote in [Vote::ReadOnly, Vote::Volatile, Vote::Recoverable] {

@@ -10,7 +10,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
-    Abort, Outcome, Reason, TxnId, Wait,
+    Abort, HostId, Outcome, Reason, TxnId, Wait,
     peer::{self, Cancel, Objection, Return},
     record::Pledge,
 };
@@ -253,7 +253,7 @@ impl Branch {
             }
         }
         for call in std::mem::take(&mut self.calls) {
-            let is_repeat = matches!(call.caller, Caller::Confirmer { .. })
+            let is_repeat = matches!(call.caller, Caller::Confirmer { .. } | Caller::Peer { .. })
                 && callers.iter().any(|it| it.1 == call.caller);
             callers.extend((!is_repeat).then_some((call.stamp.sequence, call.caller)));
             if !self.is_late && matches!(call.callee, Callee::Peer(host) if host != cx.config.host)
@@ -374,6 +374,13 @@ impl Branch {
             }
             Owner::HandedOver(_) | Owner::Gone => {}
         }
+    }
+
+    /// An abort starts at the birth host, and follows the calls.
+    pub fn could_hear_of_abort_from(&self, host: HostId) -> bool {
+        host == self.txn.birth
+            || self.superior() == Some(host)
+            || self.accounts.taken.iter().any(|chain| chain.host == host)
     }
 
     /// The birth host has forced the abort.

@@ -238,14 +238,40 @@ impl Branch {
     /// each one that it rests on prove that they still have their branches.
     pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
         cx.out.count("views_confirmed");
+        let digest = digest_of("confirm", (self.txn, shared.next_stamp()));
+        self.pledge = shared.proofs.pledge(cx, digest);
+        // With no call outstanding the tree is complete, and its links are known to work.
+        let mut hosts = match self.is_root() && self.calls.is_empty() {
+            true => Vec::from_iter(self.subordinates.iter().map(|below| below.host)),
+            false => self.rests_on.iter().map(|it| it.host).chain([self.txn.birth]).collect(),
+        };
+        hosts.sort_unstable();
+        hosts.dedup();
+        self.collect_confirmations(cx, shared, caller, hosts);
+    }
+
+    /// Another host asks for a confirmation. The superior's is for the whole subtree.
+    pub fn handle_confirmation(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        from: HostId,
+        caller: Caller,
+    ) {
+        let below = self.subordinates.iter().filter(|_| self.superior() == Some(from));
+        self.collect_confirmations(cx, shared, caller, below.map(|it| it.host).collect());
+    }
+
+    fn collect_confirmations(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        caller: Caller,
+        hosts: Vec<HostId>,
+    ) {
         // It stands for the confirmation until all the others have been made.
         let own = Callee::Peer(cx.config.host);
         let Some(stamp) = self.track(cx, shared, caller, own) else { return };
-        self.pledge = shared.proofs.pledge(cx, digest_of("confirm", (self.txn, stamp)));
-        let mut hosts =
-            Vec::from_iter(self.rests_on.iter().map(|it| it.host).chain([self.txn.birth]));
-        hosts.sort_unstable();
-        hosts.dedup();
         for host in hosts.into_iter().filter(|&host| Callee::Peer(host) != own) {
             if self.calls.get(stamp.sequence).is_some() && self.failure().is_none() {
                 self.call_peer(cx, shared, caller, host, Target::Confirmation);

@@ -202,6 +202,8 @@ impl Branch {
             return self.fail_call(cx, shared, caller, abort.clone());
         }
         match (caller, &result.answer) {
+            // A confirmation that was passed on waits for every subordinate.
+            (Caller::Peer { .. }, _) if self.calls.has_any_by(caller) => {}
             (Caller::Peer { host, call }, _) => {
                 self.is_relied_on |= self.participants.is_any_two_phase();
                 let basis = self.basis_of_vote(cx);
