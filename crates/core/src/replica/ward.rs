@@ -78,6 +78,11 @@ impl Replicas {
         self.writer.prove(listener)
     }
 
+    /// The records that wait for proofs leave at the end of this turn. Otherwise they wait for a force.
+    pub fn send_proofs(&mut self) {
+        self.writer.send_proofs();
+    }
+
     /// A proof is late: sends to the guardians that rest too, and forces.
     pub fn hedge(&mut self, now: Time, out: &mut Outbox) -> Ticket {
         self.groups[OWN].hedge(&mut self.shared.turn(now, out));

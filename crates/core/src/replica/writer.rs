@@ -72,6 +72,8 @@ pub struct Writer {
     /// Among those records was something that is no part of a commit.
     has_written_news: bool,
     has_forced: bool,
+    /// The records that wait for proofs are to leave with the next flush.
+    are_proofs_due: bool,
 }
 
 impl Writer {
@@ -155,6 +157,10 @@ impl Writer {
         ticket
     }
 
+    pub fn send_proofs(&mut self) {
+        self.are_proofs_due = true;
+    }
+
     /// The term in which the ward is open.
     pub fn open_term(&self) -> Option<u64> {
         self.open
@@ -186,10 +192,11 @@ impl Writer {
             self.force_at = self.force_at.into_iter().chain([until]).min();
         }
         let is_asked = self.has_forced;
+        let has_proofs = std::mem::take(&mut self.are_proofs_due) && !self.listeners.is_empty();
         // A handover waits until all entries are committed, which lazy ones never are by themselves.
         let is_due = self.force_at.is_some_and(|at| at <= turn.now)
             || group.moving().is_some() && self.has_unforced()
-            || !self.listeners.is_empty()
+            || has_proofs
                 && (self.last_batch() > self.last_forced + LAZY_BATCHES_MAX
                     || self.backlog_bytes() > self.batch_bytes_max);
         if is_asked || is_due {
@@ -199,7 +206,7 @@ impl Writer {
             }
             self.seal();
             (self.last_forced, self.force_at, self.has_forced) = (self.last_sealed(), None, false);
-        } else if !self.listeners.is_empty() {
+        } else if has_proofs {
             turn.out.count("lazy_batches");
             self.seal();
         }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
 };
 
 use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
@@ -241,6 +242,15 @@ impl Calls {
 
     pub fn tokens(&self) -> usize {
         self.iter().filter(|call| matches!(call.callee, Callee::Token(..))).count()
+    }
+
+    /// Whether a server of this host has been called within that time, and waits for no call of its own.
+    pub fn expect_reply(&self, now: Time, within: Duration) -> bool {
+        let mut recent =
+            self.by_sequence.values().rev().take(8).take_while(|it| now.since(it.since) < within);
+        recent.any(|it| {
+            matches!(it.callee, Callee::Server(_)) && !self.has_any_within(it.stamp.sequence)
+        })
     }
 
     pub fn is_calling(&self, server: ServerId) -> bool {

@@ -191,6 +191,7 @@ impl Manager {
         }
         let refusal = Return { call: call.call, result: abort.into(), ..Return::default() };
         self.shared.proofs.send(cx, from, refusal.into(), basis);
+        self.batching.note_record(call.txn);
     }
 
     /// Finds the branch that a peer's call belongs to, or makes it.

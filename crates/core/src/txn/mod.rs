@@ -19,6 +19,7 @@
 
 mod accounts;
 mod ballots;
+mod batching;
 mod branch;
 mod call;
 mod clocks;
@@ -47,8 +48,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub(crate) use self::table::Table;
 use self::{
-    branch::Branch, clocks::Clocks, forget::Forgetter, held::HeldCalls, inquiries::Inquiries,
-    owner::Owner, proofs::Proofs, tokens::Bearers, untold::Untold,
+    batching::Batching, branch::Branch, clocks::Clocks, forget::Forgetter, held::HeldCalls,
+    inquiries::Inquiries, owner::Owner, proofs::Proofs, tokens::Bearers, untold::Untold,
 };
 use crate::{
     SessionId, Time,
@@ -94,6 +95,7 @@ pub(crate) struct Manager {
     /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
     last_calls: FxHashMap<HostId, Stamp>,
     bearers: Bearers,
+    batching: Batching,
     forgetter: Forgetter,
     /// The version of the news that all branches have been checked against.
     heeded_news: u64,
@@ -228,6 +230,7 @@ impl Manager {
         self.release_calls(cx);
         self.shared.proofs.flush(cx);
         self.advance_branches(cx);
+        self.batching.flush(cx, &self.table);
         self.shared.inquiries.flush(cx);
         self.forgetter.flush(cx, &self.table);
     }
@@ -237,10 +240,15 @@ impl Manager {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        [self.watch_at(), self.forgetter.wake_at(), self.shared.proofs.wake_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.watch_at(),
+            self.forgetter.wake_at(),
+            self.shared.proofs.wake_at(),
+            self.batching.wake_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// When it next looks over its work, if it has any.
@@ -296,6 +304,9 @@ impl Manager {
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
         let result = step(branch, cx, &mut self.shared);
+        if self.shared.proofs.take_asked() {
+            self.batching.note_record(txn);
+        }
         let orphan = branch.take_orphan();
         if branch.end().is_some() {
             self.retire(txn);

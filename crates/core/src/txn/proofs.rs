@@ -90,6 +90,8 @@ pub(super) struct Proofs {
     hedge: Hedge,
     ready: VecDeque<(HostId, Message, bool)>,
     bytes: usize,
+    /// A proof has been asked for since [`Self::take_asked`].
+    has_asked: bool,
 }
 
 /// What waits for one entry: the messages that it holds, or a ticket if it is this host's own.
@@ -114,6 +116,7 @@ impl Proofs {
             }
             _ => return cx.send(to, message),
         };
+        self.has_asked |= basis == Basis::Memory;
         self.bytes += message.encoded_len();
         queue.push(ticket, (to, message));
     }
@@ -128,8 +131,13 @@ impl Proofs {
         if basis == Basis::Disks {
             return cx.replicas.force();
         }
-        self.wanted = cx.replicas.prove(cx.config.host);
+        (self.wanted, self.has_asked) = (cx.replicas.prove(cx.config.host), true);
         self.wanted
+    }
+
+    /// Whether a record has been written since the last call, that now waits for [its batch](super::batching).
+    pub fn take_asked(&mut self) -> bool {
+        std::mem::take(&mut self.has_asked)
     }
 
     pub fn is_proved(&self, ticket: Ticket) -> bool {
