@@ -24,7 +24,6 @@ from pathlib import Path
 
 import promises
 import replayed
-import twins
 from figures import figures
 from record import LANDING, MS, Record, read_lines, write_lines
 from refusals import accepted_bad_traces
@@ -93,7 +92,7 @@ def audit(play, binary, scenario, seed, directory, keep):
 def run_scenarios(options, verdicts):
     from live import run as live  # It needs the Python package, which judging a history does not.
 
-    players = twins.with_twins(dict.fromkeys(live.SCENARIOS, live.play) | dict.fromkeys(replayed.SCENARIOS, replayed.play))
+    players = dict.fromkeys(live.SCENARIOS, live.play) | dict.fromkeys(replayed.SCENARIOS, replayed.play)
     if unknown := [each for each in options.only if not fnmatch.filter(players, each)]:
         sys.exit(f"There is no {', '.join(unknown)}, only {', '.join(players)}")
     chosen = dict.fromkeys(name for pattern in options.only for name in fnmatch.filter(players, pattern))
@@ -132,7 +131,7 @@ def judge_history(options, verdicts):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--only", nargs="+", default=["*"], metavar="SCENARIO", help="names, or patterns such as '*+log'")
+    parser.add_argument("--only", nargs="+", default=["*"], metavar="SCENARIO", help="names, or patterns such as 'reverts_*'")
     parser.add_argument("--jobs", type=int, default=2, help="clusters at a time")
     parser.add_argument("--binary", default=Path(__file__).resolve().parents[2] / "target/release/amalgam")
     parser.add_argument("--keep", action="store_true", help="keep the histories that pass too")

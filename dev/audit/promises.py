@@ -5,8 +5,6 @@
 
 from fnmatch import fnmatch
 
-from twins import base
-
 COUNT = 92
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
@@ -122,7 +120,7 @@ def lines(verdicts):
         ran, broken = set(), []
         for table in (TRIED, ALSO_TRIED):
             patterns, rules = (words.split() for words in table.get(number, ("", "")))
-            tried = [each for each in verdicts.scenarios if any(fnmatch(base(each), pattern) for pattern in patterns)]
+            tried = [each for each in verdicts.scenarios if any(fnmatch(each, pattern) for pattern in patterns)]
             broken += [each for each in tried if each not in broken and any(each in verdicts.broken.get(rule, ()) for rule in rules)]
             ran.update(tried)
         verdict = f"BROKEN in {', '.join(broken)}" if broken else f"held in {len(ran)} scenarios" if ran else "unchecked"

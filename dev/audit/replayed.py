@@ -6,7 +6,6 @@ import subprocess
 import threading
 import time
 
-import twins
 from record import SECOND, read_lines, roster, write_lines
 from scenarios import SCENARIOS
 from traffic import Trace
@@ -62,18 +61,14 @@ def play(binary, scenario, seed, directory):
     def groups(hosts):
         return replay(binary, Trace("groups", hosts, 0).lines(), directory)[0]["replica_groups"]
 
-    trace = SCENARIOS[twins.base(scenario)](f"{twins.base(scenario)} {seed}", groups)
-    if floor := twins.FLOORS_ONLY_WITH_THE_LOG.get(scenario):
-        trace.header["needs"] = {floor: 1, "commits": 1000}
-    options = ["--machines-are-never-set-back"] if twins.settings(scenario) else []
-    if "round_trip_ms" in trace.header:
-        options += ["--round-trip-ms", trace.header["round_trip_ms"]]
+    trace = SCENARIOS[scenario](f"{scenario} {seed}", groups)
+    options = ["--round-trip-ms", trace.header["round_trip_ms"]] if "round_trip_ms" in trace.header else []
     if not trace.header.keys() & {"fleet_changes", "settings"}:
         return trace.lines(), replay(binary, trace.lines(), directory, *options)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
     subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts), "--replicas", str(min(4, hosts))], check=True, capture_output=True)
     for config in fleet.glob("host-*/amalgam.toml"):
-        config.write_text(config.read_text() + trace.header.get("settings", "") + twins.settings(scenario))
+        config.write_text(config.read_text() + trace.header.get("settings", ""))
     if "settings" in trace.header:
         history = replay(binary, trace.lines(), directory, "--cluster", fleet)
         assert history[0]["replica_groups"] == groups(hosts), "the faults were aimed at other groups"

@@ -384,3 +384,10 @@ class Rules(unittest.TestCase):
             story.history[8 if not shown else 4].update(txn="0.1.1", remembered="committed")
             beside(story, kind, [0], at_s=0.015)
             self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong)
+
+    def test_only_a_handler_on_or_below_a_reverted_machine_may_see_a_mix(self):
+        for reverted, at_s, is_wrong in ((0, 1, False), (1, 1, False), (2, 1, True), (1, 6, True)):
+            story = Story()
+            handler_sees(story, (B, None), (A, "1.0"))
+            beside(story, "revert", [reverted], at_s=at_s)
+            self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)

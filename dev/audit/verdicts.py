@@ -4,7 +4,6 @@ import re
 from collections import Counter, defaultdict
 
 from rules import form
-from twins import base
 
 PROMISES = {
     "1. All or nothing, durably": (
@@ -53,12 +52,8 @@ KNOWN_ISSUES = {
     # journal/bugs/power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
     "last_pages_are_lost_with_no_operator": {"enough_happened": r"only [34]\d\d commits, of 500"},
-    # journal/bugs/readers-force-by-default.md
-    "forces_are_counted": {"expectations_are_met": ".*whether a reader forces nothing.*"},
-    "forces_are_counted+log": {},
     # journal/bugs/three-of-five-replicas-wait.md
     "five_replicas_lose_two_hosts": {"expectations_are_met": ".*whether three of five commit in 5 s.*"},
-    "five_replicas_lose_two_hosts+log": {},
     # journal/bugs/whole-group-waits-for-the-fleet.md
     "stopped_hosts_wait_for_nobody": {
         "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"
@@ -81,7 +76,7 @@ class Verdicts:
         return [each for each in self.scenarios if not self.is_as_expected(each)]
 
     def is_as_expected(self, scenario):
-        known = KNOWN_ISSUES.get(scenario, KNOWN_ISSUES.get(base(scenario), {}))
+        known = KNOWN_ISSUES.get(scenario, {})
         broken = {rule: where[scenario] for rule, where in self.broken.items() if scenario in where}
         return broken.keys() == known.keys() and all(re.fullmatch(known[rule], each, re.S) for rule in known for each in broken[rule])
 

@@ -153,7 +153,7 @@ def stopped_hosts_wait_for_nobody(seed):
 
 @hazard
 def stopped_hosts_that_are_never_restored_wait_for_nobody(seed):
-    """The same without a census, so that only a restart's wait for trusted groups could hold them up."""
+    """The same without a census, so that only a restart's wait for birth groups could hold them up."""
     trace, script = stopped_hosts_wait_for_nobody(seed)
     trace.header["settings"] = NEVER_RESTORED
     return trace, script
@@ -183,7 +183,7 @@ def a_restart_waits_and_says_why(seed):
 @hazard
 def a_restart_waits_for_nobody(seed):
     """The same faults without the coordinator log. The copyset that is whole works again at once."""
-    trace = loaded(seed, 8)
+    trace = loaded(seed, 8, settings="coordinator_log = false\n")
 
     async def script(cluster):
         await asyncio.sleep(4)

@@ -149,7 +149,8 @@ class Cluster:
         if any(service.get("tower") for service in self.services):
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])
         await asyncio.gather(*map(self.boot, range(founders)))
-        self.ip = (await self.settle())["hosts"][0]["address"].split(":")[0]
+        self.founders = (await self.settle())["hosts"]
+        self.ip = self.founders[0]["address"].split(":")[0]
         await self.await_services()
         self.epoch, self.epoch_by_calendar = time.monotonic(), time.time()
         self.history[:] = [self.history[-1] | {"at_us": 0}]  # The groups as they begin.

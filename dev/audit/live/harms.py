@@ -103,6 +103,17 @@ async def cut_off(cluster, hosts):
         cluster.end(fault)
 
 
+async def cut_links(cluster, host, others, lasting):
+    """It still reaches the rest of the fleet."""
+    ports = [each["address"].split(":")[1] for each in cluster.founders]
+    faults = [cluster.note("cut_link", host, hosts=[host, other]) for other in others]
+    pairs = [pair for other in others for pair in ((host, other), (other, host))]
+    with isolation.parted([(cluster.machines[one], ports[other]) for one, other in pairs]):
+        await asyncio.sleep(lasting)
+    for fault in faults:
+        cluster.end(fault)
+
+
 async def members(cluster, ward):
     return next(group["members"] for group in (await cluster.settle())["groups"] if group["ward"] == ward)
 

@@ -8,12 +8,9 @@ import shutil
 import signal
 
 import amalgam
-from amalgam._wire import txn_pb2
 from traffic import add
-from twins import NEVER_SET_BACK
 
 from .steps import Steps
-from .wire import Listener
 
 LISTINGS = [["status"], ["txns"], ["waits"], ["deadlocks"], ["log", "pins"]]
 PATIENCE_S = 2
@@ -95,13 +92,7 @@ async def of_a_log(cluster, dead):
 
 
 async def of_a_doubt(cluster, birth, guardians, other):
-    """Two guardians stop just before a commit, and somebody queues behind it.
-
-    Without the coordinator log nobody would then be asked to vote. So they stop while the last vote is held back.
-    """
-    is_plain = NEVER_SET_BACK not in cluster.header["settings"]
-    slow = Listener(cluster, birth, txn_pb2.STYLE_TWO_PHASE, txn_pb2.VOTE_VOLATILE)
-    await slow.start()
+    """Two guardians stop just before a commit, and somebody queues behind it."""
     hosts = [amalgam.AsyncHost(cluster.socket(each), timeout=30) for each in (birth, other)]
     ids, holds, go = [], asyncio.Event(), asyncio.Event()
 
@@ -109,8 +100,6 @@ async def of_a_doubt(cluster, birth, guardians, other):
         async with host.transaction() as tx:
             ids.append(str(tx.id))
             await touch(cluster, tx, other, "doubted")
-            if is_plain and host is hosts[0]:
-                await tx.call(birth, slow.name, b"")
             holds.set()
             await go.wait()
 
@@ -121,14 +110,9 @@ async def of_a_doubt(cluster, birth, guardians, other):
     code, shown, _ = await ask(cluster, guardians[0], "waits", ids[1])
     cluster.expect("the exit code of waits", 0, code)
     cluster.expect("whether waits shows holder and key", True, ids[0] in str(shown) and "doubted" in str(shown))
-    if is_plain:
-        go.set()
-        await slow.is_asked.wait()
-        await asyncio.sleep(0.5)
     for guardian in guardians:
         cluster.machines[guardian].signal(signal.SIGSTOP)
     go.set()
-    slow.may_vote.set()
     async with struck(cluster, "pause", guardians, 4 * PATIENCE_S):
         answers = [ask(cluster, other, *words) for words in (["txns", "--in-doubt"], ["txn", ids[1]], ["outcome", ids[0]])]
         (_, doubts, _), (_, why, _), (code, outcome, _) = await asyncio.gather(*answers)
@@ -137,7 +121,6 @@ async def of_a_doubt(cluster, birth, guardians, other):
         cluster.expect("the outcome of a doubt", [1, "undecided"], [code, outcome["outcome"]])
         await look_round(cluster, sorted(guardians))
     await asyncio.gather(holder, waiter, return_exceptions=True)
-    slow.line.writer.close()
     for host in hosts:
         await host.close()
 

@@ -12,7 +12,7 @@ IS_ROOT = os.geteuid() == 0
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 FIRST_GROUP = 62000
 
-disks = []
+disks, tables = [], itertools.count()
 
 
 def run(*words, check=True, **options):
@@ -98,6 +98,18 @@ def silenced(machines, ports):
         yield
     finally:
         run("nft", "delete table inet cut")
+
+
+@contextlib.contextmanager
+def parted(links):
+    """Each link is a machine, and the port of another daemon that it cannot reach."""
+    table = f"inet parted{next(tables)}"
+    rules = "".join(f"meta skgid {machine.memory.group} tcp dport {port} drop; " for machine, port in links)
+    run("nft", f"table {table} {{ chain out {{ type filter hook output priority 0; {rules}}}; }}")
+    try:
+        yield
+    finally:
+        run("nft", f"delete table {table}")
 
 
 def own_disk(directory, megabytes):

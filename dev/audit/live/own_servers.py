@@ -9,7 +9,6 @@ import amalgam
 import httpx
 from amalgam._wire import txn_pb2 as words
 from traffic import add, read
-from twins import NEVER_SET_BACK
 
 from .by_the_book import light, steps_of
 from .floods import ending
@@ -254,8 +253,7 @@ def forces_are_counted(seed):
         await asyncio.sleep(2)
         reading, writing = await forces_each(read), await forces_each(lambda cell: add(cell, 1))
         cluster.expect(f"whether a reader forces nothing, at {reading} each", True, reading < 0.25)
-        if NEVER_SET_BACK in cluster.header["settings"]:
-            cluster.expect(f"whether a commit forces once, at {writing} each", True, 0.75 < writing < 1.25)
+        cluster.expect(f"whether a commit forces once, at {writing} each", True, 0.75 < writing < 1.25)
 
     return light(seed), script
 

@@ -56,7 +56,9 @@ async def works_again(cluster: Any, host: int) -> None:
     raise RuntimeError(f"host {host} commits nothing after its revert")
 
 
-async def revert(cluster: Any, host: int, meanwhile: Callable[[], Awaitable[object]]) -> None:
+async def revert(
+    cluster: Any, host: int, meanwhile: Callable[[], Awaitable[object]], is_late: bool = False
+) -> None:
     """Most go back by milliseconds, since those are the hardest to notice."""
     draw, machine = cluster.random, cluster.machines[host]
     async with cluster.busy[host]:
@@ -65,8 +67,10 @@ async def revert(cluster: Any, host: int, meanwhile: Callable[[], Awaitable[obje
         pause = cluster.note("pause", host)
         snapshot = await asyncio.to_thread(Snapshot, machine)
         cluster.end(pause)
+        span = 0.002 * 200 ** draw.random()
+        await asyncio.sleep(span if is_late else 0)
         other = asyncio.ensure_future(meanwhile())
-        await asyncio.sleep(0.002 * 200 ** draw.random())
+        await asyncio.sleep(0.001 if is_late else span)
         fault = cluster.note("revert", host, to_us=pause["at_us"])
         await asyncio.to_thread(snapshot.revert, draw.random() < 0.5, machine.note_end_of_life)
         await asyncio.sleep(draw.choice([0, 0.002, 0.03]))
@@ -113,8 +117,13 @@ def rounds(trace: Any, each_round: Callable[[Any, int, list[int]], Awaitable[Non
     return trace, script
 
 
-def reverts(trace: Any, before: Beside | None = None, during: Beside | None = None) -> Any:
-    """`before` begins a little before each snapshot, and `during` just after it."""
+def reverts(
+    trace: Any, before: Beside | None = None, during: Beside | None = None, is_late: bool = False
+) -> Any:
+    """`before` begins a little before each snapshot, and `during` just after it.
+
+    If `is_late`, then `during` begins just before the revert instead.
+    """
 
     async def nothing(*_: object) -> None:
         pass
@@ -122,7 +131,7 @@ def reverts(trace: Any, before: Beside | None = None, during: Beside | None = No
     async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
         earlier = asyncio.ensure_future((before or nothing)(cluster, host, guardians))
         await asyncio.sleep(cluster.random.uniform(0, 0.15))
-        await revert(cluster, host, lambda: (during or nothing)(cluster, host, guardians))
+        await revert(cluster, host, lambda: (during or nothing)(cluster, host, guardians), is_late)
         await earlier
 
     return rounds(trace, each_round)
@@ -149,6 +158,19 @@ async def two_guardians_restart(cluster: Any, host: int, guardians: list[int]) -
 async def somebody_is_cut_off(cluster: Any, host: int, guardians: list[int]) -> None:
     async with harms.cut_off(cluster, [cluster.random.choice([host, *cluster.machines])]):
         await asyncio.sleep(cluster.random.uniform(0.2, 0.8))
+
+
+async def guardians_fall_silent(cluster: Any, host: int, guardians: list[int]) -> None:
+    """It loses the guardians that could tell it so, and some restart."""
+    draw = cluster.random
+    silent = guardians[draw.randrange(2) :]
+    killed = draw.sample(guardians, draw.randrange(3))
+    kills = (cluster.strike("kill_manager", each, 0.01) for each in killed)
+    await asyncio.gather(harms.cut_links(cluster, host, silent, draw.uniform(0.1, 1)), *kills)
+
+
+async def a_guardian_is_out_of_reach(cluster: Any, host: int, guardians: list[int]) -> None:
+    await harms.cut_links(cluster, host, guardians[:1], cluster.random.uniform(0.1, 0.3))
 
 
 async def others_are_killed(cluster: Any, host: int, guardians: list[int]) -> None:
@@ -197,6 +219,24 @@ def reverts_beside_kills(seed: str) -> Any:
 @hazard
 def reverts_beside_a_cut(seed: str) -> Any:
     return reverts(busy(seed, 8), before=somebody_is_cut_off, during=a_guardian_restarts)
+
+
+@hazard
+def reverts_that_go_unnoticed(seed: str) -> Any:
+    """The machine runs on for a while, with the other copyset and a guardian that lags."""
+    return reverts(
+        busy(seed, 8), before=a_guardian_is_out_of_reach, during=guardians_fall_silent, is_late=True
+    )
+
+
+@hazard
+def reverts_beside_a_power_loss(seed: str) -> Any:
+    async def lose_power(cluster: Any, host: int, guardians: list[int]) -> None:
+        await soon(cluster)
+        others = cluster.machines.keys() - {host, *guardians}
+        await (await harms.lose_power(cluster, [guardians[0], *others])).end()
+
+    return reverts(busy(seed, 8), during=lose_power)
 
 
 @hazard

@@ -4,8 +4,6 @@ import asyncio
 import os
 import shutil
 
-import twins
-
 from . import alerts, bad_moments, by_the_book, gone_back, hazards, isolation, lost_memory, odd_requests, own_servers, packaging, reverts  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
@@ -14,8 +12,8 @@ from .scenarios import SCENARIOS
 
 def play(binary, scenario, seed, directory):
     """The trace as far as it ran, and its history."""
-    trace, script = SCENARIOS[twins.base(scenario)](f"{twins.base(scenario)} {seed}")
-    trace.header["settings"] = os.environ.get("AUDIT_SETTING", "") + twins.settings(scenario) + trace.header.get("settings", "")
+    trace, script = SCENARIOS[scenario](f"{scenario} {seed}")
+    trace.header["settings"] = os.environ.get("AUDIT_SETTING", "") + trace.header.get("settings", "")
     trace.header["driver"] = "live"
     with isolation.own_namespaces(directory):
         return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 300))

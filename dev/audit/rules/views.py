@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from math import inf
 
-from record import cell, committed, name, told
+from record import cell, committed, ends, every_step, name, told
 
 from .cells import cells_of, conflicts, is_one_story
 
@@ -93,11 +93,28 @@ def no_owner_sees_a_mix(record):
             yield f"{who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}: {ending}"
 
 
+def callers(steps, address):
+    """The hosts whose handlers lead to a call for this cell, its own included."""
+    on_the_way = (step for step in every_step(steps) if "key" in step)
+    return {step["host"] for step in on_the_way if any("key" in each and cell(each) == address for each in every_step([step]))}
+
+
+def is_on_a_stale_machine(record, attempt, address):
+    """Whether the handler for this cell runs on a reverted machine or an old copy, or is called from one."""
+    hosts = {attempt["from"], address[0]} | callers(record.plans.get(attempt["id"], {}).get("steps", []), address)
+    stale = (fault for fault in record.faults if fault["fault"] == "revert" or fault.get("only_paused"))
+    return "on_old_copy" in attempt or any(
+        fault.get("to_us", fault["at_us"]) <= attempt["end_us"] and attempt["begin_us"] <= ends(fault)
+        for fault in stale
+        if not hosts.isdisjoint(fault["hosts"])
+    )
+
+
 def no_handler_sees_a_mix(record):
     """A handler's view is what it read, what its own calls returned, and what its owner knew when it called.
 
     Only the audit's own services say what they were shown. A volatile cell that nobody has written is left out, since
-    a handler cannot tell in which life it saw that.
+    a handler cannot tell in which life it saw that. One on a stale machine may see old values, but only committed ones.
     """
     if not record.shown:
         return
@@ -118,7 +135,7 @@ def no_handler_sees_a_mix(record):
         old = {other: seen[0] for seen in view for other in successors[seen] - {seen[1]} if line_of(other) != line_of(who)}
         if dirty := [seen for seen in view if seen[1] and seen not in writers]:
             yield f"a handler of {who} saw {dirty}, which never committed there"
-        elif path := chain(edges, rank, old, new):
+        elif (path := chain(edges, rank, old, new)) and not is_on_a_stale_machine(record, record.by_name[who], view[0][0]):
             yield f"a handler of {who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}"
 
 
