@@ -7,7 +7,7 @@ from typing import Any
 from . import harms
 from .cluster import DAEMON
 from .hazards import hazard
-from .reverts import busy, rounds, soon, works_again
+from .reverts import busy, revert, rounds, soon, works_again
 
 
 def loaded(seed: str, hosts: int = 8) -> Any:
@@ -93,3 +93,18 @@ def memory_is_lost_with_a_disk(seed: str) -> Any:
         await works_again(cluster, host)
 
     return rounds(loaded(seed), each_round)
+
+
+@hazard
+def reverts_while_memory_is_recovered(seed: str) -> Any:
+    """The machine that goes back has just restarted, is its guardian, or is a birth host."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        draw = cluster.random
+        await kill_daemons(cluster, [host, *guardians[: draw.randint(1, 3)]])
+        await asyncio.sleep(draw.uniform(0.02, 0.3))
+        reverted = draw.choice([host, draw.choice(guardians), draw.choice(list(cluster.machines))])
+        await revert(cluster, reverted, lambda: asyncio.sleep(0))
+        await works_again(cluster, host)
+
+    return rounds(busy(seed, 8), each_round)

@@ -6,13 +6,14 @@ import re
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from traffic import Trace, add, at_once, bank, read, sleep, strangers, trees
+from record import ends
+from traffic import SERVICES, VOLATILE, Trace, add, at_once, bank, read, sleep, strangers, trees
 
 from . import harms, residents
 from .cluster import DAEMON
 from .hazards import IN_RUST, hazard
 from .odd_requests import alone
-from .scenarios import LONG_ENOUGH, calls, over_http
+from .scenarios import LONG_ENOUGH, calls, long_work, over_http
 from .snapshots import Snapshot
 
 Script = Callable[[Any], Awaitable[None]]
@@ -20,10 +21,10 @@ Beside = Callable[[Any, int, list[int]], Awaitable[object]]  # The host, and its
 SECONDS = 40
 
 
-def busy(seed: str, hosts: int, **header: Any) -> Any:
+def busy(seed: str, hosts: int, services: Any = IN_RUST) -> Any:
     """Three banks are far busier than the rest."""
     needs = {"commits": 1000, "reverts": 5}
-    trace: Any = Trace(seed, hosts, LONG_ENOUGH, services=IN_RUST, needs=needs, **header)
+    trace: Any = Trace(seed, hosts, LONG_ENOUGH, services=services, needs=needs)
     bank(trace, 40, banks=3)
     hot = sorted({(step["host"], step["service"], step["key"]) for step in calls(trace)})
     for plan in trace.events:
@@ -85,8 +86,13 @@ def expect_no_other_exits(cluster: Any) -> None:
     reverts = [line for line in cluster.history if line.get("fault") == "revert"]
     for stop in (line for line in cluster.history if "exit_code" in line):
         since = [each["at_us"] for each in reverts if each["hosts"] == stop["hosts"]]
-        has_reason = stop["fault"] == "kill_manager" and min(since, default=1e18) < stop["noted_us"]
-        cluster.expect(f"whether {stop} had a reason", True, has_reason and stop["exit_code"] > 0)
+        since = [at for at in since if at < stop["noted_us"]]
+        has_reason = stop["fault"] == "kill_manager" and bool(since) and stop["exit_code"] > 0
+        cluster.expect(f"whether {stop} had a reason", True, has_reason)
+        if has_reason:  # Its volatile stores were emptied at some time between the two.
+            end = ends(stop)
+            stop.update(at_us=since[-1], lands_us=stop["noted_us"] - since[-1])
+            stop["for_us"] = end - since[-1]
     for machine in cluster.every_machine:
         text = (machine.directory / f"{DAEMON}.txt").read_text(errors="replace")
         cluster.expect(f"the panics of host {machine.host}", [], re.findall("panicked.*\n.*", text))
@@ -249,6 +255,14 @@ def reverts_in_both_copysets_at_once(seed: str) -> Any:
         await revert(cluster, other, lambda: asyncio.sleep(0))
 
     return reverts(busy(seed, 8), before=another_goes_back)
+
+
+@hazard
+def reverts_with_volatile_stores_and_checkpoints(seed: str) -> Any:
+    trace = busy(seed, 8, [service | {"tower": True} for service in SERVICES])
+    trees(trace, 30, keys=60, services=VOLATILE)
+    long_work(trace, 10, keys=60)
+    return reverts(trace, before=a_guardian_lags)
 
 
 @hazard
