@@ -24,6 +24,8 @@ pub const GRUDGE: Duration = ms(1000);
 pub struct Health {
     hosts: BTreeMap<HostId, Record>,
     next_look_at: Time,
+    /// When each host last asked each group to answer its fence.
+    fenced_at: BTreeMap<(HostId, HostId), Time>,
     /// The last look at which a process that waits for a transaction's end was not owed it.
     excused_at: BTreeMap<(ProcessId, TxnId), Time>,
 }
@@ -78,6 +80,10 @@ impl Health {
         if std::mem::replace(&mut record.is_gated, is_gated) {
             record.gated_until = now;
         }
+    }
+
+    pub fn note_fence(&mut self, host: HostId, birth: HostId, now: Time) {
+        self.fenced_at.insert((host, birth), now);
     }
 
     pub fn note_move(&mut self, ward: HostId, now: Time) {
@@ -197,11 +203,24 @@ impl World {
             let knows = |&it: &HostId| self.machine_of(it).map.state(lost) == Some(State::Removed);
             hosts.contains(&lost) && hosts.iter().any(knows)
         };
+        let is_fencing = |lost| hosts.contains(&lost) && self.has_fenced_in_vain(lost, begun_at);
         let has_cause = hosts.iter().chain(strays).any(|host| begun_at <= troubled_until(host))
             || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_shunned)
+            || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_fencing)
             || abort.reason() == Reason::Failure
                 && begun_at <= self.network.troubled_until(hosts) + GRUDGE;
         require!(self.truth, has_cause, Reasons, "{txn} was {abort}, but {hosts:?} were well");
+    }
+
+    /// Whether, since then, a host has kept its stores closed for a group that was in trouble, and did not answer its fence.
+    fn has_fenced_in_vain(&self, host: HostId, since: Time) -> bool {
+        let mut fences = self.health.fenced_at.range((host, 0)..=(host, HostId::MAX));
+        fences.any(|(&(_, birth), &at)| {
+            // A takeover takes its time, which the judge of decisions bounds.
+            let answers_from =
+                self.in_reach_of_majority_since(host, birth).max(self.health.of(birth).ill_until);
+            since <= at + GRUDGE && (self.is_excused(birth) || since <= answers_from + GRUDGE)
+        })
     }
 
     /// Since when some one majority of a group has been well, and linked to each other and to `host`.

@@ -128,10 +128,11 @@ impl Mix {
     }
 
     /// Groups that bear a revert, hosts that are in none of them, a busy workload, and no storm.
+    /// Only a cluster of three, if `hosts` asks for one, has groups that are too small.
     pub fn suit_a_revert(&mut self, dice: &mut Dice, hosts: Option<u32>) {
         let replicas = dice.pick(&[4, 4, 4, 4, 4, 5, 6]);
-        let hosts = hosts.unwrap_or(replicas + dice.below(4)).max(replicas);
-        self.config.placement = Placement::ring(hosts, replicas);
+        let hosts = hosts.unwrap_or(replicas + dice.below(4)).max(3);
+        self.config.placement = Placement::ring(hosts, replicas.min(hosts));
         self.config.grace = Config::new(0, self.config.placement.clone()).grace;
         let noise = if dice.chance(300) { self.weather.noise } else { Noise::default() };
         self.weather = Weather { noise, ..Weather::default() };

@@ -7,21 +7,21 @@ type Limits = [(Shape, f64, u64, u64, u64); 6];
 
 const WHEN_BUSY: Limits = [
     (Shape::OneHost, 2.0, 1, 8, 18),
-    (Shape::ReadOnly(3), 7.0, 4, 48, 105),
-    (Shape::Parallel(3), 8.0, 5, 64, 147),
-    (Shape::Parallel(4), 8.0, 5, 80, 188),
-    (Shape::Serial(4), 20.0, 11, 92, 206),
-    (Shape::Chain(4), 29.0, 17, 104, 224),
+    (Shape::ReadOnly(3), 2.5, 0, 32, 87),
+    (Shape::Parallel(3), 2.5, 1, 40, 99),
+    (Shape::Parallel(4), 2.5, 1, 48, 122),
+    (Shape::Serial(4), 7.0, 1, 48, 140),
+    (Shape::Chain(4), 7.0, 1, 48, 122),
 ];
 
 /// These include the forces with which each host names its witnesses, and does without them again.
 const AFTER_A_PAUSE: Limits = [
-    (Shape::OneHost, 2.0, 1, 8, 18),
-    (Shape::ReadOnly(3), 7.0, 4, 48, 105),
-    (Shape::Parallel(3), 8.0, 5, 64, 147),
-    (Shape::Parallel(4), 8.0, 5, 80, 188),
-    (Shape::Serial(4), 20.0, 11, 92, 206),
-    (Shape::Chain(4), 29.0, 17, 104, 224),
+    (Shape::OneHost, 2.0, 2, 24, 36),
+    (Shape::ReadOnly(3), 3.0, 1, 96, 183),
+    (Shape::Parallel(3), 3.0, 2, 104, 189),
+    (Shape::Parallel(4), 3.0, 2, 128, 236),
+    (Shape::Serial(4), 9.0, 5, 128, 254),
+    (Shape::Chain(4), 9.0, 5, 128, 236),
 ];
 
 #[test]

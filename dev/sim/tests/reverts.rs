@@ -1,6 +1,6 @@
 //! Whole machines are reverted to snapshots with their memory. `amalgam sim --revert` runs more seeds.
 
-use amalgam_sim::{Campaign, DEFAULTS, Judge, REVERT, run};
+use amalgam_sim::{AMNESIA, Campaign, DEFAULTS, Judge, REVERT, run};
 
 const THREADS: usize = 4;
 
@@ -18,10 +18,21 @@ fn a_reverted_machine_breaks_no_promise() {
     );
 }
 
+#[test]
+fn a_reverted_machine_beside_replicas_that_lose_their_memory_breaks_no_promise() {
+    let first = REVERT | AMNESIA | DEFAULTS;
+    let campaign =
+        Campaign::run(first..first + 1000, None, THREADS, |_, it| it.violation.is_none());
+    if let Some((seed, violation)) = campaign.violations.first_key_value() {
+        panic!("seed {seed}: {violation}");
+    }
+    assert!(campaign.reached["records_collected"] > 100 && campaign.reached["fence_pages"] > 10);
+}
+
 /// This shows that the fault is harsh enough, and that the judges see what it does.
 #[test]
-fn a_revert_loses_commits_where_a_site_has_said_that_it_never_happens() {
-    let campaign = Campaign::run(REVERT..REVERT + 500, None, THREADS, |_, _| true);
+fn a_revert_loses_commits_in_groups_of_three() {
+    let campaign = Campaign::run(REVERT..REVERT + 500, Some(3), THREADS, |_, _| true);
     for judge in [Judge::Atomicity, Judge::Durability] {
         assert!(campaign.violations.values().any(|it| it.judge == judge), "{judge:?} saw nothing");
     }

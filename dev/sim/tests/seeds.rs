@@ -106,6 +106,6 @@ fn a_commit_waits_for_one_round_trip_and_one_force_whatever_its_tree() {
 fn hosts_that_must_force_first_do_so_all_at_once() {
     for hosts in [2, 5] {
         let cases = [Case::FirstContact, Case::LargeRedo, Case::Plain];
-        assert_eq!(cases.map(|it| waits(it, hosts)), [(2, 2), (2, 2), (3, 2)], "{hosts}");
+        assert_eq!(cases.map(|it| waits(it, hosts)), [(1, 2), (1, 1), (4, 2)], "{hosts}");
     }
 }

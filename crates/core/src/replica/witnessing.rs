@@ -19,7 +19,8 @@ use amalgam_wire::record::{Pledge, Witnesses};
 use super::{OWN, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};
 
-/// The force that lets a guardian back in needs the ward's own disk, which may hang.
+/// The force that lets a guardian back in needs the ward's own disk, which may hang. It is given up when
+/// nothing has been forced for this long.
 const MASKING_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Whether the witnesses of an earlier term can show that the log has all that they witnessed.
@@ -60,6 +61,8 @@ enum State {
 struct Readmission {
     force: Ticket,
     incarnations: Vec<u64>,
+    /// The last force that was done, and when the next is overdue.
+    forced: Ticket,
     give_up_at: Time,
 }
 
@@ -137,14 +140,19 @@ impl Witnessing {
     fn readmit(&mut self, forced: Ticket, writer: &mut Writer, group: &mut Group, turn: &mut Turn) {
         let incarnations = &group.store.promises.incarnations;
         self.readmission.take_if(|it| it.incarnations != *incarnations);
+        let give_up_at = turn.now + MASKING_TIME_MAX + 4 * turn.answer_time;
         let readmission = self.readmission.get_or_insert_with(|| Readmission {
             force: force_pledge(
                 &Vec::from_iter(incarnations.iter().flat_map(|it| it.to_le_bytes())),
                 writer,
             ),
             incarnations: incarnations.clone(),
-            give_up_at: turn.now + MASKING_TIME_MAX + 4 * turn.answer_time,
+            forced,
+            give_up_at,
         });
+        if readmission.forced < forced {
+            (readmission.forced, readmission.give_up_at) = (forced, give_up_at);
+        }
         if readmission.force <= forced {
             turn.out.count("guardians_readmitted");
             group.unmask(turn);

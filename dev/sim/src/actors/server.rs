@@ -226,7 +226,7 @@ impl Server {
         let promised = self.parts.remove(&txn).is_some_and(|part| part.promised);
         // An old copy may wake when the commit is forgotten; what it then does reaches nobody.
         if committed {
-            cx.truth.note_fate(txn, true, Hearer::Server(cx.host));
+            cx.truth.keep(txn, cx.host, self.service);
         } else if promised && !cx.displaced {
             cx.truth.undo(txn, cx.host, self.service);
         }

@@ -167,6 +167,15 @@ impl Truth {
         }
     }
 
+    /// A server hears that the transaction has committed.
+    pub fn keep(&mut self, txn: TxnId, host: HostId, service: Service) {
+        let instant = self.tick();
+        if let Some(fork) = self.fork_met_by(txn) {
+            fork.kept.entry((txn, host, service)).or_insert(instant);
+        }
+        self.note_fate(txn, true, Hearer::Server(host));
+    }
+
     /// A server that had promised hears that the transaction has aborted.
     pub fn undo(&mut self, txn: TxnId, host: HostId, service: Service) {
         let instant = self.tick();

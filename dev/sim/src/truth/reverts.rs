@@ -34,6 +34,8 @@ pub struct Fork {
     pub(super) late_accesses: Vec<AccessId>,
     /// When a server that had promised last heard of an abort.
     pub(super) undone: BTreeMap<(TxnId, HostId, Service), Instant>,
+    /// When a server first heard of a commit.
+    pub(super) kept: BTreeMap<(TxnId, HostId, Service), Instant>,
 }
 
 fn first_life(txn: TxnId) -> TxnId {
@@ -300,9 +302,19 @@ impl Truth {
         for (&life, _) in self.attempts.iter().filter(|(_, it)| it.is_committed()) {
             for write in self.writes_of(life).into_iter().map(|id| self.cells[id]) {
                 let store = write.cell.store;
-                let undone_at = fork.undone.get(&(id_of(life), store.host, store.service));
-                let is_undone =
-                    store.host != fork.host && undone_at.is_some_and(|&at| write.at < at);
+                let part = (id_of(life), store.host, store.service);
+                let Some(&undone_at) = fork.undone.get(&part) else { continue };
+                // After it has committed this write, the other life may call it again, and is what it undoes.
+                let is_called_again = |&kept_at: &Instant| {
+                    let mut calls = self.cells.accesses.iter().filter(|it| it.cell.store == store);
+                    write.at < kept_at
+                        && calls.any(|it| {
+                            id_of(it.txn) == part.0 && (kept_at..undone_at).contains(&it.at)
+                        })
+                };
+                let is_undone = store.host != fork.host
+                    && write.at < undone_at
+                    && !fork.kept.get(&part).is_some_and(is_called_again);
                 require!(
                     self,
                     !is_undone,

@@ -242,6 +242,9 @@ impl World {
                 _,
                 Message::Replica(it @ GroupMessage { body: Some(Body::Append(_)), .. }),
             ) => self.note_led(it.group, it.epoch()),
+            Output::Message(_, Message::Fence(fence)) if fence.host == host => {
+                self.health.note_fence(host, fence.birth, self.now());
+            }
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
             }
