@@ -16,7 +16,7 @@ use super::{
     script::{JobId, Quirk, decode, encode},
     store::{Setback, Store},
 };
-use crate::truth::{AccessId, Hearer, Knowledge, require};
+use crate::truth::{AccessId, Knowledge, require};
 
 /// The timer of the lock table. Any other is the courier's, or the number of a call that has dawdled enough.
 const ALARM: u64 = 0;
