@@ -1,8 +1,19 @@
 # The journal
 
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and what we guessed wrong.
-Figures are from the code of their day. [The tour](../docs/architecture.md) says how things work now, [the benchmarks](../docs/benchmarks.md) how fast,
-and [the glossary](../docs/glossary.md) explains the words.
+Figures are from the code of their day. [The manual](../README.md#the-manual) says how things work now.
+
+## The ten decisions that matter most
+1. [How the decision outlives its host](coordinator-survival.md): each host's log is a Raft group, so one election settles all that a dead host had begun.
+2. [One force](one-force.md): every return is proved by the memory of three replicas, and the decision holds the redo. That survives a rollback at close to the price of ignoring one.
+3. [The shared log](shared-log.md): one log and one fsync for all of a host's services, which can tell a torn tail from damage.
+4. [The gate](gate.md): every start is treated as a restore from backup.
+5. [The ledger and cleaning](ledger-and-cleaning.md): Raft replicates a small ledger, and the records stay where they are.
+6. [Elections](elections.md): no heartbeats. A group elects only when somebody waits for it.
+7. [Finding cycles](deadlock-search.md): two detectors were raced, and pulling the graph to one host beat probes.
+8. [Victims](deadlock-victims.md): nobody is aborted until every server and root in the cycle has confirmed it.
+9. [Blockers](blockers.md): one rule and one limit against jams, in place of ten mechanisms.
+10. [Doomed readers](doomed-readers.md): a transaction that will abort must not see a mix either, which a million clean seeds had missed.
 
 ## The story
 We began with QuickSilver's design, and had to make a decision outlive its host. The answer was to replicate each host's log with Raft,
@@ -22,26 +33,23 @@ Then independent reviews read the code with our promises in hand, and reproduced
 somebody's word. We gave up the gate's timeout, the lease and yielding, each of which had bought time with a wrong answer, and [paid for it](cost-of-the-fixes.md). Where an older entry disagrees with
 [a bug's file](bugs/README.md), that file is right.
 
-**Read these first:**
-1. [How the decision outlives its host](coordinator-survival.md): the central choice.
-2. [The gate](gate.md): why every start is treated as a restore from backup.
-3. [Finding cycles](deadlock-search.md): two deadlock detectors, raced against each other.
-4. [Redo that rides the vote](redo-rides-the-vote.md), and then [the coordinator log](coordinator-log.md): why the fastest commit had to go, and how it came back.
-5. [Stalls](stalls.md), and then [blockers](blockers.md): the first collapse on real machines, and the rule that we ended with.
-6. [Doomed readers](doomed-readers.md): what a million clean seeds had missed.
+The dearest fix forced a record before every message, so that a machine could be rolled back with its memory. A transaction then took eight round trips and five forces, and hot keys jammed with no fault at all.
+Only a reply has to be seen by other machines before anybody relies on it, and their memory is enough for that. So we wrote the commit a third time, [with one force](one-force.md), and deleted pledged calls, leases and eras.
 
 ## Commit
 | entry | question | answer |
 | --- | --- | --- |
 | [Coordinator survival](coordinator-survival.md) | Who decides when the birth host dies? | Its replicated log. One election settles all that it had begun |
-| [**The coordinator log**](coordinator-log.md) | How does a commit take one round trip and one force? | Votes and redo ride on the returns, and the decision holds them. A host that crashed fences those it trusted |
-| [**Hot locks**](hot-locks.md) | What still shortens the tail, and may a lock go before the force? | Shorter queues, and replicas that tell a contended host themselves. No: that would trade a promise |
+| [**One force**](one-force.md) | How does a commit survive a rollback, and still take one force? | Each return is proved from the memory of three replicas, and the decision holds the redo |
+| [A model of that commit](commit-model.md) | Does it hold under rollbacks and losses of memory? | After the holes of two drafts were mended. Some rules could go |
+| [The coordinator log](coordinator-log.md) | How does a commit take one round trip and one force? | **Replaced**, since it did not survive a rollback. Votes and redo still ride on the returns |
+| [Hot locks](hot-locks.md) | What still shortens the tail, and may a lock go before the force? | Shorter queues. No: that would trade a promise |
 | [Outcomes are asked for](outcomes-are-asked-for.md) | When may a decision be forgotten? | After a day, once every host has been asked. Nobody acknowledges a single one |
 | [Late calls](late-calls.md) | What if a server calls while it votes? | The root asks for another round of votes |
 | [Early prepare](early-prepare.md) | Can a commit take two round trips, not three? | Yes: force with the reply, and promise only when asked |
 | [Awaited locks](awaited-locks.md) | What else can leave the commit's path? | Little. So spend packets only where others wait for the locks |
-| [Old copies](old-copies.md) | How is a replaced host kept from voting, or answering? | Its guardians vouch for a vote, and a lease for a call |
-| [Doomed readers](doomed-readers.md) | How is an owner that will abort kept from seeing a mix? | By eras, a logical clock that costs no message while nothing fails |
+| [Old copies](old-copies.md) | How is a replaced host kept from voting, or answering? | **Replaced.** It was by witnesses for a vote, and a lease for a call |
+| [Doomed readers](doomed-readers.md) | How is an owner that will abort kept from seeing a mix? | By eras, a logical clock. News has **replaced** those |
 | [Redo that rides the vote](redo-rides-the-vote.md) | One round trip and one force? | **Lost, at first.** Twice as fast, but one lost group could keep the fleet from starting |
 | [Leased votes](leased-votes.md) | May a vote rest on the lease? | **Lost.** It saves 8% of the CPU, but a pause could commit a wrong answer |
 
@@ -52,6 +60,7 @@ somebody's word. We gave up the gate's timeout, the lease and yielding, each of 
 | [The pace](pace.md) | Do fewer fsyncs shorten the tail? | No. A pause between them only spares the disk, so it is short unless they queue, and no force is rushed |
 | [Earlier benchmarks](earlier-benchmarks.md) | What did we measure before the coordinator log? | All of it, with the baseline and the first runs on many machines |
 | [The force path](force-path.md) | Who waits for the disk? | io_uring, where it is allowed. On a slow disk, forces overlap |
+| [The mirror's cost](mirror-cost.md) | Can a force be one write again? | No. The mirror stays, and six forms of it were measured |
 | [Quiet hosts](quiet-hosts.md) | Why did a quiet host pay three times the packets? | Its timers suited a busy one. Now they are counts, or far longer |
 | [The replicated log](replicated-log.md) | Whose Raft? | The `raft` crate's, without its timers, storage or snapshots |
 | [Elections](elections.md) | Heartbeats? | None. A group elects only when somebody waits for it |
@@ -60,9 +69,10 @@ somebody's word. We gave up the gate's timeout, the lease and yielding, each of 
 | [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |
 | [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
-| [Two histories](two-histories.md) | What could a machine that is set back contradict? | Each message is pledged or harmless, except a request with a token |
+| [Two histories](two-histories.md) | What could a machine that is set back contradict? | **Replaced.** Each message was forced first, or harmless |
 | [Who rests](thrift.md) | Which guardians get a force late? | The slowest on average, and as many as a majority can spare. So six replicas cost two packets more than four |
 | [Reopening](reopening.md) | Can two replicas of four go on without loss? | Yes: they meet every majority, so both together can hold an election and commit a handover |
+| [Comparing logs](comparing-logs.md) | Who notices a restore from copies of different times? | Hosts log how far they have seen each other's logs come, and refuse a log that lacks it |
 | [The ledger and cleaning](ledger-and-cleaning.md) | What is Raft's state machine, with 1 GB of state? | A small ledger of which records matter. They stay where they are |
 | [Ledger first, records later](backfill.md) | May a replica vote before it has copied 4 GB? | Yes, if nobody gives up a record that it was counted for |
 | [Restart points](restart-points.md) | May a replica vote before it has read its own 4 GB? | Yes. It replays from its newest saved ledgers, and its older records are gaps until it has read them back |
@@ -114,6 +124,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Tokens](tokens.md) | How does a transaction cross HTTP? | As a token that is good once, and a receipt for the response |
 | [Heirs](heirs.md) | How does long work commit, and keep its locks? | A new transaction inherits them as the votes are asked for |
 | [PostgreSQL](postgres.md) | How does a database take part? | Its gid goes into the host's log, and its reads wait for what is prepared |
+| [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |
 | [Python](python.md) | Bind the Rust SDK, or write another? | Another, on asyncio, which also tried the protocol's page |
 | [Rough edges](rough-edges.md) | What does a new user trip over? | Three things that we mended, and three that we left |
 
@@ -121,6 +132,9 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | entry | question | answer |
 | --- | --- | --- |
 | [The map and the certificates](fleet-map.md) | How do 400 hosts change, with no central place? | By signed decrees, in a set that only grows |
+| [Going on without hosts](going-on-without-hosts.md) | How does an operator go on without hosts that do not answer? | With most of the fleet, and only after shutting those hosts out |
+| [The upgrade](upgrade-gate.md) | When may a log be converted? | Not until the whole fleet can follow |
+| [Two binaries](two-binaries.md) | Why is the lab a second binary? | The daemon's package does without it. The entry says what that gained |
 | [Seeing](seeing.md) | How does one command see every host? | The local daemon passes the question on, and the command draws the conclusions |
 | [The local guard](local-guard.md) | What can one greedy client do? | Use up its own share. Each user has an account, outside the core |
 | [Pushing back](push-back.md) | Who pays when a server or a link is flooded, or a field is too long? | The transaction that does not fit. Nobody is closed for what others sent |
@@ -130,6 +144,8 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | --- | --- | --- |
 | [Bugs](bugs/README.md) | What was wrong, and what found it? | An index of their files, and a line for each earlier one |
 | [The simulator](simulator.md) | What runs under a seed, and who judges it? | The real state machines, judged by what everybody heard |
+| [Rollbacks in the simulator](reverts-in-the-simulator.md) | How is a whole machine rolled back under a seed? | With its daemon, disk, servers and owners. What owners heard in either history counts |
+| [The test suite](test-suite.md) | How do the tests run side by side? | Each in its own process, with a stated number of cores |
 | [Models](gate-model.md) | Is each rule of the gate, of commit and of the detector needed? | Yes: each has a counter-example without it |
 | [Models of the coordinator log](coordinator-log-model.md) | Does it hold in deep trees, at old copies, and through crashes in a restart? | Yes, with 41 rules, each of which has a counter-example. Seven were missing or loosely worded |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and availability? | Measured in alternating runs |

@@ -1,5 +1,7 @@
 # Models of the coordinator log
 
+> These are models of a commit that [has been replaced](one-force.md). [The present one has its own](commit-model.md).
+
 With the coordinator log a vote can commit before the voter's own group knows of it, so safety rests on many small rules about trust,
 the fence and the restart. [The first experiment](redo-rides-the-vote.md) had no exhaustive model, and a later random one had only flat
 trees. Some failures took it 100,000 seeds to find. So the protocol was reviewed on paper and explored in full while it was being written.

@@ -1,6 +1,6 @@
 # The coordinator log
 
-**It now takes `machines_are_never_set_back`, since [it does not survive a revert](bugs/set-back-forgets-what-was-not-logged.md).**
+> **Replaced** by [the commit with one force](one-force.md), since this design [did not survive a rollback](bugs/set-back-forgets-what-was-not-logged.md). Votes and redo still ride on the returns, and a host still fences. Trust records and votes that nobody has logged are gone.
 
 This is how a transaction commits with that setting: in one round trip and one force, both within the birth host's own group. It brings back
 [redo that rides the vote](redo-rides-the-vote.md), and replaces [witnesses](old-copies.md) and most [early forces](early-prepare.md).

@@ -1,5 +1,7 @@
 # What the fixes for correctness cost
 
+> The commit that was measured here [has been replaced](one-force.md).
+
 Each bug's file says what its fix costs in kind. This page has the measurements, against `7223469`.
 
 ## Speed

@@ -1,5 +1,7 @@
 # What a doomed transaction reads
 
+> Eras and vouchers are **replaced** by the news of [the commit with one force](one-force.md). The problem and the promise stand.
+
 Since this entry, [handlers are covered too](bugs/handler-sees-a-mix.md). Any host now validates, and a repeated request goes back the way that its voucher came.
 
 ## The problem

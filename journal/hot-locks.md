@@ -1,5 +1,7 @@
 # How long a hot lock is held
 
+> Learners are gone since [the commit with one force](one-force.md). The rest stands.
+
 ## The problem
 With the coordinator log, 16 VMs no longer jammed, but p99 was up to 2.5 times that of the bare pattern, and seconds when the hypervisor withheld a
 seventh of their time. The histories said where. Of the slowest 1%, 92% had been retried, and about 60% touched one of the 25 hottest keys.

@@ -1,5 +1,7 @@
 # Votes that rest on the lease
 
+> Leases are gone since [the commit with one force](one-force.md).
+
 **Sketched, measured and left out.** It saves 6 to 8 packets of 28 and about 8% of the CPU. It lost because a pause could then commit a
 wrong answer. The code is commit `1e5bc2d` (`core/txn/unasked.rs`), where the variable `SKETCH` picks the parts. Its base is `de13989`.
 

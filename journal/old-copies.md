@@ -1,5 +1,7 @@
 # Proving that a voter is not an old copy
 
+> **Replaced** by [the commit with one force](one-force.md). An old copy now gets no return proved, so polls before calls and leases are gone.
+
 > Two questions, with two answers. A *vote* was proved by witnesses, and is now covered by [the fence](coordinator-log.md); neither depends on a clock. A *call* is served under a lease, which was
 > added later and is in [the second half](#its-answers-before-any-vote). Since then [the lease has become a setting that is off](bugs/frozen-clock.md).
 

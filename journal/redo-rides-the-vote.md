@@ -1,5 +1,7 @@
 # Redo that rides the vote
 
+> Since [the commit with one force](one-force.md), redo rides the vote by default, and its price is the wait that this entry feared, after a power loss.
+
 > **Superseded.** We later judged its price worth paying, made it smaller, and built it anew as [the coordinator log](coordinator-log.md).
 
 **Built, measured and removed.** It needs half the packets and about halves the latency. It lost because one group without a

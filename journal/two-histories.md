@@ -1,5 +1,7 @@
 # What a host lets out, and could contradict after it is set back
 
+> **Replaced** by [the commit with one force](one-force.md), which proves returns from memory in place of forcing a pledge before each message.
+
 A machine that is reverted with its memory lives two histories. [Pledges](bugs/set-back-forgets-what-was-not-logged.md) were first added one message at a time, and each check found another that needed one.
 So this goes through every message and notice, with the defaults. Three questions decide each: may the second history do otherwise, does anybody outside the machine rely on the first, and may the second *omit* what the first has sent?
 Whoever adds a message should add its row.
