@@ -15,7 +15,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The first segment of a new log had half a mirror](half-a-mirror.md) | fixed |
 |  | [On a full disk, a last file that was cut short was not mended from its mirror](no-room-to-mend.md) | fixed |
 |  | [`fleet add` cannot be run again for a host that never started, once one of its guardians has restarted](add-cannot-be-repeated.md) | **open** |
-|  | [A log that has to clean in its last file does not outlive the loss of that file](cleaning-in-the-last-file.md) | **open** |
+|  | [A log that has to clean in its last file does not outlive the loss of that file](cleaning-in-the-last-file.md) | fixed |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](rot-in-the-last-frames.md) | fixed |
 | L5 | [One rotten bit on each of four hosts lost all their data](rot-on-every-disk.md) | fixed |
@@ -97,7 +97,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](postgres-new-column.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](python-gateway-receipt.md) | fixed |
 |  | [Half of the work of a streamed body committed behind other middleware](python-stream-behind-middleware.md) | fixed |
-|  | [Half of a streamed body's work commits behind middleware that is inside `Join`](python-middleware-hides-an-error.md) | **open** |
+|  | [Half of a streamed body's work commits behind middleware that is inside `Join`](python-middleware-hides-an-error.md) | fixed |
 |  | [Aborts used up the connections of an asynchronous HTTP client](python-abort-leaks-http-connections.md) | fixed |
 |  | [`transact` passed on a rejection that it had not been able to confirm](rejection-unconfirmed-at-a-limit.md) | fixed |
 | W16 | [A handler could see a mix, in a transaction that was bound to abort](handler-sees-a-mix.md) | fixed |
@@ -215,7 +215,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](doubted-user-hid-its-honest-servers.md) | fixed |
 |  | [A replica filled a gap from spares that nobody had said they lacked](empty-answer-about-another-gap.md) | fixed |
 |  | [A host that guarded hundreds of groups could clean its log for ever](endless-cleaning.md) | fixed |
-|  | [A ward that is set back with its memory, or backups of a much smaller fleet, can still revive an ended epoch](epoch-revived-without-a-census.md) | **open** |
+|  | [Backups of a much smaller fleet can revive an ended epoch](epoch-revived-without-a-census.md) | **open** |
 |  | [A member that returned during a reopening raised the alert about lost commits](false-alert-after-a-reopening.md) | fixed |
 |  | [`AmalgamMajorityWasBehind` fired after disks had been replaced in turn](false-alert-of-old-disks.md) | fixed |
 |  | [A host without guardians took a far peer for a full network](far-peer-passed-for-a-queue.md) | fixed |
@@ -286,7 +286,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An insert that might do nothing lost its place in the queue for its table](postgres-insert-queues-twice.md) | fixed |
 |  | [A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table](postgres-old-value-behind-a-scan.md) | fixed |
 |  | [A service that was said to have stopped for good took its database back if that was restored to before its successor](postgres-predecessor-on-an-old-disk.md) | fixed |
-|  | [A service that was followed under an earlier version, or from another cluster, takes its database back if that is restored to before the move](postgres-predecessor-without-a-mark.md) | **open** |
+|  | [A service that was followed under an earlier version, or from another cluster, took its database back if that was restored to before the move](postgres-predecessor-without-a-mark.md) | fixed |
 |  | [A successor that had moved under an earlier version never marked its predecessor's log](postgres-successor-left-no-mark.md) | fixed |
 |  | [A function that copied a table and then dropped it lost a committed row](postgres-read-before-drop.md) | fixed |
 |  | [A function that copied a table and then emptied it lost a committed row](postgres-read-before-truncate.md) | fixed |
@@ -344,7 +344,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [With short segments, saves made garbage faster than a start could read it back](saves-outrun-the-readback.md) | fixed |
 |  | [After a long pause, a detector planned a search for a quarter of a minute later](search-planned-far-ahead.md) | fixed |
 |  | [A log that had just been mended was thrown away by the next start](second-salvage-drops-the-mended-log.md) | fixed |
-|  | [A server that takes its own locks and pledges none can show a bearer a mix, if its machine is set back](set-back-handler-sends-what-it-read-unpledged.md) | **open** |
+|  | [A server that took its own locks could show a bearer a mix, if its machine was set back](set-back-handler-sends-what-it-read-unpledged.md) | fixed |
 |  | [A machine that was set back could take a call that had left for one that never did, and a handler was then shown a mix](set-back-host-drops-a-call-that-had-left.md) | fixed |
 |  | [A machine that was set back could forget what its bearer relied on, and that handler was then shown a mix](set-back-host-forgets-a-brief.md) | fixed |
 |  | [A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix](set-back-host-forgets-a-first-call.md) | fixed |
@@ -405,7 +405,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A map that kept changing kept a removed host in its group](changing-map-put-off-moves.md) | fixed |
 |  | [The last resort went ahead on a log that worked](last-resort-on-a-working-log.md) | fixed |
 |  | [The last resort went ahead if the survivor missed only its leader, or its cut had just healed](last-resort-took-silence-for-no-majority.md) | fixed |
-|  | [The last resort goes ahead beside a majority that neither the operator nor the survivor reaches](last-resort-behind-a-cut.md) | **open** |
+|  | [The last resort went ahead beside a majority that neither the operator nor the survivor reached](last-resort-behind-a-cut.md) | fixed |
 |  | [Two last resorts from different survivors had the same epoch](last-resorts-shared-an-epoch.md) | fixed |
 |  | [`fleet rotate` broke links that carried large calls](rotation-broke-busy-links.md) | fixed |
 |  | [A rotation on the small side of a cut had the true replicas of a log set aside](seal-refuted-another-operators-rosters.md) | fixed |
@@ -424,6 +424,19 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A peer was given up to 75 ms less than the patience when answers had just become slow](beat-counted-for-more-than-it-took.md) | fixed |
 |  | [The audit called a timeout of the votes a missed deadline](audit-forgot-the-votes-time.md) | fixed |
 |  | [After a very long field, a turn with a small input can allocate megabytes](long-field-costs-a-later-turn.md) | **open** |
+|  | [A daemon exited when its log was on a full btrfs](full-copy-on-write-disk.md) | fixed |
+|  | [One restart on a new binary stranded a host](one-restart-after-upgrade.md) | fixed |
+|  | [A service served a database that had commits which its restored cluster had lost](postgres-ahead-of-its-log.md) | fixed |
+|  | [A deadlock went unseen while PostgreSQL had no free connection](postgres-no-free-connection.md) | fixed |
+|  | [A table that only a parallel worker read was never locked](postgres-parallel-worker.md) | fixed |
+|  | [A Python server's `async def end` never ran](python-async-end.md) | fixed |
+|  | [The Python package hung, or gave a false reason, under gevent, after a fork and on a second event loop](python-runtimes.md) | fixed |
+|  | [`fleet replace` silently dropped `[access]`, `[limits]`, settings and metrics](replace-dropped-the-config.md) | fixed |
+|  | [Copies of different times were served as one state](restore-shows-a-mix.md) | fixed |
+|  | [An owner can be handed the response of one run of a handler while another run commits](reverted-bearer-responds-twice.md) | **open** |
+|  | [A reverted ward declared a commit lost that its own log held](reverted-ward-declares-a-loss.md) | fixed |
+|  | [A reverted ward could stay closed for good, although every host ran](reverted-ward-never-opens.md) | fixed |
+|  | [`amalgam shell` changed the white space in a request, and misread scripts with CR line ends](shell-changes-the-request.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
