@@ -57,3 +57,20 @@ The fuzzer's cluster now has tokens, checkpoints, hand-overs and moves of guardi
 | a host sent to one beyond the map | after a forged roster. A true roster may name such a host too, and the daemon answers with a lost link. So does the cluster now, in that target alone |
 
 Two planted bugs no longer compiled, which `scripts/plant-bugs --check` cannot see.
+
+## The long runs up to `a3d0c0d2`
+These were all made before [the commit with one force](one-force.md).
+
+| run | commit | result |
+| --- | --- | --- |
+| 40,000 seeds from 2704060000, half with `--defaults` | `fdd8b2ee`, the last change to the core | all pass |
+| 60,000 seeds from 2703060000, half with `--defaults` | `9f411031` | two fail: [a peer that was given up early](bugs/beat-counted-for-more-than-it-took.md), which is mended, and [a sudden quota](bugs/quota-met-in-a-rush.md), which is open |
+| eight blocks of seeds from 2702060000, seven of them cut short | `a7cd6dcd` | seven meet [a crash](bugs/giving-up-the-only-replica-crashed.md) and one [a refused word](bugs/slow-guardian-refused-the-word.md), which are mended. One meets [a long log](bugs/trim-was-skipped-or-too-short.md), which is open |
+| 80,000 seeds from 2701060000, half with `--defaults` | `4923c7d4` | one fails, by [a fault of its judge](bugs/judge-looked-as-a-server-woke.md) |
+| `FUZZ_INPUTS=1000000 FUZZ_SEED=2701 scripts/fuzz` | `fdd8b2ee` | all targets are clean but [`long_fields`](bugs/long-field-costs-a-later-turn.md), which is open |
+| `amalgam chaos` for 60 s with 4, 5, 8 and 12 hosts | `fdd8b2ee` | all pass |
+| `amalgam chaos --hosts 40 --rate 1000 --seconds 90 --seed S`, for 920 to 961 | `b3f7851` | 63 minutes in all, each run on a VM of 8 cores; all pass |
+| `FUZZ_INPUTS=1000000 FUZZ_SEED=S scripts/fuzz`, for 909 to 919 | `f61d0d2` | [13 targets](fuzzing.md) clean, at 11 million inputs each |
+| `scripts/plant-bugs` | about `b8e5598` | [104 of 104 caught, two of them by stories that were written when they survived](planted-bugs.md#the-coordinator-log) |
+
+The last three rows are from before [the fixes for correctness](bugs/README.md), and neither a million seeds nor all planted bugs have been run since.

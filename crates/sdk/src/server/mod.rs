@@ -44,12 +44,11 @@ pub trait Server: Send + Sync {
     /// Whether a two-phase server uses the coordinator log. Its [offers](Self::offer) then count as votes
     /// at once, and its small redo is forced together with the decision, so that a commit takes one round
     /// trip. An offer binds it: it must keep the transaction's locks even if it would rather abort. And
-    /// after an unclean stop of its host it starts only once the hosts that may hold its redo have answered.
+    /// after a power loss it starts only once every other host's group has answered.
     ///
-    /// That is one round trip and one force in place of three and two, on hosts that have set
-    /// `machines_are_never_set_back`, and nothing elsewhere. The time was not measured for a server
-    /// of one's own. It is off because of those two terms. Turn it on if the server keeps all that
-    /// it prepares in its log, and can bear that wait. See `journal/coordinator-log.md`.
+    /// That is one round trip and one force in place of four and two. The time was not measured for
+    /// a server of one's own. It is off because of those two terms. Turn it on if the server keeps
+    /// all that it prepares in its log, and can bear that wait. See `journal/one-force.md`.
     const COORDINATOR_LOG: bool = false;
 
     /// Whether a two-phase server prepares nothing outside its log before [`Self::vote`]. It then hears of an

@@ -56,13 +56,12 @@ pub enum Durability {
 
 impl Durability {
     /// The same, with plain two-phase commit in place of the coordinator log. A commit that uses this
-    /// store then takes three round trips instead of one. In return the store always restarts with its own
+    /// store then takes four round trips instead of one. In return the store always restarts with its own
     /// host's group, and never waits for the hosts where its transactions were born.
     ///
-    /// This matters only on hosts that have set `machines_are_never_set_back`. It is off because
-    /// that wait takes several failures at once, and every commit would pay. How long the wait
-    /// lasts depends on the outage, and was not measured. Turn it on for a store that must open
-    /// even while other groups are down. See `journal/coordinator-log.md`.
+    /// It is off because that wait takes several failures at once, and every commit would pay. How
+    /// long the wait lasts depends on the outage, and was not measured. Turn it on for a store that
+    /// must open even while other groups are down. See `journal/one-force.md`.
     pub fn with_two_phase_commit(self) -> Options {
         Options { durability: self, coordinator_log: false }
     }

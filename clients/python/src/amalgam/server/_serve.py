@@ -37,10 +37,9 @@ async def serve(
     # It lets long work commit and keep its locks here; no speed was measured. It is off because
     # locks outside `Start.locks` would be lost. Turn it on if there are none. See journal/heirs.md.
     can_bequeath: bool = False,
-    # It saves two round trips and a force in each commit, on hosts that have set
-    # `machines_are_never_set_back`; the time was not measured in Python. It is off because an offer
-    # then binds, and a restart may wait. Turn it on if all that the server prepares is in its log,
-    # and it can bear that wait. See journal/coordinator-log.md.
+    # It saves three round trips and a force in each commit; the time was not measured in Python. It
+    # is off because an offer then binds, and a restart may wait. Turn it on if all that the server
+    # prepares is in its log, and it can bear that wait. See journal/one-force.md.
     coordinator_log: bool = False,
     # It frees the locks of an aborted transaction one force sooner, which was not timed. It is off
     # so that a server which says nothing is safe. Turn it on if nothing is prepared outside the log

@@ -44,7 +44,7 @@ async def serve(
     after it, or a server that it called, has written aborts the transaction, even with `Rejected`,
     so that half a call never commits.
 
-    Without `coordinator_log` it uses plain two-phase commit. A commit then takes three round trips
+    Without `coordinator_log` it uses plain two-phase commit. A commit then takes four round trips
     instead of one, and in return the store's restart never waits for another host's group.
     """
     await door(
