@@ -132,6 +132,38 @@ fn one_disk_is_enough_and_the_command_says_which_logs_are_lost_or_in_doubt() {
     assert!(new.deposit(5, &[0, 5]).term > before.term, "an id may be used twice");
 }
 
+/// The other hosts remember the rescue's term, which is far beyond what the last resort skips.
+#[test]
+fn a_log_that_is_founded_anew_from_nothing_after_a_rescue_takes_transactions() {
+    let (old, lost) = (Fixture::plain(8), [4, 5, 6, 7]);
+    let (new, _) = rescue(&old, &[0, 1, 4, 5], "");
+    let before = new.deposit(5, &[0, 5]);
+    new.heal(new.apply(Fault::Wipe, &lost).unwrap()).unwrap();
+    lost.iter().for_each(|&host| _ = eventually(|| new.status(host)));
+    for host in lost {
+        fleet(new.directory(), &format!("refound {host} --accept-data-loss"));
+    }
+    assert!(new.deposit(5, &[0, 5]).term > before.term, "an id may be used twice");
+    assert_eq!([0, 5].map(|host| new.balance(host)), [2, 1]);
+}
+
+#[test]
+fn stores_open_after_a_rescue_from_directories_whose_map_lacks_a_host() {
+    let old = Fixture::plain(8);
+    let added = start(old.directory(), add(old.directory()));
+    let group = members(&fleet(old.directory(), "show --wait"), 8);
+    let left = if group.contains(&0) { [4, 5] } else { [0, 1] };
+    old.deposit(left[0], &[8]);
+    old.deposit(left[0], &left);
+    drop(added);
+    let _dead = old.apply(Fault::Kill, &old.hosts()).unwrap();
+    for host in left {
+        fs::remove_file(old.layout().host(host).join("cluster.changes")).unwrap();
+    }
+    let (new, _) = rescue(&old, &left, "");
+    assert_eq!(left.map(|host| new.balance(host)), [1, 1]);
+}
+
 #[test]
 fn the_logs_of_an_old_cluster_need_not_agree_for_the_new_one_to_serve() {
     let old = Fixture::plain(8);

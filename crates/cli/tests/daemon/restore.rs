@@ -52,3 +52,29 @@ fn copies_that_were_taken_while_all_daemons_were_stopped_are_served() {
     cluster.during(Fault::Rollback(copies.unwrap()), &all, || ());
     assert_eq!([1, 6].map(|host| cluster.balance(host)), [1, 1]);
 }
+
+/// The second time, the term that a host skips to is one that the others have seen closed.
+#[test]
+fn hosts_serve_after_the_same_copies_were_restored_twice() {
+    let (cluster, low) = (Fixture::plain(8), [0, 1, 2, 3]);
+    cluster.deposit(0, &[1, 6]);
+    fleet(cluster.directory(), "show --wait");
+    let copies = [(); 2].map(|()| cluster.snapshot(&low, Instant::now()).unwrap());
+    for (copy, balance) in copies.into_iter().zip([12, 23]) {
+        for _ in 0..10 {
+            cluster.during(Fault::KillManager, &[0, 1], || ());
+            cluster.deposit(0, &[1, 6]);
+        }
+        cluster.heal(cluster.apply(Fault::Rollback(copy), &low).unwrap()).unwrap();
+        for host in [0, 1] {
+            eventually(|| {
+                let standing = cluster.status(host)?.standing;
+                ensure!(standing.contains("lacks commits"), standing);
+                Ok(())
+            });
+        }
+        fleet(cluster.directory(), "accept-loss --accept-data-loss");
+        cluster.deposit(0, &[1, 6]);
+        assert_eq!([1, 6].map(|host| cluster.balance(host)), [2, balance]);
+    }
+}

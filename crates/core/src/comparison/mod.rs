@@ -218,7 +218,7 @@ impl Comparison {
             let lost = own.lacking.generation.max(self.generation.unwrap_or(0));
             self.begin_generation(lost.saturating_add(1), replicas);
             // Other hosts remember transactions of the terms that this log has lost.
-            replicas.skip_terms(now, out);
+            replicas.skip_terms(now, 0, out);
         }
         replicas.write(LossesAccepted {}.into());
         self.accepting = Some((replicas.force(), shown));

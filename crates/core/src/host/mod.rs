@@ -1,5 +1,6 @@
 //! One host: its parts, and the turn in which they run. [`route`] passes each input to its part.
 
+mod lost_terms;
 mod opening;
 mod planted;
 mod route;
@@ -15,7 +16,7 @@ use amalgam_wire::{
 use rustc_hash::FxHashSet;
 
 pub use self::route::Input;
-use self::view::View;
+use self::{lost_terms::LostTerms, view::View};
 use crate::{
     Config, Fatal, Outbox, SessionId, State, Time,
     admission::Admission,
@@ -40,6 +41,7 @@ pub struct Host {
     txns: Manager,
     gap: Gap,
     custodian: Custodian,
+    lost_terms: LostTerms,
     admission: Admission,
     contention: Contention,
     streams: Streams,
@@ -80,6 +82,7 @@ impl Host {
             txns: Manager::default(),
             gap: Gap::default(),
             custodian: Custodian::default(),
+            lost_terms: LostTerms::default(),
             admission: Admission::new(seed),
             contention: Contention::default(),
             streams: Streams::default(),
@@ -189,6 +192,7 @@ impl Host {
         // What one part flushes can give another more to flush.
         loop {
             self.compare();
+            self.lost_terms.flush(&mut self.cx, self.txns.table());
             let Self { cx, txns, gap, custodian, admission, contention, streams, detector, .. } =
                 self;
             contention.flush(cx, txns.table(), detector);

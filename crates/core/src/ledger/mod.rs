@@ -235,6 +235,15 @@ impl Ledger {
         self.watermarks = Watermarks::default();
     }
 
+    /// For a log that goes into a new cluster of so many hosts. Nobody would answer a fence for the others.
+    pub fn forget_hosts_from(&mut self, first: HostId) {
+        let rows = std::mem::take(&mut self.news);
+        rows.rows().filter(|row| row.host < first).for_each(|row| _ = self.news.merge(&row));
+        self.trusted.retain(|&birth, _| birth < first);
+        let held = std::mem::take(&mut self.held);
+        held.iter().filter(|it| it.host < first).for_each(|it| self.held.insert(it.clone()));
+    }
+
     fn append(&mut self, data: &Data) {
         let stream = match self.streams.get_mut(&data.server) {
             Some(stream) => stream,

@@ -45,10 +45,10 @@ impl Replicas {
         if roster.survivors.is_empty() { roster.founded } else { 0 }
     }
 
-    /// Has itself elected again in a term far beyond any that a lost end of its log can have had.
-    pub fn skip_terms(&mut self, now: Time, out: &mut Outbox) {
+    /// Has itself elected again in a term far beyond any that a lost end of its log can have had, and `heard`.
+    pub fn skip_terms(&mut self, now: Time, heard: u64, out: &mut Outbox) {
         let turn = &mut self.shared.turn(now, out);
-        self.groups[OWN].skip_terms(turn);
+        self.groups[OWN].skip_terms(heard, turn);
         self.writer.observe(&mut self.groups[OWN], turn);
     }
 

@@ -25,8 +25,14 @@ impl Table {
     }
 
     pub(super) fn next_id(&mut self, birth: HostId) -> TxnId {
-        self.last.sequence += 1;
-        TxnId { birth, term: self.last.term, sequence: self.last.sequence }
+        let id = self.peek_id(birth);
+        self.last = id.stamp();
+        id
+    }
+
+    /// The id that the next transaction will get.
+    pub fn peek_id(&self, birth: HostId) -> TxnId {
+        TxnId { birth, term: self.last.term, sequence: self.last.sequence + 1 }
     }
 
     /// A retry is known by its age, so no two first tries share one.

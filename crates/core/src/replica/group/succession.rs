@@ -133,8 +133,8 @@ impl Group {
     }
 
     /// Steps down into a far later term, as the last resort does.
-    pub fn skip_terms(&mut self, turn: &mut Turn) {
-        self.node.stand_down(self.node.term() + LEAP);
+    pub fn skip_terms(&mut self, heard: u64, turn: &mut Turn) {
+        self.node.stand_down(self.node.term().max(heard) + LEAP);
         self.settle(turn);
     }
 

@@ -127,12 +127,14 @@ impl<S: Storage> Rescue<S> {
     /// Makes the log of a host of the new cluster, on an empty disk. Its live records pass through memory.
     pub fn write(&mut self, config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
         let stores = self.disks.iter().flat_map(|it| it.stores.values());
-        let term = stores.map(|it| it.promises.term).max().unwrap_or(0) + TERMS_SKIPPED;
+        let heard = stores.clone().flat_map(|it| it.ledger.news().rows()).map(|row| row.term);
+        let term =
+            stores.map(|it| it.promises.term).chain(heard).max().unwrap_or(0) + TERMS_SKIPPED;
         let chunk_bytes = Limits::new(config.segment_bytes as usize).chunk_bytes;
         let mut frames = Vec::new();
         for promises in first_promises(config) {
             let blank = Store::blank(Promises { term, ..promises });
-            let (snapshot, records) = match self.contents(blank.group)? {
+            let (snapshot, records) = match self.contents(blank.group, config.placement.hosts())? {
                 Some(contents) => contents,
                 None => (blank.snapshot(), Vec::new()),
             };
@@ -198,13 +200,18 @@ impl<S: Storage> Rescue<S> {
     }
 
     /// A log's ledger, and every record that it names.
-    fn contents(&mut self, group: HostId) -> Result<Option<(Snapshot, Vec<Data>)>, Fatal> {
+    fn contents(
+        &mut self,
+        group: HostId,
+        hosts: u32,
+    ) -> Result<Option<(Snapshot, Vec<Data>)>, Fatal> {
         let replicas = self.replicas(group);
         let Some(place) = self.choose(&replicas) else { return Ok(None) };
         let (home, store) = replicas[place];
         let sources = Vec::from_iter(self.sources(store).into_iter().map(|(at, _)| at));
         let mut ledger = store.ledger.clone();
         ledger.forget_watermarks();
+        ledger.forget_hosts_from(hosts);
         // A server can recover from a prefix of its log, but not from one with holes.
         self.first_gaps(store).iter().for_each(|(server, lsn)| ledger.abort_from(server, *lsn));
         let snapshot = Snapshot { ledger: ledger.encode(), trails: None, ..store.snapshot() };
