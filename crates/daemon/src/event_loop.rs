@@ -176,7 +176,7 @@ impl Daemon {
         for event in events {
             self.read(event)?;
         }
-        // After a pause since the last reading, a new call would find a lease that has run out.
+        // After a pause since the last reading, new work would get deadlines that have already passed.
         self.turn.now = self.clock.now();
         let Self { host, links, turn, steward, stop, .. } = self;
         steward.serve(&mut Parts { host, links, turn });

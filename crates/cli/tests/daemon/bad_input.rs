@@ -122,6 +122,12 @@ fn a_wrong_config_is_refused_with_its_line() {
         ("amalgam.toml", "socket = \"socket\"", "sockett = 1", "line 5: unknown field `sockett`"),
         ("amalgam.toml", "\"host-0\"", "\"host-9\"", "line 2: the cluster file has no host"),
         ("amalgam.toml", "log = \"log\"", "log = log", "line 4:"),
+        (
+            "amalgam.toml",
+            "[settings]",
+            "[settings]\nmachines_never_freeze = true",
+            "line 13: the setting machines_never_freeze was removed in 0.2.0, because calls no longer use leases. Delete that line",
+        ),
         ("amalgam.toml", "[settings]", "[settings]\npatience_ms = 1", "line 13: 1 is not between"),
         ("amalgam.toml", "\"host.pem\"", "\"../host-1/host.pem\"", "is not for host 0"),
         ("amalgam.toml", "\"host.key\"", "\"../host-1/host.key\"", "is not the key of"),

@@ -86,7 +86,10 @@ pub(crate) struct TlsFiles {
 impl HostConfig {
     /// Fails unless this is the text of a config. The files that it names need not be here.
     pub(crate) fn check_text(text: &str) -> Result<()> {
-        Ok(toml::from_str::<ConfigFile>(text).map(drop)?)
+        toml::from_str::<ConfigFile>(text).map(drop).map_err(|error| match upgrade_step(&error) {
+            Some(step) => anyhow!(step),
+            None => error.into(),
+        })
     }
 
     /// Reads a config and the cluster file that it names. Paths count from the config's directory.
@@ -124,6 +127,14 @@ impl HostConfig {
     }
 }
 
+/// What to do, if the error is about a setting that an earlier release had.
+fn upgrade_step(error: &toml::de::Error) -> Option<&'static str> {
+    error.message().starts_with("unknown field `machines_never_freeze`").then_some(
+        "the setting machines_never_freeze was removed in 0.2.0, because calls no longer use \
+         leases. Delete that line from the config of every host",
+    )
+}
+
 /// The text of a TOML file, kept so that errors can name their line.
 struct Document<'a> {
     path: &'a Path,
@@ -137,8 +148,10 @@ impl<'a> Document<'a> {
     }
 
     fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        toml::from_str(&self.text)
-            .map_err(|error| self.error(error.span().map_or(0, |span| span.start), error.message()))
+        toml::from_str(&self.text).map_err(|error| {
+            let why = upgrade_step(&error).unwrap_or(error.message());
+            self.error(error.span().map_or(0, |span| span.start), why)
+        })
     }
 
     fn error(&self, offset: usize, why: impl Display) -> Error {
