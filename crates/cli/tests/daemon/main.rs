@@ -14,6 +14,7 @@ mod floods;
 mod gate;
 mod greed;
 mod last_resort;
+mod old_logs;
 mod oversize;
 mod package;
 mod removal;

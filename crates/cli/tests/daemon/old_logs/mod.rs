@@ -1,0 +1,85 @@
+//! The directories of earlier releases, whose daemons were all killed under load. `record` made the archives.
+//!
+//! Both clusters voted from memory: format 4 by default, and format 7 with `machines_are_never_set_back`. So some of
+//! their commits are only in the logs of the birth hosts.
+
+use std::{fs, path::Path, process::Command};
+
+use amalgam_daemon::setup::{self, Layout};
+use amalgam_lab::{
+    cluster::{Hosts, LocalCluster, Spec},
+    faults::Fault,
+};
+use amalgam_wire::HostId;
+use tempfile::TempDir;
+
+use crate::{fixture::*, fleet::fleet};
+
+const ARCHIVES: [&str; 2] = ["format-4.tar.zst", "format-7.tar.zst"];
+const ALL: [HostId; 4] = [0, 1, 2, 3];
+
+/// Gives the hosts free addresses too.
+fn unpack(archive: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemon/old_logs").join(archive);
+    let mut tar = Command::new("tar");
+    assert!(tar.arg("-xf").arg(archive).current_dir(&directory).status().unwrap().success());
+    let layout = Layout(directory.path().into());
+    let mut map = fs::read_to_string(layout.cluster_file()).unwrap();
+    for (number, site) in (1..).zip(setup::loopback_sites(4).unwrap()) {
+        map = map.replace(&format!("127.0.9.{number}:21900"), &site.address.to_string());
+    }
+    let copies = ALL.map(|host| layout.host(host).join("cluster.toml"));
+    copies.into_iter().chain([layout.cluster_file()]).for_each(|it| fs::write(it, &map).unwrap());
+    directory
+}
+
+fn start(directory: &Path) -> Fixture {
+    let spec = Spec { hosts: Hosts::Existing(ALL.into()), ..Spec::new(BINARY, directory, 0) };
+    Fixture::around(LocalCluster::start(spec.service("billing", ["freight", "billing"])).unwrap())
+}
+
+/// Each owner had at most one transaction under way, which wrote on the three other hosts. Returns the balances.
+fn assert_whole(cluster: &Fixture, old: &Path) -> Vec<u64> {
+    let told = fs::read_to_string(old.join("told")).unwrap();
+    let check = |(owner, told): (HostId, &str)| {
+        let balances = [1, 2, 3].map(|step| {
+            let (host, request) = ((owner + step) % 4, format!("balance {owner}"));
+            let balance = eventually(|| cluster.begin(host)?.call(host, "billing", &request));
+            balance.parse::<u64>().unwrap()
+        });
+        let told: u64 = told.parse().unwrap();
+        assert!([[told; 3], [told + 1; 3]].contains(&balances), "{owner}: {told}, {balances:?}");
+        balances[0]
+    };
+    (0..).zip(told.lines()).map(check).collect()
+}
+
+#[test]
+fn the_logs_of_a_killed_cluster_of_an_earlier_release_open_with_every_commit() {
+    for archive in ARCHIVES {
+        let old = unpack(archive);
+        let cluster = start(old.path());
+        let balances = assert_whole(&cluster, old.path());
+        let collected = |host| cluster.status(host).unwrap().counters.remove("records_collected");
+        assert!(ALL.into_iter().filter_map(collected).sum::<u64>() > 0, "{archive} had no gap");
+
+        // The fence after this crash finds old parts beside new ones.
+        cluster.deposit(0, &ALL);
+        cluster.during(Fault::Kill, &ALL, || ());
+        assert_eq!(assert_whole(&cluster, old.path()), balances);
+        assert_eq!(ALL.map(|host| cluster.balance(host)), [1; 4]);
+        fleet(old.path(), "show --wait");
+    }
+}
+
+#[test]
+fn half_of_those_logs_are_rescued_with_every_commit() {
+    for archive in ARCHIVES {
+        let old = unpack(archive);
+        let rescue = "rescue host-1 host-2 --into new --old-cluster-is-off --accept-data-loss";
+        let (succeeded, said) = amalgam(old.path(), &Vec::from_iter(rescue.split(' ')));
+        assert!(succeeded, "{said}");
+        assert_whole(&start(&old.path().join("new")), old.path());
+    }
+}
