@@ -157,6 +157,16 @@ fn record_items(record: Record, data_max: usize) -> Vec<Item> {
         Record::Released(it) => {
             ("released", json!({ "host": it.host, "position": position(it.position) }))
         }
+        Record::Witnesses(it) => {
+            ("witnesses", json!({ "term": it.term, "replicas": it.incarnations.len() }))
+        }
+        Record::News(it) => {
+            let dead = (!it.dead.is_empty()).then_some(it.dead);
+            ("news", json!({ "host": it.host, "term": it.term, "dead": dead }))
+        }
+        Record::Voided(it) => {
+            ("voided", json!({ "txn": it.txn, "server": it.server, "lsn": it.from }))
+        }
         other => ("note", json!({ "record": format!("{other:?}") })),
     };
     let redo = held.iter().flat_map(|part| {

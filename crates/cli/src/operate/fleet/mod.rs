@@ -185,6 +185,18 @@ fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Effect {
     done(message)
 }
 
+/// A host whose group has lost replicas asks the other groups for its last commits.
+fn stalled_advice(fleet: &Fleet) -> Option<String> {
+    let stalled = fleet.stalled();
+    (!stalled.is_empty()).then(|| {
+        format!(
+            "The logs of hosts {} still have no majority. Until they do, the stores of other hosts may \
+             stay closed, since those logs may hold their last commits. See `amalgam fleet reopen`.",
+            list(&stalled)
+        )
+    })
+}
+
 fn shut_out_advice(hosts: &[HostId]) -> Option<String> {
     (!hosts.is_empty()).then(|| {
         format!(
@@ -316,6 +328,7 @@ fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Re
     }
     fleet.wait_for_majorities(&open)?;
     lines.extend(open.iter().map(|ward| format!("The log of host {ward} has a majority.")));
+    lines.extend(stalled_advice(fleet).filter(|_| !open.is_empty()));
     lines.extend(wards.is_empty().then(|| "Every log has a majority.".into()));
     Ok(Effect { done: open == wards, message: lines.join("\n"), host: None })
 }
@@ -348,7 +361,8 @@ fn refound(fleet: &mut Fleet, host: HostId, from: Option<HostId>, is_sure: bool)
     }
     let (Refounding { survivor, members, .. }, lost) = fleet.refound(host, from)?;
     let members = list(&members);
+    let advice = stalled_advice(fleet).map(|it| format!("\n{it}")).unwrap_or_default();
     Ok(done(format!(
-        "The log of host {host} is on {members} again. Host {survivor} has logged this:\n{lost}"
+        "The log of host {host} is on {members} again. Host {survivor} has logged this:\n{lost}{advice}"
     )))
 }
