@@ -10,19 +10,23 @@ import amalgam
 from amalgam import AsyncHost, Host, TxnId
 from amalgam.server import Call, Server, Start, Style, Visit, Vote, door
 
-pytestmark = pytest.mark.settings(machines_are_never_set_back="true")
+# A host's first votes are forced, until its log names the replicas whose memory proves the later ones.
+ROUNDS = 3
 
 
-@pytest.mark.parametrize(("name", "votes"), [("bank", "votes_implicit"), ("plain", "votes_plain")])
-def test_a_store_chooses_how_it_votes(cluster: Cluster, host: Host, name: str, votes: str) -> None:
+@pytest.mark.parametrize(("name", "is_from_memory"), [("bank", True), ("plain", False)])
+def test_a_store_chooses_how_it_votes(
+    cluster: Cluster, host: Host, name: str, is_from_memory: bool
+) -> None:
     cluster.serve(1, name)
-    once(host, 1, name, "add tea 1")
-    assert [it for it in cluster.status(1).counters if it.startswith("votes_")] == [votes]
+    for _ in range(ROUNDS):
+        once(host, 1, name, "add tea 1")
+    assert ("votes_from_memory" in cluster.status(1).counters) == is_from_memory
     cluster.restart_daemon(1)
-    assert once(host, 1, name, "count tea") == "1"
+    assert once(host, 1, name, "count tea") == str(ROUNDS)
 
 
-@pytest.mark.settings(patience_ms=60_000, machines_are_never_set_back="true")
+@pytest.mark.settings(patience_ms=60_000)
 @pytest.mark.parametrize(("work", "closures"), [("add tea 1", 0), ("add tea 1; count rum", 1)])
 def test_a_store_that_dies_after_its_vote_stays_closed_only_for_locks_that_are_not_logged(
     cluster: Cluster, host: Host, work: str, closures: int
@@ -58,7 +62,9 @@ class Turnstile(Server):
 
 @pytest.mark.anyio
 @pytest.mark.parametrize("coordinator_log", [True, False])
-async def test_so_does_a_server_behind_a_door(cluster: Cluster, coordinator_log: bool) -> None:
+async def test_a_server_behind_a_door_chooses_how_it_votes(
+    cluster: Cluster, coordinator_log: bool
+) -> None:
     async def recover(_: Start) -> Turnstile:
         return Turnstile()
 
@@ -74,8 +80,10 @@ async def test_so_does_a_server_behind_a_door(cluster: Cluster, coordinator_log:
     serving = asyncio.create_task(way.serve())
     await asyncio.to_thread(cluster.await_server, 1, "gate")
     async with AsyncHost(cluster.socket(0)) as host:
-        async with host.transaction() as tx:
-            await tx.carry(send, lambda receipt: receipt)
-        assert await host.transact(lambda tx: tx.call(1, "gate", "")) == b"1"
-    assert ("votes_implicit" in cluster.status(1).counters) == coordinator_log
+        for _ in range(ROUNDS):
+            async with host.transaction() as tx:
+                await tx.carry(send, lambda receipt: receipt)
+        status = await asyncio.to_thread(cluster.status, 1)
+        assert ("votes_from_memory" in status.counters) == coordinator_log
+        assert await host.transact(lambda tx: tx.call(1, "gate", "")) == b"%d" % ROUNDS
     serving.cancel()

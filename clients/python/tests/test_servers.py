@@ -1,4 +1,5 @@
 import asyncio
+import signal
 
 import pytest
 from cluster import Cluster, eventually
@@ -200,7 +201,7 @@ async def test_serve_gives_up_where_it_could_only_do_harm(cluster: Cluster) -> N
 
 @pytest.mark.anyio
 @pytest.mark.parametrize("is_declared", [False, True])
-async def test_an_abort_is_pledged_first_unless_the_server_prepares_only_when_asked(
+async def test_an_abort_is_forced_first_unless_the_server_prepares_only_when_asked(
     cluster: Cluster, is_declared: bool
 ) -> None:
     gate, traits = Gate(), {"prepares_when_asked": True} if is_declared else {}
@@ -211,7 +212,12 @@ async def test_an_abort_is_pledged_first_unless_the_server_prepares_only_when_as
         with pytest.raises(LookupError):
             async with host.transaction() as tx:
                 await tx.call(0, "gate", "")
+                for guardian in (1, 2):
+                    cluster.signal_daemon(guardian, signal.SIGSTOP)
                 raise LookupError
-        assert await gate.ends.get() == (tx.id, False)
-        status = await asyncio.to_thread(cluster.status, 0)
-        assert status.counters["pledges"] == (0 if is_declared else 1)
+        end = asyncio.ensure_future(gate.ends.get())
+        heard, _ = await asyncio.wait([end], timeout=30 if is_declared else 2)
+        for guardian in (1, 2):
+            cluster.signal_daemon(guardian, signal.SIGCONT)
+        assert bool(heard) == is_declared
+        assert await end == (tx.id, False)

@@ -31,7 +31,6 @@ fn mix_at_its_limit(play: Play) {
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
-        machines_never_freeze: false,
         machines_are_never_set_back: true,
         drain: ms(15_000),
     };
@@ -45,11 +44,7 @@ fn mix_at_its_limit(play: Play) {
 
 /// The commit times in microseconds, sorted, and the packets of one commit. Host 0 commits a
 /// transaction of its own every 4 ms, while its guardians are paused from and for these times.
-fn forces(
-    replicas: u32,
-    machines_never_freeze: bool,
-    pauses: impl IntoIterator<Item = (u16, u64, u64)>,
-) -> (Vec<u64>, f64) {
+fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (Vec<u64>, f64) {
     const COMMITS: u64 = 5000;
     let transaction = |id: u64| {
         let step = format!(r#"{{"op":"add","host":0,"service":0,"key":"{id}","delta":1}}"#);
@@ -77,7 +72,6 @@ fn forces(
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
-        machines_never_freeze,
         machines_are_never_set_back: true,
         drain: ms(1000),
     };
@@ -93,31 +87,21 @@ fn forces(
 
 #[test]
 fn a_force_on_six_replicas_costs_two_packets_more_than_on_four() {
-    let [four, six] = [4, 6].map(|replicas| forces(replicas, true, []).1);
+    let [four, six] = [4, 6].map(|replicas| forces(replicas, []).1);
     println!("packets: {four:.2} and {six:.2}");
     assert!(four < 4.3 && six < four + 2.3);
 }
 
 #[test]
-fn without_a_lease_a_call_costs_as_many_packets_as_a_force() {
-    for replicas in [4, 6] {
-        let [leased, polled] = [true, false].map(|it| forces(replicas, it, []).1);
-        assert!(polled < 2.0 * leased + 0.3, "{replicas} replicas: {leased} and {polled}");
-    }
-}
-
-#[test]
 fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() {
     let cases = [(4, 1..=1), (4, 2..=2), (4, 3..=3), (6, 1..=2), (6, 4..=5)];
-    for ((replicas, slow), has_leases) in
-        cases.iter().flat_map(|it| [(it.clone(), true), (it.clone(), false)])
-    {
+    for (replicas, slow) in cases {
         for (period_ms, for_ms) in [(2003, 500), (61, 20), (13, 4)] {
             let pauses = slow.clone().flat_map(|host| {
                 let starts = (500 + 7 * u64::from(host)..20_000).step_by(period_ms);
                 starts.map(move |at_ms| (host, at_ms, for_ms))
             });
-            let (times, packets) = forces(replicas, has_leases, pauses);
+            let (times, packets) = forces(replicas, pauses);
             let delayed = times.iter().filter(|&&time| time > times[times.len() / 2] + 600).count();
             let (p99, slowest) = (times[times.len() * 99 / 100], times[times.len() - 1]);
             println!(
@@ -147,7 +131,6 @@ fn pause_at_hot_keys(play: Play) {
         fsync: Duration::from_micros(500),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
-        machines_never_freeze: false,
         machines_are_never_set_back: true,
         drain: ms(10_000),
     };
@@ -237,17 +220,17 @@ fn late_commits_of_six(play: Play, rate: u32) -> usize {
 }
 
 #[test]
-fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
     full_small_networks(play);
 }
 
 fn full_small_networks(play: Play) {
-    let cases = [(3, 4000, 4, false), (4, 6000, 4, false), (6, 4000, 4, true), (6, 3000, 1, false)];
-    for (hosts, packets, replicas, machines_never_freeze) in cases {
+    let cases = [(3, 4000, 4), (4, 6000, 4), (6, 4000, 4), (6, 3000, 1)];
+    for (hosts, packets, replicas) in cases {
         let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
         let workload =
             Workload { hottest_rate: 5.0, faults, ..Workload::new(hosts, 2, 100.0, 36.0, 1) };
-        let conditions = Conditions { replicas, machines_never_freeze, ..wide(Some(packets)) };
+        let conditions = Conditions { replicas, ..wide(Some(packets)) };
         let (stories, _) = play(&workload.trace().collect(), conditions, 1);
         let is_late_commit =
             |it: &&Story| matches!(it.end, Some((30_000_000..36_000_000, Ending::Done)));
@@ -265,7 +248,7 @@ fn decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network()
         let (hottest_rate, faults) = (5.0, vec!["cut@3s+10s:0-2".parse().unwrap()]);
         let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 23.0, seed) };
         let drain = Duration::from_secs(2);
-        let conditions = Conditions { machines_never_freeze: true, drain, ..wide(Some(4000)) };
+        let conditions = Conditions { drain, ..wide(Some(4000)) };
         let (stories, _) = play(&workload.trace().collect(), conditions, seed);
         let is_in_time = stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5));
         assert!(is_in_time, "a decision was late with seed {seed}");
@@ -337,7 +320,6 @@ fn wide(packets_per_second: Option<u32>) -> Conditions {
         fsync: Duration::from_micros(500),
         cpu: Duration::ZERO,
         slow_cpu: Duration::ZERO,
-        machines_never_freeze: false,
         machines_are_never_set_back: true,
         drain: Duration::from_secs(10),
     }
@@ -455,7 +437,7 @@ mod with_the_defaults {
     }
 
     #[test]
-    fn so_do_smaller_fleets_and_those_with_leases_or_without_guardians() {
+    fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
         full_small_networks(wider);
     }
 
@@ -499,7 +481,7 @@ mod with_the_defaults {
             let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
             let workload =
                 Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, seed) };
-            let conditions = Conditions { machines_never_freeze: true, ..wide(Some(8000)) };
+            let conditions = wide(Some(8000));
             let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
             let mut commits = [0; 18];
             for (at_us, _) in

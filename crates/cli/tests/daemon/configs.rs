@@ -94,9 +94,9 @@ fn show_names_the_settings_that_differ_between_hosts() {
     let cluster = Fixture::plain(4);
     configure(&cluster, 1, "", "patience_ms = 1000\n");
     assert_eq!(fleet(cluster.directory(), "show --wait")["differences"].to_string(), "[]");
-    configure(&cluster, 2, "", "machines_never_freeze = true\n");
+    configure(&cluster, 2, "", "disks_are_never_restored = true\n");
     let (is_well, said) = amalgam(cluster.directory(), &["fleet", "show", "--wait", "--dir", "."]);
     assert!(is_well, "a change of settings could not be rolled: {said}");
-    assert_says(&said, "The setting machines_never_freeze differs: false on hosts 0");
+    assert_says(&said, "The setting disks_are_never_restored differs: false on hosts 0");
     assert_says(said, "; true on host 2.");
 }

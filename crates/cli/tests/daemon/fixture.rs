@@ -44,7 +44,15 @@ impl Fixture {
         Self::start(hosts, |spec| spec)
     }
 
-    /// Its stores vote implicitly, so they are prepared from their replies on.
+    /// No host ever counts as idle, so each needs its replicas' memory or a fence after a crash.
+    pub fn busy(hosts: u32) -> Self {
+        Self::start(hosts, |mut spec| {
+            spec.settings.trust_idle_s = Some(900);
+            spec
+        })
+    }
+
+    /// Its site has promised that no machine is ever reverted.
     pub fn implicit(hosts: u32, adjust: impl FnOnce(Spec) -> Spec) -> Self {
         Self::start(hosts, |mut spec| {
             spec.settings.machines_are_never_set_back = Some(true);

@@ -27,7 +27,6 @@ use crate::{
 fn with_replicas(count: u32, replicas: u32, coordinator_log: Option<bool>) -> Fixture {
     Fixture::start(count, |mut spec| {
         spec.settings.coordinator_log = coordinator_log;
-        spec.settings.machines_are_never_set_back = coordinator_log;
         Spec { hosts: Hosts::New { count, replicas: Some(replicas) }, ..spec }
     })
 }
@@ -89,21 +88,65 @@ fn with_one_replica_a_lost_host_takes_no_other_hosts_stores_along() {
 }
 
 #[test]
-fn stores_that_wait_for_a_log_with_no_replica_left_open_at_the_operators_word() {
+fn a_branch_in_doubt_about_a_log_with_no_replica_left_ends_at_the_operators_word() {
     let cluster = with_replicas(3, 1, Some(true));
     let directory = cluster.directory();
-    // The second finds the first's trust in the log.
     (0..2).for_each(|_| _ = cluster.deposit(2, &[0]));
     cluster.deposit(0, &[0]);
+    let mut undecided = cluster.begin(2).unwrap();
+    undecided.call(0, "billing", "deposit acme 100").unwrap();
     let down = cluster.apply(Fault::Kill, &[0]).unwrap();
     let _lost = cluster.apply(Fault::Kill, &[2]).unwrap();
     cluster.heal(down).unwrap();
     eventually(|| cluster.begin(0));
-    refused(directory, "show", "host 0: its stores wait for the log of host 2");
+    assert_eq!(cluster.status(0).unwrap().in_doubt[0].txn, undecided.id);
     refused(directory, "remove 2 --dead --yes", "hosts 0 need the word of host 2");
     fleet(directory, "remove 2 --dead --yes --accept-data-loss");
     assert_eq!(cluster.balance(0), 3);
     fleet(directory, "show --wait");
+}
+
+#[test]
+fn after_a_power_loss_stores_get_their_commits_from_the_log_of_a_removed_host() {
+    let cluster = Fixture::rigged(9);
+    let birth = members(&fleet(cluster.directory(), "show --wait"), 0);
+    let store = (0..9).find(|host| !birth.contains(host)).unwrap();
+    (0..5).for_each(|_| _ = cluster.deposit(0, &[store]));
+    let rest = Vec::from_iter(1..9);
+    let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let group = members(&fleet(cluster.directory(), "remove 0 --dead --yes"), store);
+    for (lost, balance) in [(&group, 6), (&rest, 7)] {
+        cluster.deposit(birth[1], &[store]);
+        cluster.during(Fault::PowerLoss, lost, || ());
+        assert_eq!(cluster.balance(store), balance);
+    }
+}
+
+#[test]
+fn stores_wait_for_no_removed_host_once_its_log_is_dissolved() {
+    let cluster = Fixture::start(9, |mut spec| {
+        spec.settings.outcome_retention_s = Some(1);
+        spec
+    });
+    let birth = members(&fleet(cluster.directory(), "show --wait"), 0);
+    let store = (0..9).find(|host| !birth.contains(host)).unwrap();
+    cluster.deposit(0, &[store]);
+    let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    fleet(cluster.directory(), "remove 0 --dead --yes");
+    eventually(|| {
+        let report = fleet(cluster.directory(), "show --wait");
+        let groups = report["groups"].as_array().unwrap();
+        anyhow::ensure!(groups.iter().all(|it| it["ward"] != 0), "its log is still kept");
+        Ok(())
+    });
+    // A later host hears of the removed one only as news.
+    let late = add(cluster.directory());
+    let added = start(cluster.directory(), late);
+    cluster.deposit(store, &[store, late]);
+    let down = added.apply(Fault::Kill, &[late]).unwrap();
+    cluster.during(Fault::Kill, &Vec::from_iter(1..9), || added.heal(down).unwrap());
+    assert_eq!(cluster.balance(store), 2);
+    assert_eq!(eventually(|| cluster.begin(store)?.call(late, "billing", "balance acme")), "1");
 }
 
 #[test]

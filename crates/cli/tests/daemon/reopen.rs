@@ -26,6 +26,29 @@ fn await_status(cluster: &Fixture, part: &str) -> String {
     })
 }
 
+/// Returns once the host has logged that all its votes are on disk.
+fn await_idle(cluster: &Fixture, host: HostId) {
+    let dump = format!("log dump --group {host} --dir host-{host}");
+    eventually(|| {
+        let (_, said) = amalgam(cluster.directory(), &Vec::from_iter(dump.split(' ')));
+        let last = said.lines().rfind(|line| line.contains(" witnesses "));
+        ensure!(last.is_some_and(|it| it.contains("replicas=0")), "{said}");
+        Ok(())
+    });
+}
+
+/// The stores of host 0 need the groups of hosts 2 and 3, which may hold their last commits.
+pub fn reopen_the_rest(cluster: &Fixture, report: &serde_json::Value) {
+    assert_says(&report["message"], "2, 3 still have no majority. Until they do, the stores");
+    eventually(|| {
+        let awaited = cluster.status(0)?.awaited_groups;
+        ensure!(awaited.ends_with(&[2, 3]), "{awaited:?}");
+        Ok(())
+    });
+    assert!(cluster.try_deposit(0, &[0]).is_err());
+    fleet(cluster.directory(), "reopen --no-disk-was-restored --machines-off 2,3");
+}
+
 /// Hosts 2 and 3 are shut out, and hosts 0 and 1 are named as the survivors of log 0.
 pub fn begin_to_reopen(cluster: &Fixture) {
     let args = "fleet reopen 0 --no-disk-was-restored --machines-off 2,3 --dir . --timeout 0";
@@ -67,9 +90,14 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
 
 #[test]
 fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
-    let cluster = Fixture::implicit(8, |spec| spec);
+    let cluster = Fixture::implicit(8, |mut spec| {
+        spec.settings.trust_idle_s = Some(1);
+        spec
+    });
     let directory = cluster.directory();
     cluster.deposit(0, &ALL);
+    // So they need no other group.
+    (0..2).for_each(|host| await_idle(&cluster, host));
     assert_says(&fleet(directory, "reopen")["message"], "Every log has a majority");
     let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
     fleet(directory, "reopen 0 1 --machines-off 2,3");
@@ -88,13 +116,14 @@ fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
 
 #[test]
 fn survivors_that_may_have_been_set_back_need_the_word() {
-    let cluster = Fixture::plain(8);
+    let cluster = Fixture::busy(8);
     let directory = cluster.directory();
     cluster.deposit(0, &ALL);
     fleet(directory, "show --wait");
     let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
     refused(directory, "reopen 0", "reverted to a snapshot");
-    fleet(directory, "reopen 0 1 --no-disk-was-restored --machines-off 2,3");
+    let report = fleet(directory, "reopen 0 1 --no-disk-was-restored --machines-off 2,3");
+    reopen_the_rest(&cluster, &report);
     cluster.deposit(0, &[0, 1]);
 
     let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
@@ -123,7 +152,7 @@ fn the_word_covers_no_survivor_that_reboots_after_the_command_has_begun() {
         assert_says(operator.reopen(0, true).unwrap_err().to_string(), "host 0 has started again");
     }
 
-    fleet(cluster.directory(), "reopen 0 --no-disk-was-restored --machines-off 2,3");
+    fleet(cluster.directory(), "reopen 0 2 3 --no-disk-was-restored --machines-off 2,3");
     cluster.deposit(0, &[0, 1]);
 }
 

@@ -7,7 +7,7 @@ use amalgam_wire::HostId;
 use anyhow::ensure;
 use tempfile::TempDir;
 
-use crate::{fixture::*, fleet::*};
+use crate::{fixture::*, fleet::*, reopen::reopen_the_rest};
 
 const COMMANDS: [&str; 2] = ["refound 0 --accept-data-loss", "reopen 0 --no-disk-was-restored"];
 
@@ -97,13 +97,14 @@ fn half_of_the_fleet_shuts_nobody_out() {
 #[test]
 fn a_member_that_was_left_out_stops_when_it_returns_and_rejoins_only_by_replace() {
     for command in COMMANDS {
-        let cluster = Fixture::plain(8);
+        let cluster = Fixture::busy(8);
         let directory = cluster.directory();
         cluster.deposit(0, &[0, 2, 3]);
         fleet(directory, "show --wait");
         let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
         let report = fleet(directory, &format!("{command} {}", off(&[2, 3])));
         assert_says(&report["message"], "`amalgam fleet replace`");
+        reopen_the_rest(&cluster, &report);
         cluster.deposit(0, &[0]);
 
         cluster.heal(dead).unwrap();

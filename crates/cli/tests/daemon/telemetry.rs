@@ -139,7 +139,7 @@ fn metrics_keep_the_conventions_and_readiness_follows_the_majority() {
 
 #[test]
 fn metrics_name_the_group_that_a_restart_waits_for() {
-    let cluster = Fixture::implicit(8, |spec| spec);
+    let cluster = Fixture::busy(8);
     let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();
     let mut apart =
         (1..8).filter(|&it| !file.hosts[0].guardians.contains(&file.hosts[it as usize].name));
@@ -147,6 +147,9 @@ fn metrics_name_the_group_that_a_restart_waits_for() {
     cluster.deposit(birth, &[0]);
     let [_, guardian, _] =
         [0, guardian, birth].map(|it| cluster.apply(Fault::KillManager, &[it]).unwrap());
+    // With a guardian restarted too, host 0's replicas cannot show that they remember its votes.
+    let own = file.find(&file.hosts[0].guardians[0]).unwrap();
+    cluster.heal(cluster.apply(Fault::KillManager, &[own]).unwrap()).unwrap();
     let watched = Watched::start(&cluster, false);
 
     let metrics = watched.wait_for("/metrics", "\namalgam_awaited_groups 1.0\n");

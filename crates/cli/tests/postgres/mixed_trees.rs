@@ -56,9 +56,7 @@ async fn counts(txn: Caller) -> Result<[u64; 3]> {
 async fn all_three_commit_or_abort_together_whichever_host_then_loses_its_disk() {
     let _python = PYTHON.lock().await;
     let mut python = Command::new(orders::install().unwrap());
-    let mut settings = Fleet::settings();
-    settings.machines_are_never_set_back = Some(true);
-    let fleet = Fleet::with_settings(4, settings).await;
+    let fleet = Fleet::with_settings(4, Fleet::settings()).await;
     python.args(["-B", SERVICES, "bank"]).env("AMALGAM_SOCKET", fleet.cluster.socket(PYTHON_HOST));
     let _bank = python.kill_on_drop(true).spawn().unwrap();
     tokio::spawn(store::serve(fleet.cluster.socket(RUST), "relay", Durability::Recoverable, relay));
@@ -85,9 +83,17 @@ async fn all_three_commit_or_abort_together_whichever_host_then_loses_its_disk()
         }
     }
     owner.transact(counts).await.unwrap();
-    for (host, is_implicit) in [(PYTHON_HOST, true), (RUST, true), (POSTGRES, false)] {
+    // A host's first votes after a start are forced, whatever its servers are.
+    let from_memory = async |host: HostId| {
         let counters = fleet.hosts[host as usize].status().await.unwrap().counters;
-        assert_eq!(counters.contains_key("votes_implicit"), is_implicit, "host {host}");
+        counters.get("votes_from_memory").copied().unwrap_or(0)
+    };
+    let before = from_memory(POSTGRES).await;
+    for (host, service, request) in trees(&bump(0)).iter().cycle().take(6) {
+        let call = |txn: Caller| async move { txn.call(*host, service, request.clone()).await };
+        owner.transact(call).await.unwrap();
     }
+    assert!(from_memory(PYTHON_HOST).await > 0 && from_memory(RUST).await > 0);
+    assert_eq!(from_memory(POSTGRES).await, before);
     eventually(async || fleet.prepared(POSTGRES).await.is_empty()).await;
 }

@@ -33,6 +33,11 @@ struct Stage {
 
 impl Stage {
     async fn new(adjust: impl FnOnce(&mut Spec)) -> Self {
+        let adjust = |spec: &mut Spec| {
+            // However slowly the test runs, no host counts as idle.
+            spec.settings.trust_idle_s = Some(900);
+            adjust(spec);
+        };
         let fleet = Fleet::implicit(8, adjust).await;
         let is_apart = |host: &HostId| !guardians(&fleet, BIRTH).contains(host);
         let participant = (1..8).find(is_apart).unwrap();
@@ -59,6 +64,12 @@ impl Stage {
 
     fn apply(&self, fault: Fault, host: HostId) -> Applied {
         self.fleet.cluster.apply(fault, &[host]).unwrap()
+    }
+
+    /// With a guardian killed too, the participant's replicas cannot show that they remember all its votes.
+    fn crash_with_a_guardian(&self, fault: Fault) -> Applied {
+        let guardian = guardians(&self.fleet, self.participant)[2];
+        self.fleet.cluster.apply(fault, &[self.participant, guardian]).unwrap()
     }
 
     /// Leaves the birth group with two replicas, and starts the participant again. The guardian goes
@@ -91,7 +102,16 @@ impl Stage {
 
     /// The fields of the records of one kind in a host's own log.
     async fn logged(&self, host: HostId, kind: &str) -> Vec<Value> {
-        let (_, dump) = self.run(host, &format!("log dump --group {host} --json")).await;
+        self.logged_on(host, host, kind).await
+    }
+
+    /// How many witnesses the participant's log names last, in the replica on this host.
+    async fn witnesses_on(&self, host: HostId) -> Option<u64> {
+        self.logged_on(host, self.participant, "witnesses").await.last()?["replicas"].as_u64()
+    }
+
+    async fn logged_on(&self, host: HostId, group: HostId, kind: &str) -> Vec<Value> {
+        let (_, dump) = self.run(host, &format!("log dump --group {group} --json")).await;
         let lines = dump.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
         lines.filter(|line| line["kind"] == kind).map(|mut line| line["fields"].take()).collect()
     }
@@ -120,26 +140,45 @@ fn guardians(fleet: &Fleet, host: HostId) -> Vec<HostId> {
 async fn a_commit_whose_redo_only_its_birth_group_has_outlives_the_participant() {
     let stage = Stage::new(|spec| spec.rigged = true).await;
     let (fleet, participant) = (&stage.fleet, stage.participant);
-    for fault in [Fault::Kill, Fault::PowerLoss, Fault::Wipe] {
+    let group = [vec![participant], guardians(fleet, participant)].concat();
+    for (fault, with_guardians) in [false, true]
+        .into_iter()
+        .flat_map(|it| [(Fault::Kill, it), (Fault::PowerLoss, it), (Fault::Wipe, it)])
+    {
         // After a plain kill the redo may still be in the page cache.
-        let (value, is_lost) = (format!("{fault:?}"), !matches!(fault, Fault::Kill));
+        let is_lost = with_guardians && !matches!(fault, Fault::Kill);
+        let value = format!("{fault:?}-{with_guardians}");
+        let from_memory = async || fleet.counter(participant, "votes_from_memory").await;
+        let before = from_memory().await;
+        eventually(async || {
+            let statuses = group.iter().map(|&host| fleet.hosts[host as usize].status());
+            let statuses = futures::future::join_all(statuses).await;
+            fleet.call(participant, "logged", "put other 1").await;
+            statuses.iter().all(|it| it.as_ref().is_ok_and(|it| it.open && it.caught_up()))
+                && from_memory().await > before
+        })
+        .await;
+        // This forces all that the participant has logged so far.
+        fleet.call(participant, "plain", "put other 1").await;
+        fleet.settle().await;
+
         let txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
         let (id, write) = (txn.id(), stage.wire.hold("Write"));
-        let isolate = async {
+        let hang_disks = async {
             let write = write.await;
-            let cut = |other| fleet.cluster.apply(Fault::CutLink, &[participant, other]).unwrap();
-            let mut faults = Vec::from_iter(guardians(fleet, participant).into_iter().map(cut));
-            faults.push(stage.apply(Fault::SlowDisk(Duration::from_secs(30)), participant));
+            let hung = fleet.cluster.apply(Fault::SlowDisk(Duration::from_secs(30)), &group);
             write.deliver();
-            faults
+            hung.unwrap()
         };
         let call = txn.call(participant, "logged", format!("put key {value}"));
-        let (reply, faults) = tokio::join!(call, isolate);
+        let (reply, hung) = tokio::join!(call, hang_disks);
         reply.unwrap();
         txn.commit().await.unwrap();
 
+        let theirs = if is_lost { Fault::PowerLoss } else { Fault::Kill };
+        let others = with_guardians.then(|| fleet.cluster.apply(theirs, &group[1..]).unwrap());
         let down = stage.apply(fault, participant);
-        faults.into_iter().chain([down]).for_each(|it| fleet.cluster.heal(it).unwrap());
+        [hung, down].into_iter().chain(others).for_each(|it| fleet.cluster.heal(it).unwrap());
         assert_eq!(fleet.call(participant, "logged", "get key").await, value);
         assert!(!is_lost || fleet.counter(participant, "records_collected").await == 1, "{value}");
         let is_its_redo = |it: &Value| it["txn"] == json!(id) && it["host"] == participant;
@@ -150,15 +189,15 @@ async fn a_commit_whose_redo_only_its_birth_group_has_outlives_the_participant()
     eventually(async || !stage.logged(BIRTH, "released").await.is_empty()).await;
     let stopped = fleet.cluster.terminate(participant).unwrap();
     let _for_good = stage.restart_without_birth_group(stopped);
-    assert_eq!(stage.call_nearby("logged", "get key").await, "Wipe");
+    assert_eq!(stage.call_nearby("logged", "get key").await, "Wipe-true");
 }
 
 #[tokio::test]
 async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_group_is_back() {
     let stage = Stage::new(|_| {}).await;
     let (fleet, participant) = (&stage.fleet, stage.participant);
-    assert_eq!(stage.logged(participant, "trust").await[0]["birth"], BIRTH);
-    let guardian = stage.restart_without_birth_group(stage.apply(Fault::Kill, participant));
+    assert_eq!(stage.witnesses_on(participant).await, Some(4));
+    let guardian = stage.restart_without_birth_group(stage.crash_with_a_guardian(Fault::Kill));
 
     // The end of the last commit was not forced, so its key is in doubt, as in any two-phase commit.
     assert_eq!(stage.call_nearby("plain", "put other second get other").await, "second");
@@ -179,10 +218,10 @@ async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_gro
 }
 
 #[tokio::test]
-async fn or_until_an_operator_reopens_that_group_as_status_suggests() {
+async fn closed_stores_open_once_an_operator_reopens_the_birth_group_as_status_suggests() {
     let stage = Stage::new(|_| {}).await;
     stage.fleet.call(stage.participant, "logged", "put key second").await;
-    let _for_good = stage.restart_without_birth_group(stage.apply(Fault::Wipe, stage.participant));
+    let _for_good = stage.restart_without_birth_group(stage.crash_with_a_guardian(Fault::Wipe));
     let parts = ["waits for the groups of host 0", "`amalgam fleet reopen` gives the groups of"];
     assert_eq!(stage.status_says(&parts).await, 1);
 
@@ -224,27 +263,38 @@ async fn a_store_that_has_lost_a_read_lock_stays_closed_until_that_transaction_e
 async fn after_sigterm_a_restart_waits_for_nobody() {
     let stage = Stage::new(|_| {}).await;
     let stopped = stage.fleet.cluster.terminate(stage.participant).unwrap();
-    assert_eq!(stage.logged(stage.participant, "withdrawn").await[0]["birth"], BIRTH);
+    assert_eq!(stage.witnesses_on(stage.participant).await, Some(0));
+    stage.fleet.bounce(Fault::Kill, &guardians(&stage.fleet, stage.participant));
     stage.assert_waits_for_nobody(stopped).await;
 }
 
 #[tokio::test]
-async fn nor_does_it_wait_for_a_birth_host_that_has_been_idle() {
-    let stage = Stage::new(|spec| spec.settings.trust_idle_s = Some(1)).await;
-    eventually(async || stage.fleet.counter(stage.participant, "trust_withdrawals").await > 0)
-        .await;
-    // This forces the withdrawal too.
-    stage.call_nearby("plain", "put key second").await;
+async fn a_restart_waits_for_nobody_if_the_guardians_remember() {
+    let stage = Stage::new(|_| {}).await;
     stage.assert_waits_for_nobody(stage.apply(Fault::Kill, stage.participant)).await;
 }
 
 #[tokio::test]
-async fn nor_for_anybody_if_the_cluster_requires_two_phase_commit() {
+async fn a_host_that_was_idle_waits_for_nobody_after_a_crash() {
+    let stage = Stage::new(|spec| spec.settings.trust_idle_s = Some(1)).await;
+    eventually(async || {
+        let mut copies = 0;
+        for guardian in guardians(&stage.fleet, stage.participant) {
+            copies += usize::from(stage.witnesses_on(guardian).await == Some(0));
+        }
+        copies >= 2 && stage.witnesses_on(stage.participant).await == Some(0)
+    })
+    .await;
+    stage.assert_waits_for_nobody(stage.crash_with_a_guardian(Fault::Kill)).await;
+}
+
+#[tokio::test]
+async fn a_restart_waits_for_nobody_if_the_cluster_requires_two_phase_commit() {
     let stage = Stage::new(|spec| spec.settings.coordinator_log = Some(false)).await;
     let counters = stage.status().await.counters;
-    assert!(counters["votes_plain"] >= 2 && !counters.contains_key("votes_implicit"));
+    assert!(counters["votes_forced"] >= 2 && !counters.contains_key("votes_from_memory"));
     assert!(stage.logged(BIRTH, "redo").await.is_empty());
-    stage.assert_waits_for_nobody(stage.apply(Fault::Kill, stage.participant)).await;
+    stage.assert_waits_for_nobody(stage.crash_with_a_guardian(Fault::Kill)).await;
 }
 
 /// A restart fills a gap in a server's records with one that is empty and aborted.

@@ -1,102 +1,124 @@
 //! What each style costs, by the daemons' own counters.
 
+use std::time::Duration;
+
 use amalgam::{
-    Bytes, Caller, HostId, Result, Style,
+    Bytes, Caller, HostId, Result, Style, TxnId,
     server::{self, Server},
     store::{Durability, Options},
 };
+use amalgam_lab::faults::Fault;
 use futures::future::try_join_all;
 
-use crate::{fleet::Fleet, probe::Probe};
+use crate::{
+    fleet::{Fleet, eventually},
+    probe::Probe,
+};
 
 /// Records written and forces asked for, on the birth host and on host 1.
 type Cost = [(u64, u64); 2];
 
-async fn spent(fleet: &Fleet) -> Cost {
-    let read =
-        async |host| (fleet.counter(host, "records").await, fleet.counter(host, "forces").await);
-    [read(0).await, read(1).await]
+/// Each counts something that only a slow machine causes, and that takes forces or records of its own.
+const MISHAPS: [&str; 2] = ["proofs_late", "proofs_forced"];
+
+async fn spent(fleet: &Fleet) -> (Cost, u64) {
+    let (mut cost, mut mishaps) = (Cost::default(), 0);
+    for (host, cost) in fleet.hosts.iter().zip(&mut cost) {
+        let counters = host.status().await.unwrap().counters;
+        let count = |name: &str| counters.get(name).copied().unwrap_or(0);
+        *cost = (count("records"), count("forces"));
+        mishaps += MISHAPS.map(count).iter().sum::<u64>();
+    }
+    (cost, mishaps)
 }
 
-async fn spent_since(fleet: &Fleet, before: Cost) -> Cost {
-    let after = spent(fleet).await;
-    [0, 1].map(|host| (after[host].0 - before[host].0, after[host].1 - before[host].1))
+/// The cost of a transaction in which no proof was late. The calls of each step are made at the same time.
+async fn cost_of_steps(fleet: &Fleet, steps: &[&[(HostId, &str, &str)]]) -> Cost {
+    let mut cost = Cost::default();
+    eventually(async || {
+        let (before, earlier_mishaps) = spent(fleet).await;
+        let txn = fleet.hosts[0].begin().await.unwrap();
+        for step in steps {
+            let calls = step.iter().map(|&(host, name, it)| txn.call(host, name, it.to_owned()));
+            try_join_all(calls).await.unwrap();
+        }
+        txn.commit().await.unwrap();
+        fleet.settle().await;
+        let (after, mishaps) = spent(fleet).await;
+        cost = [0, 1].map(|it| (after[it].0 - before[it].0, after[it].1 - before[it].1));
+        mishaps == earlier_mishaps
+    })
+    .await;
+    cost
 }
 
 async fn cost(fleet: &Fleet, calls: &[(HostId, &str, &str)]) -> Cost {
-    let before = spent(fleet).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    for &(host, service, request) in calls {
-        txn.call(host, service, request.to_owned()).await.unwrap();
-    }
-    txn.commit().await.unwrap();
-    fleet.settle().await;
-    spent_since(fleet, before).await
+    cost_of_steps(fleet, &Vec::from_iter(calls.chunks(1))).await
 }
 
-const FREE: Cost = [(0, 0), (0, 0)];
+/// Hosts 0 and 1 have heard of each other and forced the records of their witnesses, and never count as idle.
+async fn busy_fleet() -> Fleet {
+    let fleet = Fleet::implicit(4, |spec| spec.settings.trust_idle_s = Some(900)).await;
+    fleet.add_store(1, "warm", Durability::Recoverable.with_two_phase_commit()).await;
+    for _ in 0..3 {
+        fleet.call(1, "warm", "put a 1").await;
+    }
+    fleet.settle().await;
+    fleet
+}
+
 const READS: [(HostId, &str, &str); 3] =
     [(0, "disk", "get a"), (1, "disk", "get a"), (1, "memory", "get a")];
 
-async fn three_stores(options: fn(Durability) -> Options) -> Fleet {
-    let fleet = Fleet::implicit(4, |_| {}).await;
+/// Of reads, and of writes to a volatile store, to a store at the root and to one elsewhere.
+async fn costs_of_stores(options: fn(Durability) -> Options) -> [Cost; 4] {
+    let fleet = busy_fleet().await;
     for host in [0, 1] {
         fleet.add_store(host, "disk", options(Durability::Recoverable)).await;
     }
     fleet.add_store(1, "memory", options(Durability::Volatile)).await;
-    fleet
+    [
+        cost(&fleet, &READS).await,
+        cost(&fleet, &[(1, "memory", "put a 1")]).await,
+        cost(&fleet, &[(0, "disk", "put a 1")]).await,
+        cost(&fleet, &[(1, "disk", "put a 1")]).await,
+    ]
 }
 
-/// What is the same with and without the coordinator log.
-async fn check_costs_without_remote_redo(fleet: &Fleet) {
+#[tokio::test]
+async fn servers_that_do_not_vote_cost_no_force() {
+    let (fleet, mut costs) = (busy_fleet().await, Vec::new());
     for style in [Style::Stateless, Style::Immediate, Style::Standard, Style::Delayed] {
         let name = style.as_str_name();
-        Probe::default().start(fleet, 1, name, style).await;
-        assert_eq!(cost(fleet, &[(1, name, "")]).await, FREE, "{name}");
+        Probe::default().start(&fleet, 1, name, style).await;
+        costs.push(cost(&fleet, &[(1, name, "")]).await);
     }
-    assert_eq!(cost(fleet, &READS).await, FREE);
-    // The decision alone.
-    assert_eq!(cost(fleet, &[(1, "memory", "put a 1")]).await, [(1, 1), (0, 0)]);
-    // At the root, the redo shares the decision's force.
-    assert_eq!(cost(fleet, &[(0, "disk", "put a 1")]).await, [(2, 1), (0, 0)]);
+    assert_eq!(costs, [[(2, 0), (1, 0)]; 4]);
 }
 
 #[tokio::test]
-async fn only_changes_cost_records_and_forces() {
-    let fleet = three_stores(Durability::with_two_phase_commit).await;
-    check_costs_without_remote_redo(&fleet).await;
-    // Elsewhere: the redo, the vote, and the end, which is not forced.
-    assert_eq!(cost(&fleet, &[(1, "disk", "put a 1")]).await, [(1, 1), (3, 1)]);
+async fn with_two_phase_commit_only_changes_cost_forces() {
+    let costs = costs_of_stores(Durability::with_two_phase_commit).await;
+    assert_eq!(costs, [[(0, 0); 2]; 4]);
 }
 
 #[tokio::test]
-async fn with_the_coordinator_log_a_subordinate_forces_only_its_trust() {
-    let fleet = three_stores(Options::from).await;
-    // The first call costs its trust. A vote that has to wait for that force asks for it again.
-    let first = cost(&fleet, &READS).await;
-    assert!(matches!(first, [(0, 0), (1, 1 | 2)]), "{first:?}");
-    check_costs_without_remote_redo(&fleet).await;
-    // Elsewhere: the redo and the end. The decision has a copy of the redo.
-    assert_eq!(cost(&fleet, &[(1, "disk", "put a 1")]).await, [(1, 1), (2, 0)]);
+async fn with_the_coordinator_log_only_the_decision_is_forced() {
+    let costs = costs_of_stores(Options::from).await;
+    assert_eq!(costs, [[(0, 0); 2]; 4]);
 }
 
 const EIGHT: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 
-/// What it costs to write to so many of eight stores on host 1, once that trusts host 0.
-async fn cost_of_stores(options: Options, servers: u64, together: bool) -> Cost {
-    let fleet = Fleet::implicit(4, |_| {}).await;
+/// What it costs to write to so many of eight stores on host 1.
+async fn cost_of_writes(options: Options, servers: u64, together: bool) -> Cost {
+    let fleet = busy_fleet().await;
     for name in EIGHT {
         fleet.add_store(1, name, options).await;
     }
-    cost(&fleet, &[(1, "a", "get key")]).await;
-    let before = spent(&fleet).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    for names in EIGHT[..servers as usize].chunks(if together { EIGHT.len() } else { 1 }) {
-        try_join_all(names.iter().map(|name| txn.call(1, name, "put key value"))).await.unwrap();
-    }
-    txn.commit().await.unwrap();
-    fleet.settle().await;
-    spent_since(&fleet, before).await
+    let calls = EIGHT.map(|name| (1, name, "put key value"));
+    let steps = calls[..servers as usize].chunks(if together { EIGHT.len() } else { 1 });
+    cost_of_steps(&fleet, &Vec::from_iter(steps)).await
 }
 
 /// How many stores are called, and whether at the same time.
@@ -106,7 +128,10 @@ const CALLS: [(u64, bool); 5] = [(8, true), (1, false), (3, false), (4, false), 
 async fn the_recoverable_servers_of_a_host_prepare_with_one_force() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.with_two_phase_commit();
-        assert_eq!(cost_of_stores(options, servers, together).await, [(1, 1), (servers + 2, 1)]);
+        // The root logs each call, its Prepare and its decision. The other logs each redo and each return, its vote
+        // and the end.
+        let expected = [(servers + 2, 1), (2 * servers + 2, 1)];
+        assert_eq!(cost_of_writes(options, servers, together).await, expected);
     }
 }
 
@@ -114,33 +139,44 @@ async fn the_recoverable_servers_of_a_host_prepare_with_one_force() {
 async fn with_the_coordinator_log_they_all_share_the_force_of_the_decision() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.into();
-        assert_eq!(cost_of_stores(options, servers, together).await, [(1, 1), (servers + 1, 0)]);
+        // There is no Prepare, and a return holds the vote.
+        let expected = [(servers + 1, 1), (2 * servers + 1, 0)];
+        assert_eq!(cost_of_writes(options, servers, together).await, expected);
     }
 }
 
 #[tokio::test]
-async fn an_abort_costs_a_force_unless_the_server_prepares_only_when_asked() {
-    struct Idle<const PREPARES_WHEN_ASKED: bool>;
+async fn only_a_server_that_prepares_when_asked_hears_of_an_abort_that_cannot_be_forced() {
+    #[derive(Clone)]
+    struct Declared(Probe);
 
-    impl<const PREPARES_WHEN_ASKED: bool> Server for Idle<PREPARES_WHEN_ASKED> {
-        const PREPARES_WHEN_ASKED: bool = PREPARES_WHEN_ASKED;
+    impl Server for Declared {
+        const PREPARES_WHEN_ASKED: bool = true;
 
-        async fn handle(&self, _: Caller, request: Bytes) -> Result<Bytes> {
-            Ok(request)
+        async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
+            self.0.handle(txn, request).await
+        }
+
+        async fn end(&self, txn: TxnId, committed: bool) {
+            self.0.end(txn, committed).await;
         }
     }
 
-    let fleet = Fleet::start(&[]).await;
-    let (socket, style) = (fleet.cluster.socket(0), Style::TwoPhase);
-    tokio::spawn(server::serve(socket, "declared", style, |_| async { Ok(Idle::<true>) }));
+    let (fleet, declared) = (Fleet::start(&[]).await, Declared(Probe::default()));
+    let (socket, style, server) = (fleet.cluster.socket(0), Style::TwoPhase, declared.clone());
+    let recover = move |_| std::future::ready(Ok(server.clone()));
+    tokio::spawn(server::serve(socket, "declared", style, recover));
     fleet.wait_for_server(0, "declared").await;
-    Probe::default().start(&fleet, 0, "silent", style).await;
-    fleet.add_store(0, "store", Durability::Recoverable.with_two_phase_commit()).await;
-    for (service, pledges) in [("declared", 0), ("store", 0), ("silent", 1)] {
-        let txn = fleet.hosts[0].begin().await.unwrap();
+    let silent = Probe::default().start(&fleet, 0, "silent", style).await;
+    let txn = fleet.hosts[0].begin().await.unwrap();
+    for service in ["declared", "silent"] {
         txn.call(0, service, "get a").await.unwrap();
-        drop(txn);
-        fleet.settle().await;
-        assert_eq!(fleet.counter(0, "pledges").await, pledges, "{service}");
     }
+    let paused = fleet.cluster.apply(Fault::Pause, &[1, 2, 3]).unwrap();
+    drop(txn);
+    declared.0.expect(&["call", "ended"]).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(silent.heard(), ["call"]);
+    fleet.cluster.heal(paused).unwrap();
+    silent.expect(&["call", "ended"]).await;
 }

@@ -4,7 +4,7 @@
 //! real processes behind tripwires. After each crash both servers are read at once, and must agree
 //! with each other, with `outcome`, and with whatever the owner was told.
 //!
-//! Every test runs on all five of the paths that a vote can take.
+//! Every test runs on all four of the paths that a vote can take.
 
 use std::time::Duration;
 
@@ -39,18 +39,15 @@ enum Votes {
 enum Protocol {
     CoordinatorLog,
     TwoPhaseCommit,
-    /// The same with pledges, as the default settings have it.
-    Pledged,
 }
 
 type Path = (Votes, Protocol);
 
-const PATHS: [Path; 5] = [
+const PATHS: [Path; 4] = [
     (Votes::Asked, Protocol::CoordinatorLog),
     (Votes::Offered, Protocol::CoordinatorLog),
     (Votes::Asked, Protocol::TwoPhaseCommit),
     (Votes::Offered, Protocol::TwoPhaseCommit),
-    (Votes::Offered, Protocol::Pledged),
 ];
 
 /// Whose frame is on its way. While the sink's ballot is, the source's host has voted.
@@ -113,10 +110,7 @@ struct Stage {
 impl Stage {
     async fn new((votes, protocol): Path) -> Self {
         println!("{votes:?}, {protocol:?}");
-        let fleet = match protocol {
-            Protocol::Pledged => Fleet::start(&[]).await,
-            _ => Fleet::implicit(4, |_| {}).await,
-        };
+        let fleet = Fleet::start(&[]).await;
         let wire = |host| Tripwire::new(fleet.path(&format!("{host}")), fleet.cluster.socket(host));
         let wires = [OWNER, SOURCE, SINK].map(wire);
         wires.iter().for_each(|wire| wire.strip_offers(votes == Votes::Asked));
@@ -161,17 +155,17 @@ impl Stage {
         if holds_ballot || kind == "Commit" {
             let after = self.votes_of_source().await;
             let has_voted = holds_ballot || has_voted_unasked;
-            let expected = [has_voted && is_implicit, has_voted && !is_implicit];
+            let expected = [has_voted_unasked, has_voted && !has_voted_unasked];
             assert_eq!([0, 1].map(|it| after[it] > before[it]), expected, "it took another path");
         }
         sleep(Duration::from_millis(20)).await;
         held
     }
 
-    /// How many were implicit, and how many plain.
+    /// How many were proved from memory, and how many forced.
     async fn votes_of_source(&self) -> [u64; 2] {
         let count = async |name| self.fleet.counter(SOURCE, name).await;
-        [count("votes_implicit").await, count("votes_plain").await]
+        [count("votes_from_memory").await, count("votes_forced").await]
     }
 
     /// Kills the victims and starts them again, all but the owner. `held` is a frame of `host`'s,

@@ -35,12 +35,8 @@ impl Fleet {
         Self::start_with(ALL.len() as u32, services, |_| {}).await
     }
 
-    /// With no services. Stores may vote implicitly.
+    /// With no services. Stores vote with their returns, as they do by default.
     pub async fn implicit(size: u32, adjust: impl FnOnce(&mut Spec)) -> Self {
-        let adjust = |spec: &mut Spec| {
-            spec.settings.machines_are_never_set_back = Some(true);
-            adjust(spec);
-        };
         Self::start_with(size, &[], adjust).await
     }
 
