@@ -349,6 +349,9 @@ impl Branch {
         }
         if is_forced && has_returns {
             self.abort(cx, shared, abort, Word::Forced);
+        } else if is_overdue && has_returns {
+            // Only other hosts need the force, which may never come. No handler is left to be shown a mix.
+            self.free_locks(cx, shared, &abort, Word::None);
         }
     }
 
@@ -399,6 +402,23 @@ impl Branch {
         word: Word,
     ) {
         let txn = self.txn;
+        self.free_locks(cx, shared, &abort, word);
+        for host in self.callees_so_far().filter(|&host| host != txn.birth) {
+            match word {
+                Word::Forced => {
+                    cx.send(host, peer::Abort { txn, abort: abort.clone(), news: None })
+                }
+                Word::None => cx.send(host, Cancel { txn, abort: abort.clone() }),
+            }
+        }
+        self.drop_calls(cx, shared, &abort);
+        self.orphan_heir(&abort);
+        self.enter(cx.now, State::Ended(Some(abort.into())));
+    }
+
+    /// Tells this host's servers of the abort, unless they have been told.
+    fn free_locks(&mut self, cx: &mut Context, shared: &mut Shared, abort: &Abort, word: Word) {
+        let txn = self.txn;
         self.log_end(cx, false);
         if word == Word::None {
             self.participants.hold_those_prepared_outside(
@@ -411,17 +431,6 @@ impl Branch {
         let ending =
             Ending { txn, outcome: Outcome::Aborted, reason: Some(abort.reason()), heir: None };
         self.participants.tell(cx, ending, false);
-        for host in self.callees_so_far().filter(|&host| host != txn.birth) {
-            match word {
-                Word::Forced => {
-                    cx.send(host, peer::Abort { txn, abort: abort.clone(), news: None })
-                }
-                Word::None => cx.send(host, Cancel { txn, abort: abort.clone() }),
-            }
-        }
-        self.drop_calls(cx, shared, &abort);
-        self.orphan_heir(&abort);
-        self.enter(cx.now, State::Ended(Some(abort.into())));
     }
 
     /// Fails whatever still waits for an answer from this branch, as it ends.
