@@ -15,7 +15,8 @@ use crate::{
     probe::Probe,
 };
 
-/// Records written and forces asked for, on the birth host and on host 1.
+/// Records written and forces asked for, on the birth host and on host 1. The records that release the parts of
+/// earlier commits are left out, since they come at any time.
 type Cost = [(u64, u64); 2];
 
 /// Each counts something that only a slow machine causes, and that takes forces or records of its own.
@@ -26,7 +27,7 @@ async fn spent(fleet: &Fleet) -> (Cost, u64) {
     for (host, cost) in fleet.hosts.iter().zip(&mut cost) {
         let counters = host.status().await.unwrap().counters;
         let count = |name: &str| counters.get(name).copied().unwrap_or(0);
-        *cost = (count("records"), count("forces"));
+        *cost = (count("records") - count("releases"), count("forces"));
         mishaps += MISHAPS.map(count).iter().sum::<u64>();
     }
     (cost, mishaps)
@@ -93,19 +94,21 @@ async fn servers_that_do_not_vote_cost_no_force() {
         Probe::default().start(&fleet, 1, name, style).await;
         costs.push(cost(&fleet, &[(1, name, "")]).await);
     }
-    assert_eq!(costs, [[(2, 0), (1, 0)]; 4]);
+    // The root logs the call and the end. The other logs its return, and the end if the server must hear that.
+    let told = [(2, 0), (2, 0)];
+    assert_eq!(costs, [[(2, 0), (1, 0)], told, told, told]);
 }
 
 #[tokio::test]
 async fn with_two_phase_commit_only_changes_cost_forces() {
     let costs = costs_of_stores(Durability::with_two_phase_commit).await;
-    assert_eq!(costs, [[(0, 0); 2]; 4]);
+    assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (3, 1)], [(3, 1), (0, 0)], [(3, 1), (4, 1)]]);
 }
 
 #[tokio::test]
 async fn with_the_coordinator_log_only_the_decision_is_forced() {
     let costs = costs_of_stores(Options::from).await;
-    assert_eq!(costs, [[(0, 0); 2]; 4]);
+    assert_eq!(costs, [[(4, 0), (3, 0)], [(2, 1), (2, 0)], [(3, 1), (0, 0)], [(2, 1), (3, 0)]]);
 }
 
 const EIGHT: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
