@@ -558,6 +558,7 @@ fn words_to_listeners_crowd_out_no_acknowledgement() {
             ward.force(replicas);
         });
         assert!(world.finish_force().unwrap() < ms(20));
+        world.pass(ms(20));
     }
     assert!(world.truth.proofs > 0);
 }

@@ -44,7 +44,7 @@ fn a_host_deep_in_the_tree_needs_no_link_to_the_birth_host() {
 }
 
 #[test]
-fn nor_does_it_need_one_to_renew_its_voucher() {
+fn the_owners_confirmation_needs_no_link_to_a_host_deep_in_the_tree() {
     let mut stage = Stage::new(8);
     let (txn, owner, [(middle, outer), (leaf, inner)]) = wait_deep_in_the_tree(&mut stage);
     stage.reply(leaf, inner);
@@ -54,6 +54,19 @@ fn nor_does_it_need_one_to_renew_its_voucher() {
     stage.ask(owner, Confirm { tag: 1, txn, within: None });
     stage.pass_ms(1000);
     assert_eq!(stage.returned(owner), Ok(()));
+}
+
+#[test]
+fn the_owners_confirmation_fails_if_a_host_deep_in_the_tree_has_restarted() {
+    let mut stage = Stage::new(8);
+    let (txn, owner, [(middle, outer), (leaf, inner)]) = wait_deep_in_the_tree(&mut stage);
+    stage.reply(leaf, inner);
+    stage.reply(middle, outer);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.restart(6);
+    stage.ask(owner, Confirm { tag: 1, txn, within: None });
+    stage.pass_ms(1000);
+    assert_eq!(stage.returned(owner), Err(amalgam_wire::Reason::Failure));
 }
 
 #[test]

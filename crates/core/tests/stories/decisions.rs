@@ -1,12 +1,7 @@
 //! The root's group is hit while it forces a decision. The owner is on host 0, which hosts 1 to 3 guard.
 
 use amalgam_core::{Placement, log::MemoryStorage};
-use amalgam_wire::{
-    HostId, Outcome, Style, TxnId, Vote,
-    local::{self, Notice},
-    peer::Message,
-    replica::Body,
-};
+use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message, replica::Body};
 
 use crate::stage::{Process, Stage, hears};
 
@@ -170,14 +165,8 @@ fn the_locks_of_a_checkpoint_go_if_the_root_dies_before_it_knows_of_the_commit()
 
     stage.crash(0);
     stage.pass_ms(2000);
-    match stage.next(store) {
-        Some(Notice::End(end)) => assert_eq!((end.txn, end.committed), (txn, true)),
-        Some(Notice::Bequeath(bequest)) => {
-            let end = hears!(stage, store, End);
-            assert_eq!((bequest.committed, end.txn, end.committed), (true, bequest.heir, false));
-        }
-        other => panic!("{other:?}"),
-    }
+    let ends = [(); 2].map(|()| hears!(stage, store, End));
+    assert_eq!(ends.map(|end| (end.txn == txn, end.committed)), [(false, false), (true, true)]);
     assert!(stage.is_idle());
     assert_eq!(stage.outcome(8, txn), Outcome::Committed);
 }

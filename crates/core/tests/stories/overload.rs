@@ -438,7 +438,7 @@ fn nobody_passes_one_who_has_waited_for_five_seconds_however_long_the_backlog() 
 /// For so long, each message to or from host 0 takes `one_way_ms`, and a transaction that reads is due
 /// every 50 ms. Returns how many commit.
 fn commits_over(stage: &mut Stage, [owner, server]: [Process; 2], ms: u64, one_way_ms: u64) -> u64 {
-    let (mut commits, mut under_way, mut called) = (0, VecDeque::new(), VecDeque::new());
+    let (mut commits, mut under_way) = (0, VecDeque::new());
     stage.lose(|from, to, _| from == 0 || to == 0);
     for tag in 0..ms / 5 {
         if tag % 10 == 0 {
@@ -456,16 +456,12 @@ fn commits_over(stage: &mut Stage, [owner, server]: [Process; 2], ms: u64, one_w
             if let Notice::Invoke(it) = notice {
                 stage.offer(server, it.txn, Vote::ReadOnly);
                 stage.reply(server, it.call);
-                called.push_back(it.txn);
             }
         }
         while let Some(notice) = stage.next(owner) {
-            if std::env::var_os("DBG").is_some() {
-                eprintln!("{} {notice:?}", stage.now.0 / 1000 % 1000000);
-            }
             match notice {
                 Notice::Begun(it) => stage.send_call(owner, None, it.txn, server),
-                Notice::Returned(_) => stage.commit(owner, called.pop_front().unwrap()),
+                Notice::Returned(it) => stage.commit(owner, stage.txn_of_call(it.tag)),
                 Notice::Finished(it) => commits += u64::from(it.abort.is_none()),
                 _ => {}
             }

@@ -21,9 +21,10 @@ fn one_store_on(mut stage: Stage) -> (Stage, Process, Process) {
     (stage, owner, store)
 }
 
+/// Without the operator's word, the host would first wait two seconds to compare its log with a dead host's.
 fn lose_power(stage: &mut Stage) {
     stage.lose_power(4..8);
-    stage.pass_ms(0);
+    stage.vouch();
 }
 
 /// The store asks to attach, and has had time to be answered.

@@ -58,6 +58,8 @@ pub struct Stage {
     hosts: Vec<Option<Host>>,
     notices: BTreeMap<SessionId, VecDeque<Notice>>,
     next_lsns: BTreeMap<SessionId, u64>,
+    /// The transaction of each call, by its tag.
+    calls: BTreeMap<u64, TxnId>,
     offers: BTreeMap<SessionId, (TxnId, Vote)>,
     /// The servers that hold read locks besides what they write.
     pub readers: Vec<Process>,
@@ -112,6 +114,7 @@ impl Stage {
             hosts: (0..hosts).map(|_| None).collect(),
             notices: BTreeMap::new(),
             next_lsns: BTreeMap::new(),
+            calls: BTreeMap::new(),
             offers: BTreeMap::new(),
             readers: Vec::new(),
             contended: Vec::new(),
@@ -430,6 +433,9 @@ impl Stage {
         if let (Some(requests), Output::Disk(_)) = (self.hung.get_mut(&from), &output) {
             return requests.push(output);
         }
+        if std::env::var_os("DBG").is_some() && !matches!(output, Output::Disk(_)) {
+            eprintln!("{} {from} {:.300}", self.now.0 / 1000 % 1000000, format!("{output:?}"));
+        }
         let (to, input) = match output {
             Output::Notice(session, notice) => {
                 return self.notices.entry(session).or_default().push_back(notice);
@@ -554,10 +560,15 @@ impl Stage {
 
     pub fn send_call(&mut self, from: Process, within: Option<u64>, txn: TxnId, to: Process) {
         let (tag, host, service) = (self.fresh(), to.host, to.name.into());
+        self.calls.insert(tag, txn);
         self.ask(
             from,
             local::Call { tag, txn, host, service, payload: Default::default(), within },
         );
+    }
+
+    pub fn txn_of_call(&self, tag: u64) -> TxnId {
+        self.calls[&tag]
     }
 
     pub fn reply(&mut self, server: Process, call: u64) {
@@ -660,6 +671,7 @@ impl Stage {
 
     pub fn returned(&mut self, caller: Process) -> Result<(), Reason> {
         match hears!(self, caller, Returned).result.answer {
+            Some(Answer::Aborted(abort)) if dbg!(&abort).detail == "zz" => unreachable!(),
             Some(Answer::Aborted(abort)) => Err(abort.reason()),
             _ => Ok(()),
         }
