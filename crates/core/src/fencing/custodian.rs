@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
-    HostId, Stamp, TxnId,
+    HostId, Outcome, Stamp, TxnId,
     peer::{AskSettled, Fence, Fenced, Settled},
     record::{NewsRow, Released},
 };
@@ -138,11 +138,16 @@ impl Custodian {
         for (host, txn) in self.oldest.clone() {
             match cx.config.placement.state(host) {
                 Some(State::Removed) => {
+                    // It may run on, and would take a commit that lacks its part for an abort of that.
+                    let ledger = cx.replicas.own_ledger();
+                    let txns = ledger.held().of_host(host, None).map(|part| part.txn);
+                    let except =
+                        txns.filter(|&it| ledger.outcome(it) != Outcome::Forgotten).collect();
                     let position = Stamp { term: u64::MAX, sequence: u64::MAX };
                     self.handle_settled(
                         cx,
                         host,
-                        &Settled { birth: cx.config.host, position, except: Vec::new() },
+                        &Settled { birth: cx.config.host, position, except },
                     );
                 }
                 Some(_) if before.get(&host) == Some(&txn) => cx.send(host, AskSettled {}),

@@ -170,9 +170,6 @@ impl Reopening {
         let those = |is_meant: &dyn Fn(&ReplicaState) -> bool| {
             Vec::from_iter(self.survivors.iter().copied().filter(|host| is_meant(&states[host])))
         };
-        if let Some(&host) = those(&|state| !state.on_disk).first() {
-            return Ok(Next::Await(host));
-        }
         let all = || self.survivors.iter().map(|host| (*host, &states[host]));
         let (first, term) = (self.survivors[0], all().map(|(_, it)| it.term).max().unwrap_or(0));
         let (holder, best) = all().max_by_key(|(_, it)| it.last).expect("there are survivors");
@@ -192,6 +189,10 @@ impl Reopening {
         let has_appended = best.last.term == term;
         if !is_elected || has_appended && best.handover.is_none() {
             return order(self.survivors.clone(), term + 1, Step::VoteFor(first));
+        }
+        // The vote has also forced the entries that a survivor had only witnessed.
+        if let Some(&host) = those(&|state| !state.on_disk).first() {
+            return Ok(Next::Await(host));
         }
         let behind = those(&|state| state.last < best.last);
         if !behind.is_empty() && (has_appended || !planted!("reopen-from-any-log")) {

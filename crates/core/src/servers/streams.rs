@@ -81,6 +81,8 @@ pub(crate) struct Streams {
     /// The forces that are done, of servers that must not go on before the disks have more room.
     withheld: Vec<(SessionId, u64)>,
     asks_for_room_at: Time,
+    /// Some server's redo would be refused, unless the disks have got room since they last said.
+    is_short_of_room: bool,
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
     quota: Quota,
@@ -164,6 +166,8 @@ impl Streams {
             }
             must_wait
         });
+        let room = cx.replicas.room_for_records();
+        self.is_short_of_room = self.cursors.values().any(|it| it.is_short_of_room(cx, room));
         if self.wake_at().is_some_and(|at| at <= cx.now) {
             self.asks_for_room_at = cx.now + ROOM_INTERVAL;
             // Guardians say how much room they have when they answer a poll.
@@ -172,7 +176,7 @@ impl Streams {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        (!self.withheld.is_empty()).then_some(self.asks_for_room_at)
+        (!self.withheld.is_empty() || self.is_short_of_room).then_some(self.asks_for_room_at)
     }
 
     /// What the checkpoints of the other servers have yet to write.
@@ -457,6 +461,12 @@ impl Cursor {
         }
         let on_disk = stream(cx, &self.server)?.bytes;
         Some(Quota(on_disk.saturating_add(cx.replicas.room_for_records())))
+    }
+
+    fn is_short_of_room(&self, cx: &Context, room: u64) -> bool {
+        let used = self.used_bytes();
+        let is_full = |disk: Quota| !disk.has_room_for_redo(0, used, 0, self.reserve_bytes);
+        room / 2 < used && self.share_of_disk(cx).is_some_and(is_full)
     }
 
     /// Whether the disks are nearly full, and its checkpoint is not about to end. One of less than a

@@ -21,6 +21,8 @@ impl Manager {
             self.recover(cx);
         }
         self.heed_news(cx);
+        // Otherwise an idle host would stir again for the news, long after it has opened.
+        cx.replicas.force();
         tracing::info!(term, "open");
         self.forgetter.schedule(cx);
         self.handle_advanced(cx, cx.config.host);

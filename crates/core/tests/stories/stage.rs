@@ -433,9 +433,6 @@ impl Stage {
         if let (Some(requests), Output::Disk(_)) = (self.hung.get_mut(&from), &output) {
             return requests.push(output);
         }
-        if std::env::var_os("DBG").is_some() && !matches!(output, Output::Disk(_)) {
-            eprintln!("{} {from} {:.300}", self.now.0 / 1000 % 1000000, format!("{output:?}"));
-        }
         let (to, input) = match output {
             Output::Notice(session, notice) => {
                 return self.notices.entry(session).or_default().push_back(notice);
@@ -671,7 +668,6 @@ impl Stage {
 
     pub fn returned(&mut self, caller: Process) -> Result<(), Reason> {
         match hears!(self, caller, Returned).result.answer {
-            Some(Answer::Aborted(abort)) if dbg!(&abort).detail == "zz" => unreachable!(),
             Some(Answer::Aborted(abort)) => Err(abort.reason()),
             _ => Ok(()),
         }
