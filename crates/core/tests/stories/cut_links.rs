@@ -2,7 +2,7 @@
 
 use amalgam_core::{Input, Time};
 use amalgam_wire::{
-    Outcome, Style, TxnId, Vote,
+    Outcome, Reason, Style, TxnId, Vote,
     deadlock::{DetectorMessage, Letter, Seek},
     local::Confirm,
     peer::Message,
@@ -66,7 +66,7 @@ fn the_owners_confirmation_fails_if_a_host_deep_in_the_tree_has_restarted() {
     stage.restart(6);
     stage.ask(owner, Confirm { tag: 1, txn, within: None });
     stage.pass_ms(1000);
-    assert_eq!(stage.returned(owner), Err(amalgam_wire::Reason::Failure));
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Commits that only the memory of host 4's group holds, and when that group needs a fence to get them back.
 
+use std::time::Duration;
+
+use amalgam_core::{Placement, State};
 use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message};
 
 use crate::{
-    restarts::{committed, end_doubts, one_store, start_store},
+    restarts::{committed, end_doubts, one_store, one_store_on, start_store},
     stage::{Process, Stage},
 };
 
@@ -212,4 +215,113 @@ fn a_store_stays_closed_until_a_lost_reader_can_no_longer_commit() {
     stage.ask(store, local::Ready {});
     stage.commit(owner, txn);
     assert_ne!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn commits_come_back_in_groups_of_any_size() {
+    for (replicas, lost) in (2..=6).flat_map(|all| (1..=all).map(move |lost| (all, lost))) {
+        let stage = Stage::with(16, |config| config.placement = Placement::ring(16, replicas));
+        let (mut stage, _, store) = one_store_on(stage);
+        let owner = stage.owner(10);
+        stage.warm_up(owner, &[store]);
+        stage.hang_disks(4..4 + replicas);
+        let commits = [(); 3].map(|()| stage.transact(owner, &[store]));
+        stage.lose_power(4..4 + lost);
+        stage.resume_disks();
+        assert_finds(&mut stage, &commits, &format!("{lost} of {replicas}"));
+    }
+}
+
+/// The restore takes several pages and several batches.
+#[test]
+fn much_redo_comes_back_once_although_power_fails_again_at_any_step_of_the_restore() {
+    for steps in 0..70 {
+        let (mut stage, owner, store) = one_store();
+        stage.hang_disks(4..8);
+        stage.redo_bytes = 3000;
+        let commits = [(); 20].map(|()| stage.transact(owner, &[store]));
+        stage.lose_power(4..8);
+        stage.crawl_ms(steps, 1);
+        stage.lose_power(4..8);
+        assert_finds(&mut stage, &commits, &format!("after {steps} steps"));
+    }
+}
+
+#[test]
+fn a_commit_of_which_the_disks_have_only_the_first_vote_comes_back_whole_and_once() {
+    for steps in 0..40 {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.pass_ms(1000);
+        stage.hang_disks(4..8);
+        stage.call(txn, &[owner, store]);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        assert!(stage.ended(store));
+        let next = stage.transact(owner, &[store]);
+        stage.lose_power(4..8);
+        stage.crawl_ms(steps, 1);
+        stage.lose_power(4..8);
+        assert_finds(&mut stage, &[txn, txn, next], &format!("after {steps} steps"));
+    }
+}
+
+#[test]
+fn a_commit_comes_back_from_the_guardians_of_a_birth_host_that_has_lost_its_disk() {
+    let (mut stage, _, commits) = commit_in_memory();
+    stage.put_disk(0, Default::default());
+    stage.lose_power([0, 4, 5, 6, 7]);
+    assert_finds(&mut stage, &commits, "");
+}
+
+#[test]
+fn a_commit_comes_back_after_its_birth_group_has_replaced_every_guardian() {
+    let (mut stage, _, commits) = commit_in_memory();
+    (4..8).for_each(|host| stage.crash(host));
+    for (from, to) in [(1, 9), (2, 10), (3, 11)] {
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+        stage.pass_ms(3000);
+    }
+    assert_eq!(stage.host(0).replicas().roster(0).unwrap().members, [0, 9, 10, 11]);
+    stage.crash(0);
+    stage.lose_power(4..8);
+    stage.pass_ms(3000);
+    assert_finds(&mut stage, &commits, "");
+}
+
+#[test]
+fn a_fence_waits_for_no_group_that_has_been_dissolved() {
+    for removed in [0..1, 0..4] {
+        let stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+        let (mut stage, owner, store) = one_store_on(stage);
+        let mut commits = vec![stage.transact(owner, &[store])];
+        for host in removed.clone() {
+            stage.crash(host);
+            stage.change_map(|sites| sites[host as usize].state = State::Removed, |_, _| {});
+            stage.pass_ms(30_000);
+        }
+        assert!(stage.host(4).replicas().is_dissolved(0));
+        let other = stage.owner(8);
+        stage.warm_up(other, &[store]);
+        let group = stage.host(4).replicas().roster(4).unwrap().members;
+        commits.push(stage.transact(other, &[store]));
+        stage.lose_power(group);
+        assert_finds(&mut stage, &commits, &format!("{removed:?}"));
+    }
+}
+
+#[test]
+fn a_guardian_that_restarts_beside_a_dead_one_costs_a_term_and_no_commit() {
+    let (mut stage, [owner, store], mut commits) = commit_in_memory();
+    stage.crash(7);
+    stage.lose_power([5]);
+    stage.resume_disks();
+    stage.pass_ms(3000);
+    stage.vouch();
+    stage.pass_ms(3000);
+    assert!(stage.counter(4, "terms_ended_for_a_restart") > 0);
+    (0..2).for_each(|_| commits.push(stage.transact(owner, &[store])));
+    stage.lose_power(4..8);
+    assert_finds(&mut stage, &commits, "");
 }

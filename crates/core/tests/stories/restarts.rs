@@ -15,7 +15,7 @@ pub fn one_store() -> (Stage, Process, Process) {
     one_store_on(Stage::new(12))
 }
 
-fn one_store_on(mut stage: Stage) -> (Stage, Process, Process) {
+pub fn one_store_on(mut stage: Stage) -> (Stage, Process, Process) {
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.warm_up(owner, &[store]);
     (stage, owner, store)
@@ -37,9 +37,15 @@ pub fn start_store(stage: &mut Stage) -> Process {
 
 /// What each of its records belongs to, unless it is aborted.
 pub fn committed(stage: &mut Stage, store: Process) -> Vec<Option<TxnId>> {
-    stage.ask(store, local::Scan { tag: 1, from: 0, limit: None, txn: None });
-    let records = hears!(stage, store, Scanned).records;
-    records.iter().map(|record| record.txn.filter(|_| !record.aborted)).collect()
+    let mut txns = Vec::new();
+    loop {
+        stage.ask(store, local::Scan { tag: 1, from: txns.len() as u64, limit: None, txn: None });
+        let page = hears!(stage, store, Scanned).records;
+        if page.is_empty() {
+            return txns;
+        }
+        txns.extend(page.iter().map(|record| record.txn.filter(|_| !record.aborted)));
+    }
 }
 
 /// The store is open, and hears that all which it is in doubt about has committed.
@@ -222,7 +228,7 @@ fn guardians_that_have_taken_over_answer_long_before_a_silent_birth_host_is_over
 }
 
 #[test]
-fn but_they_take_over_for_a_fence_only_once_it_is() {
+fn guardians_take_over_for_a_fence_only_once_the_birth_host_is_overdue() {
     let (mut stage, store) = restart_beside_a_silent_birth_host(false);
     stage.pass_ms(700);
     assert!((1..4).all(|guardian| stage.counter(guardian, "takeovers") == 0));
