@@ -13,9 +13,10 @@ The root gives up on the votes after 3 s, so that it decides within 5 s. Prepare
 So each level costs three round trips and two forces in turn. That allows six levels at 150 ms, and about 30 at 30 ms.
 
 ## The fix
-None was built. More time for the votes would break the promise of a decision in 5 s.
+Stores now vote with their returns, so a chain of them needs no Prepare and commits at any depth. For other servers a level costs two round trips and one force, so nine hosts commit at 150 ms, and twelve do not.
+More time for the votes would break the promise of a decision in 5 s.
 To pledge only the root's Prepare would save a third, and to send it to all hosts at once a half. Either only moves the limit, and changes what keeps a machine that is set back from preparing in two histories.
 Left to try: the root asks every host directly and each answers it directly, which takes the same time at any depth. That changes the protocol, and the commit's model must show it safe first.
 
 ## Tests
-`so_does_a_chain_of_nine_hosts` is expected to fail. `a_chain_of_four_hosts_commits_over_round_trips_of_150_ms` passes.
+`a_chain_of_twelve_plain_servers_commits_over_round_trips_of_150_ms` is expected to fail. The chains of four and nine such hosts pass, and so does that of twenty stores.

@@ -1,6 +1,6 @@
 # A transaction that only reads forces the log, unless machines are never set back
 
-New. Open.
+New. Fixed.
 Found by an independent check.
 
 ## How it showed
@@ -21,7 +21,8 @@ A reader's pledge need not outlive a crash of its own host, which ends its locks
 A story gave just that mix when guardian 5 came back with its log from before the read, which is all that it would have. [The fault model](../../docs/fault-model.md#with-four-replicas) allows any loss of power beside one set-back.
 
 Without a write, those three cannot tell this from a run with no read and no set-back. So any such scheme must have a healthy host give up all its locks and its term whenever it cannot reach two guardians that have kept their memory.
-A reboot of one guardian beside a dead one would then cost the ward what a crash does. That is left to try. It was not built, since it changes how every group counts its majority, in order to save fsyncs.
+A reboot of one guardian beside a dead one would then cost the ward what a crash does. That was built later, with the commit whose returns are proved from memory: a guardian that restarts is masked until the others have forced an entry, and if they cannot, the host begins a new term.
+A reader now forces nothing, except on a host that has had no call for 10 s or has just begun a term.
 
 ## Tests
-`a_reader_forces_nothing_with_the_defaults_too` is expected to fail, and so is the audit's `forces_are_counted`. `nor_if_a_guardian_has_lost_its_memory_too` plays the steps above, and any cheaper pledge must pass it.
+`a_stores_vote_takes_no_force`, `a_plain_vote_takes_a_force_only_if_it_has_changed_something`, `a_return_and_a_reader_wait_for_no_disk` and `a_transaction_that_only_read_forces_nothing_unless_its_hosts_were_long_idle`.
