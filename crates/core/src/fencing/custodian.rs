@@ -95,6 +95,7 @@ impl Custodian {
         {
             self.released.insert(host, position);
             cx.replicas.write(released.into());
+            cx.out.count("releases");
         }
     }
 
