@@ -7,7 +7,7 @@
 
 use crate::{
     Abort, Answer, Reason,
-    local::{Attach, Follow, Redeem, Refused, Request, Seize, TakeOver},
+    local::{Attach, Follow, Quit, Redeem, Refused, Request, Seize, TakeOver},
 };
 
 /// The most that one call, reply or log record may carry.
@@ -42,7 +42,12 @@ impl Request {
             }
             Self::Write(write) => check(0, "a record", write.data.len(), PAYLOAD_BYTES_MAX)?,
             Self::Reply(reply) => reply.result.answer.iter_mut().for_each(Answer::bound),
-            Self::Quit(quit) => quit.abort.bound(),
+            Self::Quit(Quit { abort, .. }) => {
+                if abort.reason() != Reason::Deadlock {
+                    abort.cycle = Vec::new();
+                }
+                abort.bound();
+            }
             // A secret counts only if it has exactly 16 bytes, and is not kept otherwise.
             Self::HandOver(_) | Self::Issue(_) | Self::Recall(_) => {}
             // These are not passed on as they are. The detector and the inspector bound their copies.
@@ -75,7 +80,11 @@ impl Answer {
             }
             Self::Reply(_) => {}
             Self::Rejected(why) => cut(why, TEXT_BYTES_MAX),
-            Self::Aborted(abort) => abort.bound(),
+            Self::Aborted(abort) => {
+                // No reply can report a deadlock, and each host of the transaction would copy the cycle many times.
+                abort.cycle = Vec::new();
+                abort.bound();
+            }
         }
     }
 }

@@ -135,6 +135,11 @@ impl World {
         if self.dice.chance(300) {
             self.censor_the_commit([voter, birth]);
         }
+        if self.machines[reverted].host == birth && self.dice.chance(600) {
+            // The voter is then in doubt when the second history calls it under the same ids.
+            let (picks, until) = (|it: &Message| matches!(it, Message::Commit(_)), stalled_until);
+            self.network.censors.push(Censor { sender: Some(birth), receiver: None, picks, until });
+        }
         let writers = self.send_writers(scene);
         self.await_commits(writers, stalled_until);
         let moment = self.dice.span(Duration::from_micros(10), ms(15));
@@ -142,7 +147,8 @@ impl World {
 
         self.revert(reverted, twin);
         self.note_illness(reverted, self.now() + ms(2000));
-        if self.dice.chance(300) {
+        if self.dice.chance(400) {
+            self.send_writers(scene);
             let moment = self.dice.span(Duration::from_micros(10), ms(50));
             self.run_until(self.now() + moment);
         }

@@ -130,10 +130,21 @@ impl World {
         }
     }
 
-    /// The processes here keep to the protocol, so a host has no cause for this.
+    /// The processes here keep to the protocol. So the only cause is that a store must start again, since a
+    /// machine that was set back has made it work on after the ballot that committed.
     pub(super) fn expel(&mut self, machine: MachineId, session: SessionId) {
-        let host = self.machines[machine].host;
-        require!(self.truth, false, Conduct, "host {host} closed {session:?}");
+        let (host, may_have_strays) =
+            (self.machines[machine].host, self.machines.iter().any(|it| it.was_set_back));
+        let Some(daemon) = &mut self.machines[machine].daemon else { return };
+        let has_undone =
+            daemon.host.outbox().counters().any(|(event, _)| event == "stray_work_undone");
+        let is_store =
+            |&id: &ProcessId| matches!(self.processes[id].role, Role::Server(it) if it.has_store());
+        let store = daemon.sessions.remove(&session).filter(is_store);
+        let is_justified = may_have_strays && has_undone && store.is_some();
+        require!(self.truth, is_justified, Conduct, "host {host} closed {session:?}");
+        self.count("sim_stores_restarted_for_strays", 1);
+        store.into_iter().for_each(|id| self.close(id, session));
     }
 
     pub(super) fn close(&mut self, id: ProcessId, session: SessionId) {
