@@ -8,8 +8,8 @@ use std::{
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Stamp, TxnId,
     peer::{
-        Call, CallKind, Dishonoured, Heir, Message, Objection, Prepare, Probe, ProbedCall, Redeem,
-        Return, Verdicts,
+        Call, CallKind, Cancel, Dishonoured, Heir, Inquire, Message, Objection, Prepare, Probe,
+        ProbedCall, Redeem, Return, Verdicts,
     },
 };
 use bytes::Bytes;
@@ -88,6 +88,7 @@ impl Manager {
             }
 
             Message::Inquire(inquire) => {
+                self.disown_unissued(cx, from, &inquire);
                 for &txn in &inquire.objected {
                     if txn.birth == cx.config.host {
                         let detail = "a host that had voted asked for it to be aborted";
@@ -102,6 +103,27 @@ impl Manager {
             }
             Message::NoDoubts(answer) => self.forgetter.handle_no_doubts(cx, from, answer),
             _ => {}
+        }
+    }
+
+    /// A call leaves before it is logged. So after a rollback, other hosts may have voted under ids that this host has
+    /// yet to give out, and would wait until it does. It cancels such a branch. If one then objects, its id is passed
+    /// over, and so has aborted. A process that merely asks about such an id changes nothing.
+    fn disown_unissued(&mut self, cx: &mut Context, from: HostId, inquire: &Inquire) {
+        let host = cx.config.host;
+        if planted!("unissued-id-stays-undecided") {
+            return;
+        }
+        inquire
+            .objected
+            .iter()
+            .filter(|it| it.birth == host)
+            .for_each(|&it| self.table.pass_over(it));
+        for &txn in
+            inquire.txns.iter().filter(|it| it.birth == host && self.table.has_yet_to_issue(**it))
+        {
+            cx.out.count("unissued_ids_cancelled");
+            cx.send(from, Cancel { txn, abort: lost_its_part(host) });
         }
     }
 

@@ -35,6 +35,20 @@ impl Table {
         TxnId { birth, term: self.last.term, sequence: self.last.sequence + 1 }
     }
 
+    /// Whether an id of this birth host is one that it will give out later in this term. One that is
+    /// absurdly far ahead does not count, so that no message can use the ids up.
+    pub(super) fn has_yet_to_issue(&self, txn: TxnId) -> bool {
+        let ahead = txn.sequence.saturating_sub(self.last.sequence);
+        self.has_opened() && txn.term == self.last.term && (1..1 << 32).contains(&ahead)
+    }
+
+    /// It will never give out that id.
+    pub(super) fn pass_over(&mut self, txn: TxnId) {
+        if self.has_yet_to_issue(txn) {
+            self.last.sequence = txn.sequence;
+        }
+    }
+
     /// A retry is known by its age, so no two first tries share one.
     pub(super) fn next_age(&mut self, began: Time) -> u64 {
         self.last_age = began.0.max(self.last_age + 1);

@@ -187,3 +187,41 @@ impl World {
         self.members(ward).into_iter().map(|host| self.current[host as usize]).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use amalgam_core::{Config, Placement};
+
+    use super::*;
+    use crate::{
+        dice::{Dice, us},
+        mix::{Mix, Speeds, Weather, Workload},
+    };
+
+    fn world_at_rest() -> World {
+        let config = Config::new(0, Placement::ring(8, 4));
+        let speeds = Speeds { latency: us(500), fsync: ms(1), turn: us(10), ..Speeds::default() };
+        let workload = Workload { services: vec![Service::Stock], ..Workload::default() };
+        let mix = Mix { config, speeds, workload, weather: Weather::default() };
+        let mut world = World::new(mix, Dice::new(0), None);
+        world.expect_rest(ms(5000));
+        world
+    }
+
+    #[test]
+    fn a_vote_ends_although_its_birth_host_has_forgotten_the_id_and_stays_idle() {
+        let [mut world, snapshot] = [(); 2].map(|()| world_at_rest());
+        world.truth.fork(0);
+        let (picks, until) =
+            (|it: &Message| matches!(it, Message::Replica(_)), world.now() + ms(20));
+        world.network.censors.push(Censor { sender: Some(0), receiver: None, picks, until });
+        let script = world.jobs.errand([Job::plain(4, Service::Stock, 0, true)]);
+        world.send_messenger(0, script);
+        world.run_until(until);
+        assert_eq!(world.counters()["votes_forced"], 1);
+        world.revert(0, snapshot);
+        world.expect_rest(ms(3000));
+        assert_eq!(world.truth.violation(), None);
+        assert_eq!(world.counters().get("set_backs"), None);
+    }
+}

@@ -33,7 +33,7 @@ impl Branch {
     pub fn is_at_rest(&self) -> bool {
         match &self.state {
             State::Stopped(stop) => !stop.owes_owner(),
-            _ => self.calls.is_empty() && self.unproved.is_empty(),
+            _ => !self.owes_answers(),
         }
     }
 
@@ -170,7 +170,7 @@ impl Branch {
             return self.vote(cx, shared, superior);
         }
         let unvoted = self.unvoted();
-        if !self.calls.is_empty() {
+        if self.owes_answers() {
             // Nobody votes while it waits for a call, so no round would ever end this one.
             self.fail(cx, shared, Abort::new(Reason::Failure, "a call outlived every vote"));
         } else if unvoted.is_empty() && self.participants.have_all_voted() {
@@ -208,7 +208,12 @@ impl Branch {
     }
 
     fn has_all_votes(&self) -> bool {
-        self.calls.is_empty() && self.participants.have_all_voted()
+        !self.owes_answers() && self.participants.have_all_voted()
+    }
+
+    /// Whether a call is outstanding, or its reply still waits for a proof.
+    fn owes_answers(&self) -> bool {
+        !self.calls.is_empty() || !self.unproved.is_empty()
     }
 
     /// The hosts that have not voted, and all between them and the root.
