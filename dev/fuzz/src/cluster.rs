@@ -383,7 +383,6 @@ fn the_cluster_reaches_the_rarer_paths() {
         "gaps_closed_by_memory",
         "gaps_closed_by_fence",
         "fences_logged",
-        "records_collected",
     ] {
         assert!(seen.contains(&path.into()), "no {path}");
     }

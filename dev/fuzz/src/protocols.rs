@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Debug};
 
 use amalgam_core::Input;
 use amalgam_wire::{
-    Abort, PAYLOAD_BYTES_MAX, Reason, Token, TxnId, Wait,
+    Abort, CYCLE_WAITS_MAX, PAYLOAD_BYTES_MAX, Reason, Token, TxnId, Wait,
     deadlock::{Report, ToDetector},
     fleet::{Action, Answer, Order, Refound},
     frame::{FRAME_BYTES_MAX, Framed},
@@ -166,11 +166,26 @@ fn long_fields() {
     fuzz(round_of_long_fields);
 }
 
-// Known issue: journal/bugs/long-field-costs-a-later-turn.md
+/// Each host of the transaction copies an abort many times, in turns whose own inputs are small.
 #[test]
-#[should_panic(expected = "bytes are out of proportion")]
 fn no_turn_after_a_long_field_takes_memory_out_of_proportion() {
-    round_of_long_fields(&mut rand::SeedableRng::seed_from_u64(3535));
+    let cycle = vec![Wait::default(); CYCLE_WAITS_MAX];
+    let abort = Abort { cycle, ..Abort::new(Reason::Vetoed, "no") };
+    let mut cluster = Cluster::new(0);
+    let mut tried = 0;
+    cluster.work(20, &mut |input| {
+        let &Input::Request(session, ref request) = input else { return None };
+        let forged = match request {
+            Request::Reply(it) => Reply { result: abort.clone().into(), ..it.clone() }.into(),
+            &Request::Write(Write { txn: Some(txn), .. }) => {
+                Quit { txn, abort: abort.clone() }.into()
+            }
+            _ => return None,
+        };
+        tried += 1;
+        Some(Input::Request(session, forged))
+    });
+    assert!(tried > 20 && cluster.calm_down());
 }
 
 fn round_of_long_fields(rng: &mut SmallRng) -> u64 {

@@ -10,7 +10,7 @@ use amalgam_wire::{
     peer::{self, Ballot, Message},
     record::{NewsRow, Part},
 };
-use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::{
     cluster::{Cluster, HOSTS},
@@ -80,9 +80,10 @@ impl Heckler {
     }
 
     fn parts(&self, rng: &mut SmallRng, txn: TxnId) -> Vec<Part> {
+        let term = rng.random_range(0..2);
         let part = |Ballot { host, branch, position, digest, redo, forced, .. }| Part {
             host,
-            position,
+            position: Stamp { term: position.term + term, ..position },
             txn,
             redo,
             forced,
@@ -189,21 +190,39 @@ impl Heckler {
 /// Peers are trusted, so the answers may be wrong. But no host panics.
 #[test]
 fn from_peers() {
-    fuzz(|rng| {
-        let (mut heckler, mut tried, rate) = (Heckler::default(), 0, rng.random_range(0.05..1.0));
-        Cluster::new(rng.random()).work(100, &mut |input| {
-            heckler.overhear(input);
-            // A step may be answered, and the answers must not feed on each other.
-            let is_answer =
-                matches!(input, Input::Message(_, it) if !matches!(it, Message::Replica(_)));
-            rng.random_bool(if is_answer { rate / 3.0 } else { rate }).then(|| {
-                tried += 1;
-                let (from, message) = heckler.message(rng);
-                Input::Message(from, message)
-            })
-        });
-        tried
+    fuzz(|rng| heckle_as_peers(rng).0);
+}
+
+/// These hosts share their disks too widely to lose a vote, so only made-up answers to fences restore any.
+#[test]
+fn made_up_answers_to_fences_restore_records() {
+    let has_restored = |seed| {
+        let (_, cluster) = heckle_as_peers(&mut SmallRng::seed_from_u64(seed));
+        cluster
+            .hosts
+            .iter()
+            .flatten()
+            .any(|it| it.status().counters.contains_key("records_collected"))
+    };
+    assert!((0..10).any(has_restored));
+}
+
+/// Returns how many steps it made up, and the cluster that took them.
+fn heckle_as_peers(rng: &mut SmallRng) -> (u64, Cluster) {
+    let (mut heckler, mut tried, rate) = (Heckler::default(), 0, rng.random_range(0.05..1.0));
+    let mut cluster = Cluster::new(rng.random());
+    cluster.work(100, &mut |input| {
+        heckler.overhear(input);
+        // A step may be answered, and the answers must not feed on each other.
+        let is_answer =
+            matches!(input, Input::Message(_, it) if !matches!(it, Message::Replica(_)));
+        rng.random_bool(if is_answer { rate / 3.0 } else { rate }).then(|| {
+            tried += 1;
+            let (from, message) = heckler.message(rng);
+            Input::Message(from, message)
+        })
     });
+    (tried, cluster)
 }
 
 /// No local process can stop a host, or leave anything behind when it goes.

@@ -338,6 +338,9 @@ impl Actor for Server {
             Notice::Refused(refused) if refused.tag == 1 && !self.is_ready => {
                 cx.deeds.push(Deed::Die)
             }
+            // The daemon closes the connection next, and that is judged.
+            Notice::Refused(refused) if refused.why.ends_with("must be undone, so start again") => {
+            }
             Notice::Refused(refused) => {
                 require!(cx.truth, false, Conduct, "a server got {refused:?}")
             }
