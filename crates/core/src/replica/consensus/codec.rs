@@ -68,8 +68,15 @@ pub fn encode(message: Message, window: &Window) -> Option<Body> {
                 checksum: checksum(it.index),
             };
             let entries = message.entries.into_iter().map(our_entry).collect();
-            Append { after: position, entries, commit, checksum: checksum(index), is_lazy: None }
-                .into()
+            Append {
+                after: position,
+                entries,
+                commit,
+                checksum: checksum(index),
+                is_lazy: None,
+                is_stale: None,
+            }
+            .into()
         }
         MessageType::MsgAppendResponse => {
             let hint = reject.then_some(Position { index: message.reject_hint, ..position });

@@ -315,7 +315,14 @@ impl Node {
         let window = self.raft.store();
         let Point { position: after, checksum } = window.point(index.min(window.last().index))?;
         let entries = window.after(after.index).cloned().collect();
-        Some(Append { after, entries, commit: self.committed(), checksum, is_lazy: None })
+        Some(Append {
+            after,
+            entries,
+            commit: self.committed(),
+            checksum,
+            is_lazy: None,
+            is_stale: None,
+        })
     }
 
     /// Whether `tail` ends at a greater position than this log does.

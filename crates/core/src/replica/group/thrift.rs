@@ -137,6 +137,12 @@ impl Thrift {
 
     /// Sends what is held back from a guardian, who rests on. False if that was nothing.
     pub fn send_batch(&mut self, to: Seat, asked: Progress) -> bool {
+        let held = self.replicas[to].batch.as_mut().and_then(|batch| batch.append.as_mut());
+        held.into_iter().for_each(|append| append.is_stale = Some(true));
+        self.send_held(to, asked)
+    }
+
+    fn send_held(&mut self, to: Seat, asked: Progress) -> bool {
         let Some(batch) = &mut self.replicas[to].batch else { return false };
         let Batch { append, poll, .. } = std::mem::replace(batch, Batch::after(asked));
         let is_empty = append.is_none() && poll.is_none();
@@ -225,7 +231,7 @@ impl Thrift {
     }
 
     fn wake(&mut self, seat: Seat, asked: Progress) {
-        self.send_batch(seat, asked);
+        self.send_held(seat, asked);
         self.replicas[seat].batch = None;
     }
 }

@@ -53,6 +53,7 @@ impl Group {
         let is_awaited = |point: &Point| {
             (point.position.term == term || planted!("witness-of-an-old-term"))
                 && point.position.index > append.commit
+                && !append.is_stale()
                 && self.node.point(point.position.index) != Some(*point)
         };
         let awaited =
