@@ -325,3 +325,32 @@ fn a_guardian_that_restarts_beside_a_dead_one_costs_a_term_and_no_commit() {
     stage.lose_power(4..8);
     assert_finds(&mut stage, &commits, "");
 }
+
+/// Their ballots have later positions than the lost ones, and must not pass for the end of a whole log.
+#[test]
+fn votes_of_other_servers_during_a_gap_hide_no_lost_commit() {
+    let (mut stage, [owner, _], commits) = commit_in_memory();
+    stage.lose(|_, _, it| matches!(it, Message::Fence(_)));
+    stage.lose_power(4..8);
+    stage.pass_ms(100);
+    let plain = stage.server(4, "plain");
+    for _ in 0..3 {
+        stage.transact(owner, &[plain]);
+        stage.pass_ms(5000);
+    }
+    stage.heal();
+    assert_finds(&mut stage, &commits, "");
+}
+
+#[test]
+fn a_birth_host_keeps_the_part_of_a_host_that_is_long_in_doubt() {
+    let (mut stage, owner, store) = one_store();
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.lose(|_, _, it| matches!(it, Message::Commit(_) | Message::Verdicts(_)));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.pass_ms(20_000);
+    stage.heal();
+    stage.pass_ms(1000);
+    assert!(stage.ended(store));
+}

@@ -68,6 +68,14 @@ fn no_vote_comes_from_memory_until_the_witnesses_are_forced() {
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.hang_disks(4..8);
     assert_vote_is_forced(&mut stage, owner, store);
+
+    // The host now knows the birth host. It has been idle, and another call has it name witnesses again.
+    assert!(stage.ended(store));
+    stage.pass_ms(20_000);
+    stage.hang_disks(4..8);
+    let other = stage.owner(0);
+    stage.write_once(other, store);
+    assert_vote_is_forced(&mut stage, owner, store);
 }
 
 #[test]
