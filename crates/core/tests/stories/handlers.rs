@@ -1,710 +1,680 @@
 //! What a handler is shown after its transaction has lost a lock or has aborted, and who waits for that.
 //!
-//! The reader is born on host 0, and has read `x` on host 4. A writer from host 12 changes `x`, and `y` on host 8.
+//! A handler that is called from a machine which was rolled back may be shown a mix. Its work must never commit,
+//! and its `confirm` must fail.
 
+use amalgam_core::{Input, Intake};
 use amalgam_wire::{
-    Answer, Outcome, Reason, Style, TxnId, Vote,
-    local::{Cancel, Issue, Issued, Notice, Recall, Redeem, Reply},
+    Answer, Reason, Vote,
+    local::{Issue, Reply},
     peer::Message,
 };
 
-use crate::stage::{Process, Stage, hears};
-
-struct Scene {
-    stage: Stage,
-    reader: Process,
-    txn: TxnId,
-    x: Process,
-    y: Process,
-    owner: Process,
-    writer: TxnId,
-}
-
-impl Scene {
-    fn new() -> Self {
-        let mut stage = Stage::new(16);
-        let (reader, x, y) = (stage.owner(0), stage.server(4, "x"), stage.server(8, "y"));
-        let owner = stage.owner(12);
-        let (txn, writer) = (stage.begin(reader), stage.begin(owner));
-        Self { stage, reader, txn, x, y, owner, writer }
-    }
-
-    fn having_read_x() -> Self {
-        let mut scene = Self::new();
-        scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-        scene
-    }
-
-    /// The handler may be waiting for the writer's lock, or may be slow to ask for it.
-    fn leave_call_in_hand(&mut self, server: Process) -> u64 {
-        self.stage.send_call(self.reader, None, self.txn, server);
-        hears!(self.stage, server, Invoke).call
-    }
-
-    /// The server of `x` dies and starts again, and nobody hears of that.
-    fn lose_x(&mut self) {
-        self.stage.lose(|from, _, message| from == 4 && matches!(message, Message::Objection(_)));
-        self.stage.kill(self.x);
-        self.x = self.stage.server(4, "x");
-    }
-
-    /// Host 4 starts an era, for the sake of some other transaction.
-    fn start_era(&mut self) {
-        let (owner, other) = (self.stage.owner(12), self.stage.server(4, "other"));
-        let txn = self.stage.begin(owner);
-        self.stage.call(txn, &[owner, other]);
-        self.stage.kill(other);
-    }
-
-    /// The writer does its work at both servers. Its owner has yet to take the second reply.
-    fn write(&mut self) {
-        self.stage.call(self.writer, &[self.owner, self.x]);
-        self.stage.send_call(self.owner, None, self.writer, self.y);
-        let mut notices = std::iter::from_fn(|| self.stage.next(self.y));
-        let Some(Notice::Invoke(invoke)) = notices.find(|it| matches!(it, Notice::Invoke(_)))
-        else {
-            panic!("the writer is kept from its server")
-        };
-        self.stage.reply(self.y, invoke.call);
-    }
-
-    fn commit(&mut self) {
-        assert_eq!(self.stage.returned(self.owner), Ok(()));
-        self.stage.commit(self.owner, self.writer);
-        [self.x, self.y].into_iter().for_each(|it| self.stage.vote(it, Vote::Recoverable));
-        assert_eq!(self.stage.finished(self.owner), Ok(Outcome::Committed));
-        assert!(self.stage.ended(self.x) && self.stage.ended(self.y));
-    }
-
-    fn lose_x_to_the_writer(&mut self) {
-        self.lose_x();
-        self.write();
-        self.commit();
-    }
-
-    fn issue(&mut self, issuer: Process, within: Option<u64>) -> String {
-        let (txn, secret) = (self.txn, SECRET);
-        self.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret, within });
-        let Issued { token, .. } = hears!(self.stage, issuer, Issued);
-        token
-    }
-
-    fn eras(&self) -> u64 {
-        (0..16).map(|host| self.stage.counter(host, "eras_begun")).sum()
-    }
-}
-
-const SECRET: bytes::Bytes = bytes::Bytes::from_static(&[7; 16]);
+use crate::{
+    scene::{Cast, HOSTS, Scene, Servers, casts},
+    stage::{Process, Stage, hears},
+};
 
 #[test]
 fn a_call_is_not_delivered_if_its_argument_is_older_than_its_servers_data() {
-    let mut scene = Scene::having_read_x();
-    scene.lose_x_to_the_writer();
-    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-    assert_eq!(scene.stage.next(scene.y), None);
-    assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Failure));
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.lose_x_to_the_writer();
+        scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+        assert_eq!(scene.invoked(scene.y, scene.txn), None);
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Failure)));
+    }
 }
 
 #[test]
-fn nor_is_a_request_with_a_token() {
-    let mut scene = Scene::having_read_x();
-    scene.lose_x_to_the_writer();
-    let token = scene.issue(scene.reader, None);
-    scene.stage.ask(scene.y, Redeem { tag: 72, token });
-    assert_eq!(scene.stage.finished(scene.y), Err(Reason::Failure));
+fn a_request_with_a_token_is_turned_away_if_it_is_older_than_its_servers_data() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.lose_x_to_the_writer();
+        let token = scene.issue(scene.txn, scene.reader, None);
+        assert_eq!(scene.redeem(scene.txn, scene.y, token), None);
+        assert!(scene.is_turned_away(scene.y));
+    }
 }
 
 #[test]
-fn nor_one_from_a_handler_that_passes_on_what_it_has_read() {
-    let mut scene = Scene::new();
-    let outer = scene.leave_call_in_hand(scene.x);
-    scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Call(_)));
-    scene.stage.send_call(scene.x, Some(outer), scene.txn, scene.y);
-    let (from, to, call) = scene.stage.lost.remove(0);
-    scene.stage.lose(|from, _, message| from == 4 && !matches!(message, Message::Replica(_)));
-    scene.stage.kill(scene.x);
+fn a_late_call_is_not_delivered_if_it_passes_on_what_a_handler_has_read() {
+    for mut scene in casts().map(Scene::new) {
+        let outer = scene.leave_call_in_hand(scene.x);
+        scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Call(_)));
+        scene.stage.send_call(scene.x, Some(outer), scene.txn, scene.y);
+        let (from, to, call) = scene.stage.lost.remove(0);
+        lose_x_in_silence(&mut scene);
+        scene.write();
+        scene.stage.input(to, Input::Message(from, call));
+        assert_eq!(scene.invoked(scene.y, scene.txn), None);
+    }
+}
+
+/// All that host 4 says of it is lost.
+fn lose_x_in_silence(scene: &mut Scene) {
+    scene.stage.lose(|from, _, message| from == 4 && !is_about_logs(message));
+    scene.x = scene.lose_lock(scene.x);
     scene.stage.heal();
-    scene.x = scene.stage.server(4, "x");
-    scene.write();
-    scene.commit();
-    scene.stage.input(to, amalgam_core::Input::Message(from, call));
-    assert_eq!(scene.stage.next(scene.y), None);
 }
 
 /// The caller knew nothing of `x` when it called for `y`, so only it can tell.
 #[test]
 fn nobody_is_shown_a_mix_by_two_calls_at_once() {
     for (is_handler, by_token) in [(false, false), (true, false), (true, true)] {
-        let mut scene = Scene::new();
-        let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);
-        let within = is_handler.then(|| scene.leave_call_in_hand(gateway));
-        let caller = if is_handler { gateway } else { scene.reader };
-        if by_token {
-            let token = scene.issue(caller, within);
-            scene.stage.ask(scene.y, Redeem { tag: 72, token });
-        } else {
-            scene.stage.send_call(caller, within, scene.txn, scene.y);
+        for mut scene in casts().map(Scene::new) {
+            let (gateway, txn) = (scene.stateless(2, "gateway"), scene.txn);
+            let within = is_handler.then(|| scene.leave_call_in_hand(gateway));
+            let caller = if is_handler { gateway } else { scene.reader };
+            let call = if by_token {
+                let token = scene.issue(txn, caller, within);
+                scene.redeem(txn, scene.y, token).unwrap()
+            } else {
+                scene.start_call(txn, caller, within, scene.y)
+            };
+            scene.call(txn, caller, within, scene.x);
+            scene.lose_x_to_the_writer();
+            scene.reply(scene.y, txn, call);
+            scene.recall(txn, caller);
+            assert_eq!(scene.returned(caller), Some(Err(Reason::Failure)));
         }
-        let call = hears!(scene.stage, scene.y, Invoke).call;
-        scene.stage.call_within(scene.txn, within, &[caller, scene.x]);
-        scene.lose_x();
-        scene.write();
-        scene.commit();
-        scene.stage.reply(scene.y, call);
-        scene.stage.ask(caller, Recall { txn: scene.txn, secret: SECRET, has_receipt: true });
-        assert_eq!(scene.stage.returned(caller), Err(Reason::Failure));
     }
 }
 
 /// The owner has not been shown `x`, but a handler has, and has left it with `y`.
 #[test]
 fn what_a_handler_has_written_elsewhere_rests_on_its_locks() {
-    let mut scene = Scene::new();
-    let outer = scene.leave_call_in_hand(scene.x);
-    scene.stage.call_within(scene.txn, Some(outer), &[scene.x, scene.y]);
-    scene.stage.lose(|from, _, message| from == 4 && !matches!(message, Message::Replica(_)));
-    scene.stage.kill(scene.x);
-    scene.stage.heal();
-    scene.x = scene.stage.server(4, "x");
-    scene.write();
-    scene.commit();
-    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-    assert!(!scene.stage.ended(scene.y));
+    for mut scene in casts().map(Scene::new) {
+        let outer = scene.leave_call_in_hand(scene.x);
+        scene.call(scene.txn, scene.x, Some(outer), scene.y);
+        lose_x_in_silence(&mut scene);
+        scene.write();
+        scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+        assert_eq!(scene.invoked(scene.y, scene.txn), None);
+        scene.wait_for_abort(scene.y);
+    }
 }
 
 #[test]
-fn a_handler_that_is_at_work_is_stopped_before_a_writer_can_commit_beside_it() {
-    let mut scene = Scene::having_read_x();
-    scene.leave_call_in_hand(scene.y);
-    scene.lose_x();
-    scene.stage.lose(|from, to, _| (from, to) == (4, 0));
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit");
-    scene.stage.pass_ms(250);
-    assert!(!scene.stage.ended(scene.y));
-    scene.commit();
+fn a_handler_that_is_at_work_is_stopped_before_a_writer_ends_beside_it() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.leave_call_in_hand(scene.y);
+        scene.lose_x();
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        scene.write();
+        scene.assert_stopped_in_time();
+    }
+}
+
+/// The reader's host hears nothing, and the return of `x` goes to the writer's host.
+#[test]
+fn a_handler_is_stopped_in_time_if_the_host_of_its_lock_has_restarted() {
+    for is_daemon_only in [false, true] {
+        for mut scene in casts().map(Scene::having_read_x) {
+            scene.leave_call_in_hand(scene.y);
+            scene.stage.lose(|_, to, it| matches!(it, Message::Cancel(_) | Message::Abort(_)) && to == 8);
+            match is_daemon_only {
+                true => scene.stage.restart_daemon(4),
+                false => scene.stage.restart(4),
+            }
+            scene.x = scene.server(4);
+            scene.write();
+            scene.assert_stopped_in_time();
+        }
+    }
 }
 
 #[test]
-fn nor_if_the_writer_has_called_by_a_token() {
-    let mut scene = Scene::having_read_x();
-    scene.leave_call_in_hand(scene.y);
-    let Scene { owner, writer, y, .. } = scene;
-    scene.stage.call(writer, &[owner, y]);
-    scene.lose_x();
-    scene.stage.lose(|from, to, _| (from, to) == (4, 0));
-    scene.txn = writer;
-    let token = scene.issue(owner, None);
-    scene.stage.ask(scene.x, Redeem { tag: 72, token });
-    scene.stage.reply_if_called(scene.x);
-    scene.stage.ask(owner, Recall { txn: writer, secret: SECRET, has_receipt: true });
-    assert_eq!(scene.stage.next(owner), None, "the writer could commit");
-    scene.stage.pass_ms(250);
-    assert!(!scene.stage.ended(y));
-    scene.commit();
+fn a_handler_is_stopped_in_time_if_the_writer_has_called_by_a_token() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.leave_call_in_hand(scene.y);
+        let (owner, writer) = (scene.owner, scene.writer);
+        scene.call(writer, owner, None, scene.y);
+        scene.lose_x();
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        let token = scene.issue(writer, owner, None);
+        let call = scene.redeem(writer, scene.x, token).unwrap();
+        scene.reply(scene.x, writer, call);
+        scene.recall(writer, owner);
+        assert_eq!(scene.returned(owner), Some(Ok(())));
+        scene.commit();
+        scene.assert_stopped_in_time();
+    }
 }
 
 #[test]
-fn nor_can_it_commit_what_a_last_call_has_found() {
-    let mut scene = Scene::having_read_x();
-    scene.leave_call_in_hand(scene.y);
-    let Scene { owner, writer, y, .. } = scene;
-    let checker = scene.stage.server(4, "checker");
-    scene.stage.call(writer, &[owner, y]);
-    scene.stage.send_call(owner, None, writer, checker);
-    let call = hears!(scene.stage, checker, Invoke).call;
-    let (result, wants_last_call) = (Answer::Reply(Default::default()).into(), Some(true));
-    scene.stage.ask(checker, Reply { call, result, wants_last_call, ..Reply::default() });
-    assert_eq!(scene.stage.returned(owner), Ok(()));
+fn a_handler_is_stopped_in_time_if_only_a_last_call_has_found_the_lock_free() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.leave_call_in_hand(scene.y);
+        let (owner, writer, checker) = (scene.owner, scene.writer, scene.stage.server(4, "checker"));
+        scene.call(writer, owner, None, scene.y);
+        let call = scene.start_call(writer, owner, None, checker);
+        let (result, wants_last_call) = (Answer::Reply(Default::default()).into(), Some(true));
+        scene.stage.ask(checker, Reply { call, result, wants_last_call, ..Reply::default() });
+        assert_eq!(scene.returned(owner), Some(Ok(())));
 
-    scene.lose_x();
-    scene.stage.commit(owner, writer);
-    scene.stage.reply_if_called(checker);
-    assert!(!scene.stage.ended(y));
-    hears!(scene.stage, y, Prepare);
+        scene.lose_x();
+        scene.stage.commit(owner, writer);
+        scene.stage.reply_if_called(checker);
+        [checker, scene.y].into_iter().for_each(|it| scene.vote_if_asked(it, writer, Vote::Recoverable));
+        assert_eq!(scene.ended(scene.y, writer), Some(true));
+        scene.assert_stopped_in_time();
+    }
+}
+
+/// Hosts 0 and 4 know that host 2 has restarted, and that stops the reader there. It says nothing to `y`, whose call
+/// came before the reader went to host 2.
+#[test]
+fn a_handler_is_stopped_in_time_if_it_does_not_rest_on_the_host_that_has_doomed_its_transaction() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.leave_call_in_hand(scene.y);
+        let later = scene.stage.server(2, "later");
+        scene.read(later);
+        scene.stage.lose(|from, to, _| matches!((from, to), (0, 8) | (8, 0)));
+        scene.stage.restart(2);
+        let messenger = scene.stage.owner(2);
+        let (txn, other) = (scene.stage.begin(messenger), scene.stateless(0, "other"));
+        scene.call(txn, messenger, None, other);
+        scene.wait_for_abort(scene.x);
+        scene.write();
+        scene.assert_stopped_in_time();
+    }
 }
 
 #[test]
-fn a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_is_dead() {
-    let mut scene = Scene::new();
-    let earlier = scene.stage.server(2, "earlier");
-    scene.stage.call(scene.txn, &[scene.reader, earlier]);
-    scene.leave_call_in_hand(scene.y);
-    scene.stage.crash(2);
-    scene.start_era();
-    scene.write();
-    scene.stage.pass_ms(scene.stage.patience_ms() + 400);
-    assert!(!scene.stage.ended(scene.y));
-    scene.commit();
+fn a_writer_does_not_wait_for_a_handler_whose_earlier_host_is_dead() {
+    for mut scene in casts().map(Scene::new) {
+        let earlier = scene.stage.server(2, "earlier");
+        scene.read(earlier);
+        scene.leave_call_in_hand(scene.y);
+        scene.stage.crash(2);
+        scene.make_news();
+        scene.write();
+        scene.stage.pass_ms(scene.stage.patience_ms() + 400);
+        assert_eq!(scene.ended(scene.y, scene.txn), Some(false));
+    }
 }
 
-/// Each host must validate a handler before it clears the era, and needs the other's voucher for that.
 #[test]
-fn sound_handlers_cost_a_writer_no_time_even_if_their_hosts_wait_for_each_other() {
-    let mut scene = Scene::having_read_x();
-    let (other, x, y) = (scene.stage.owner(2), scene.x, scene.y);
-    let second = scene.stage.begin(other);
-    scene.stage.call(second, &[other, y]);
-    scene.stage.send_call(other, None, second, x);
-    let calls = [hears!(scene.stage, x, Invoke).call, scene.leave_call_in_hand(y)];
-    scene.start_era();
-    scene.write();
-    scene.commit();
-    for (server, call, owner) in [(x, calls[0], other), (y, calls[1], scene.reader)] {
-        scene.stage.reply(server, call);
-        assert_eq!(scene.stage.returned(owner), Ok(()));
+fn news_stops_no_sound_handler_and_costs_a_writer_no_time() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        let (other, x, y) = (scene.stage.owner(2), scene.x, scene.y);
+        let second = scene.stage.begin(other);
+        scene.call(second, other, None, y);
+        let calls = [scene.start_call(second, other, None, x), scene.leave_call_in_hand(y)];
+        scene.make_news();
+        scene.write();
+        for (server, txn, call, owner) in [(x, second, calls[0], other), (y, scene.txn, calls[1], scene.reader)] {
+            scene.reply(server, txn, call);
+            assert_eq!(scene.returned(owner), Some(Ok(())));
+        }
     }
 }
 
 #[test]
 fn a_handlers_host_needs_no_link_to_the_earlier_hosts() {
-    let mut scene = Scene::having_read_x();
-    let call = scene.leave_call_in_hand(scene.y);
-    scene.stage.lose(|from, to, _| matches!((from, to), (4, 8) | (8, 4)));
-    scene.start_era();
-    scene.write();
-    scene.stage.pass_ms(250);
-    scene.commit();
-    scene.stage.pass_ms(2000);
-    scene.stage.reply(scene.y, call);
-    assert_eq!(scene.stage.returned(scene.reader), Ok(()));
+    for mut scene in casts().map(Scene::having_read_x) {
+        let call = scene.leave_call_in_hand(scene.y);
+        scene.stage.lose(|from, to, _| matches!((from, to), (4, 8) | (8, 4)));
+        scene.make_news();
+        scene.write();
+        scene.stage.pass_ms(2250);
+        scene.reply(scene.y, scene.txn, call);
+        assert_eq!(scene.returned(scene.reader), Some(Ok(())));
+    }
+}
+
+/// Host 8 has missed the message that brought the news, and later ones carry only a digest.
+fn miss_the_news(scene: &mut Scene) {
+    let (owner, writer) = (scene.owner, scene.writer);
+    scene.call(writer, owner, None, scene.y);
+    scene.lose_x();
+    scene.call(writer, owner, None, scene.x);
+    let (other, desk) = (scene.stage.owner(12), scene.stateless(8, "desk"));
+    let txn = scene.stage.begin(other);
+    scene.stage.lose(|from, to, _| (from, to) == (12, 8) || (from, to) == (4, 0));
+    scene.stage.send_call(other, None, txn, desk);
+    scene.stage.lost.clear();
+}
+
+#[test]
+fn a_host_that_has_missed_an_update_of_the_news_gets_it_before_the_writer_ends() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.leave_call_in_hand(scene.y);
+        miss_the_news(&mut scene);
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        let asked = scene.stage.counter(8, "news_asked_for");
+        scene.commit();
+        scene.assert_stopped_in_time();
+        let has_asked = scene.stage.counter(8, "news_asked_for") > asked;
+        assert!(has_asked || scene.cast.servers == Servers::StoresThatDie);
+    }
 }
 
 /// The pings of the handler's host were answered only when each outage ended, and so took seconds.
 #[test]
-fn a_lost_request_for_a_voucher_is_soon_repeated_also_after_long_outages() {
-    let mut scene = Scene::new();
-    let stage = &mut scene.stage;
-    let servers = Vec::from_iter((0..16).filter(|&it| it != 8).map(|it| stage.server(it, "far")));
-    for _ in 0..3 {
-        stage.lose(|_, to, message| to == 8 && !matches!(message, Message::Replica(_)));
-        for &server in &servers {
-            let owner = stage.owner(8);
-            let txn = stage.begin(owner);
-            stage.send_call(owner, None, txn, server);
+fn a_lost_request_for_the_news_is_soon_repeated_also_after_long_outages() {
+    for cast in casts().filter(|it| !it.is_warm && !it.writes_y_first) {
+        let mut stage = Stage::new(HOSTS);
+        let far = (0..HOSTS).filter(|&it| it != 8).map(|it| stage.server(it, "far"));
+        let servers = Vec::from_iter(far);
+        for _ in 0..3 {
+            stage.lose(|_, to, message| to == 8 && !is_about_logs(message));
+            for &server in &servers {
+                let owner = stage.owner(8);
+                let txn = stage.begin(owner);
+                stage.send_call(owner, None, txn, server);
+            }
+            stage.pass_ms(4000);
+            stage.heal();
+            stage.pass_ms(1500);
         }
-        stage.pass_ms(4000);
-        stage.heal();
-        stage.pass_ms(1500);
+        let mut scene = Scene::on(stage, cast, 0);
+        let (owner, writer, y) = (scene.owner, scene.writer, scene.y);
+        scene.read(scene.x);
+        scene.leave_call_in_hand(y);
+        miss_the_news(&mut scene);
+        scene.stage.lose(|from, to, it| (from, to) == (4, 0) || matches!(it, Message::AskNews(_)));
+        scene.stage.send_call(owner, None, writer, y);
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        scene.stage.pass_ms(1200);
+        let call = scene.invoked(y, writer).expect("the call is still held, or was dropped");
+        scene.reply(y, writer, call);
+        assert_eq!(scene.returned(owner), Some(Ok(())));
+        scene.commit();
+        scene.assert_stopped_in_time();
     }
-    (scene.txn, scene.writer) = (stage.begin(scene.reader), stage.begin(scene.owner));
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-    scene.leave_call_in_hand(scene.y);
-    scene.stage.lose(|_, _, message| matches!(message, Message::Inquire(_)));
-    scene.start_era();
-    scene.write();
-    scene.stage.heal();
-    scene.stage.pass_ms(1200);
-    assert_eq!(scene.stage.counter(8, "handlers_validated"), 1);
-    scene.commit();
 }
 
-/// Nothing has failed but the word of the abort, which frees `x` and does not reach `y`.
+/// Nothing has failed but the word of the abort, which does not reach `y`.
 #[test]
-fn an_orphan_is_stopped_before_a_writer_can_commit_beside_it() {
+fn a_cancel_that_is_never_answered_frees_no_lock_until_it_has_made_news() {
     for is_nested in [false, true] {
-        let mut scene = Scene::having_read_x();
-        if is_nested {
-            let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);
-            let outer = scene.leave_call_in_hand(gateway);
-            scene.stage.send_call(gateway, Some(outer), scene.txn, scene.y);
-            hears!(scene.stage, scene.y, Invoke);
-        } else {
-            scene.leave_call_in_hand(scene.y);
+        for mut scene in casts().map(Scene::having_read_x) {
+            if is_nested {
+                let gateway = scene.stateless(2, "gateway");
+                let outer = scene.leave_call_in_hand(gateway);
+                scene.start_call(scene.txn, gateway, Some(outer), scene.y);
+            } else {
+                scene.leave_call_in_hand(scene.y);
+            }
+            scene.stage.lose(|_, to, it| to == 8 && matches!(it, Message::Cancel(_) | Message::Abort(_)));
+            scene.cancel();
+            assert_eq!(scene.ended(scene.x, scene.txn), None, "the lock goes before the handler");
+            scene.stage.pass_ms(70);
+            assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+            assert!(!scene.is_stopped(scene.y));
+            scene.write();
+            scene.assert_stopped_in_time();
         }
-        scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Abort(_)));
-        scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-        assert!(!scene.stage.ended(scene.x));
-
-        let Scene { mut stage, owner, writer, x, y, .. } = scene;
-        stage.send_call(owner, None, writer, x);
-        stage.reply_if_called(x);
-        assert_eq!(stage.next(owner), None, "the writer could go on to commit");
-        stage.pass_ms(70);
-        assert_eq!(stage.returned(owner), Ok(()));
-        stage.send_call(owner, None, writer, y);
-        stage.reply_if_called(y);
-        assert_eq!(stage.next(owner), None, "the writer could commit");
-        stage.pass_ms(250);
-        assert!(!stage.ended(y));
-        assert_eq!(stage.returned(owner), Ok(()));
     }
 }
 
 /// The calls go from host 2 to 8 and back, so each of the two hosts waits for the other's answer.
 #[test]
-fn an_abort_that_reaches_its_orphans_starts_no_era() {
-    let mut scene = Scene::having_read_x();
-    let (gateway, eras) = (scene.stage.server(2, "gateway"), scene.eras());
-    let mut call = scene.leave_call_in_hand(gateway);
-    for (from, to) in [(gateway, scene.y), (scene.y, gateway)] {
-        scene.stage.send_call(from, Some(call), scene.txn, to);
-        call = hears!(scene.stage, to, Invoke).call;
+fn an_abort_that_reaches_its_handlers_frees_its_locks_at_once() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        let gateway = scene.server(2);
+        let mut call = scene.leave_call_in_hand(gateway);
+        for (from, to) in [(gateway, scene.y), (scene.y, gateway)] {
+            call = scene.start_call(scene.txn, from, Some(call), to);
+        }
+        scene.cancel();
+        assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+        scene.write();
+        scene.assert_stopped_in_time();
+        scene.stage.pass_ms(200);
+        // A plain server cannot stop a handler and keep its locks.
+        assert!(scene.total("declared_dead") == 0 || scene.cast.servers == Servers::Plain);
+        assert!(scene.stage.is_idle());
     }
-    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-    assert!(!scene.stage.ended(scene.x));
-    scene.stage.call(scene.writer, &[scene.owner, scene.x]);
-    scene.stage.pass_ms(200);
-    assert_eq!(scene.eras(), eras);
 }
 
 #[test]
 fn a_bearer_relies_on_all_that_its_issuer_read_before_the_token() {
-    let mut scene = Scene::having_read_x();
-    let token = scene.issue(scene.reader, None);
-    scene.stage.ask(scene.y, Redeem { tag: 72, token });
-    hears!(scene.stage, scene.y, Invoke);
-    scene.lose_x();
-    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the bearer");
-}
-
-#[test]
-fn a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix() {
-    let (snapshot, mut scene) = (Scene::having_read_x(), Scene::having_read_x());
-    scene.leave_call_in_hand(scene.y);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-    assert!(!scene.stage.ended(scene.x));
-    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
-    // The replies of `x` wait, until its host has given up on the abort's becoming final.
-    scene.stage.pass_ms(100);
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
-}
-
-/// The reader has read `x`, and calls a relay on host 13. The network holds that call back.
-fn calling_a_relay() -> (Scene, Process) {
-    let mut scene = Scene::having_read_x();
-    let relay = scene.stage.styled_server(13, "relay", Style::Stateless);
-    scene.stage.lose(|_, _, message| matches!(message, Message::Call(_)));
-    scene.stage.send_call(scene.reader, None, scene.txn, relay);
-    (scene, relay)
-}
-
-#[test]
-fn a_handler_that_is_set_back_with_its_host_passes_on_nothing_from_before_its_abort() {
-    for ending in ["reply", "veto", "none"] {
-        let [(mut scene, relay, call), (snapshot, ..)] = [(); 2].map(|()| {
-            let (mut scene, relay) = calling_a_relay();
-            scene.stage.deliver_lost();
-            let call = hears!(scene.stage, relay, Invoke).call;
-            (scene, relay, call)
-        });
-        let result = amalgam_wire::Abort::new(Reason::Vetoed, "").into();
-        match ending {
-            "reply" => scene.stage.reply(relay, call),
-            "veto" => scene.stage.ask(relay, Reply { call, result, ..Reply::default() }),
-            _ => {}
-        }
-        scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-        assert!(!scene.stage.ended(scene.x));
+    for mut scene in casts().map(Scene::having_read_x) {
+        let token = scene.issue(scene.txn, scene.reader, None);
+        scene.redeem(scene.txn, scene.y, token).unwrap();
+        scene.lose_x();
+        scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
         scene.write();
-        scene.commit();
-        scene.stage.set_back(13, snapshot.stage);
-        scene.stage.send_call(relay, Some(call), scene.txn, scene.y);
-        assert_eq!(scene.stage.next(scene.y), None, "{ending}");
-    }
-}
-
-#[test]
-fn a_host_that_is_set_back_and_refuses_a_call_that_it_took_leaves_no_orphan_to_be_shown_a_mix() {
-    let ((mut scene, relay), (snapshot, _)) = (calling_a_relay(), calling_a_relay());
-    let unread = scene.stage.lost.clone();
-    scene.stage.deliver_lost();
-    let call = hears!(scene.stage, relay, Invoke).call;
-    scene.stage.send_call(relay, Some(call), scene.txn, scene.y);
-    hears!(scene.stage, scene.y, Invoke);
-    scene.stage.set_back(13, snapshot.stage);
-    scene.stage.host(13).set_intake(amalgam_core::Intake::Nothing);
-    scene.stage.lost = unread;
-    scene.stage.deliver_lost();
-    assert!(!scene.stage.ended(scene.x));
-    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8 | 13));
-    scene.stage.pass_ms(100);
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
-}
-
-/// That host has lost a guardian too. So it answers pings, but can pledge no voucher. The writer has nothing to do with it.
-#[test]
-fn a_writer_does_not_wait_for_ever_on_a_handler_whose_earlier_host_has_a_hung_disk() {
-    let mut scene = Scene::new();
-    let earlier = scene.stage.server(2, "earlier");
-    scene.stage.call(scene.txn, &[scene.reader, earlier]);
-    scene.leave_call_in_hand(scene.y);
-    scene.start_era();
-    scene.stage.crash(5);
-    let Scene { mut stage, owner, writer, x, y, .. } = scene;
-    stage.hang_disk(2, |stage| {
-        stage.call(writer, &[owner, x]);
-        stage.send_call(owner, None, writer, y);
-        stage.reply_if_called(y);
-        stage.pass_ms(2500);
-        assert!(!stage.ended(y));
-        assert_eq!(stage.returned(owner), Ok(()));
-    });
-}
-
-/// A branch that keeps moving must repeat its requests all the same.
-#[test]
-fn nor_on_one_whose_transaction_keeps_making_other_calls() {
-    let mut scene = Scene::having_read_x();
-    let gateway = scene.stage.styled_server(2, "gateway", Style::Stateless);
-    let polled = scene.stage.styled_server(8, "polled", Style::Stateless);
-    let within = Some(scene.leave_call_in_hand(gateway));
-    scene.leave_call_in_hand(scene.y);
-    scene.stage.lose(|from, to, _| matches!((from, to), (4, 8) | (8, 4)));
-    scene.start_era();
-    scene.write();
-    for _ in 0..20 {
-        scene.stage.send_call(gateway, within, scene.txn, polled);
-        let _ = hears!(scene.stage, polled, Invoke);
-        scene.stage.pass_ms(30);
-    }
-    scene.commit();
-}
-
-#[test]
-fn an_orphan_is_stopped_also_if_the_lock_was_lost_on_the_birth_host() {
-    let mut scene = Scene::new();
-    let x = scene.stage.server(0, "x");
-    scene.stage.call(scene.txn, &[scene.reader, x]);
-    scene.leave_call_in_hand(scene.y);
-    scene.stage.lose(|_, to, message| to == 8 && matches!(message, Message::Abort(_)));
-    scene.stage.kill(x);
-    let Scene { mut stage, owner, writer, y, .. } = scene;
-    let x = stage.server(0, "x");
-    stage.call(writer, &[owner, y]);
-    stage.send_call(owner, None, writer, x);
-    stage.reply_if_called(x);
-    assert_eq!(stage.next(owner), None, "the writer could commit");
-    stage.pass_ms(320);
-    assert!(!stage.ended(y));
-    assert_eq!(stage.returned(owner), Ok(()));
-}
-
-/// The bearer has read `x` itself, and its response tells of that. Meanwhile its issuer reads the new `y`.
-#[test]
-fn an_issuer_is_not_shown_a_response_that_is_older_than_its_other_reads() {
-    for is_handler in [false, true] {
-        let mut scene = Scene::new();
-        let bearer = scene.stage.styled_server(2, "bearer", Style::Stateless);
-        let gateway = scene.stage.styled_server(6, "gateway", Style::Stateless);
-        let outer = is_handler.then(|| scene.leave_call_in_hand(gateway));
-        let issuer = if is_handler { gateway } else { scene.reader };
-        let token = scene.issue(issuer, outer);
-        scene.stage.ask(bearer, Redeem { tag: 72, token });
-        let call = hears!(scene.stage, bearer, Invoke).call;
-        scene.stage.call_within(scene.txn, Some(call), &[bearer, scene.x]);
-        scene.lose_x_to_the_writer();
-        scene.stage.call_within(scene.txn, outer, &[issuer, scene.y]);
-        scene.stage.reply(bearer, call);
-        scene.stage.ask(issuer, Recall { txn: scene.txn, secret: SECRET, has_receipt: true });
-        assert_eq!(scene.stage.returned(issuer), Err(Reason::Failure));
-    }
-}
-
-/// The bearer has read `x` from its own data, and its host has been replaced since. The issuer may be there too.
-#[test]
-fn an_issuer_is_not_shown_a_mix_by_a_bearer_on_an_old_copy() {
-    for (birth, makes_pledges) in [(0, true), (0, false), (4, true), (4, false)] {
-        let mut stage = if makes_pledges { Stage::new(16) } else { Stage::implicit(16) };
-        let (reader, x, y) = (stage.owner(birth), stage.server(4, "x"), stage.server(8, "y"));
-        let txn = stage.begin(reader);
-        stage.send_call(reader, None, txn, y);
-        let call = hears!(stage, y, Invoke).call;
-        stage.ask(reader, Issue { tag: 70, returned_tag: 71, txn, secret: SECRET, within: None });
-        let token = hears!(stage, reader, Issued).token;
-        stage.ask(x, Redeem { tag: 72, token });
-        let request = hears!(stage, x, Invoke).call;
-        // Nobody learns that the reader's part has gone, and the old copy hears nothing of its successor.
-        stage.lose(|_, _, it| matches!(it, Message::Inquire(_)));
-        stage.supplant(4, |stage| {
-            stage.pass_ms(110);
-            let (owner, x) = (stage.owner(12), stage.server(4, "x"));
-            stage.transact(owner, &[x, y]);
-        });
-        stage.lose(|from, to, it| (from == 4 || to == 4) && matches!(it, Message::Replica(_)));
-        stage.reply(y, call);
-        stage.pass_ms(20);
-        stage.reply(x, request);
-        stage.ask(reader, Recall { txn, secret: SECRET, has_receipt: true });
-        stage.pass_ms(20);
-        let shown = std::iter::from_fn(|| stage.next(reader)).filter(is_reply).count();
-        assert!(shown < 2, "it is shown the old x beside the new y: {birth}, {makes_pledges}");
+        scene.assert_stopped_in_time();
     }
 }
 
 /// The request goes from host 0 by hosts 2, 0 and 2 again to `y`, and each may pass on what it is sent.
 #[test]
 fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
-    let mut scene = Scene::having_read_x();
-    let proxies = [(2, "first"), (0, "second"), (2, "third")]
-        .map(|(host, name)| scene.stage.styled_server(host, name, Style::Stateless));
-    let (txn, mut issuer, mut within) = (scene.txn, scene.reader, None);
-    for (byte, bearer) in (0..).zip(proxies.into_iter().chain([scene.y])) {
-        let secret = vec![byte; 16].into();
-        scene.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret, within });
-        let Issued { token, .. } = hears!(scene.stage, issuer, Issued);
-        scene.stage.ask(bearer, Redeem { tag: 72, token });
-        (issuer, within) = (bearer, Some(hears!(scene.stage, bearer, Invoke).call));
+    for mut scene in casts().map(Scene::having_read_x) {
+        let proxies = [(2, "first"), (0, "second"), (2, "third")].map(|(at, name)| scene.stateless(at, name));
+        let (txn, mut issuer, mut within) = (scene.txn, scene.reader, None);
+        for (byte, bearer) in (0..).zip(proxies.into_iter().chain([scene.y])) {
+            let secret = vec![byte; 16].into();
+            scene.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret, within });
+            let token = hears!(scene.stage, issuer, Issued).token;
+            (issuer, within) = (bearer, Some(scene.redeem(txn, bearer, token).unwrap()));
+        }
+        scene.lose_x();
+        scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 2 | 8));
+        scene.write();
+        scene.assert_stopped_in_time();
     }
-    scene.lose_x();
-    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 2 | 8));
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the bearer");
+}
+
+/// That host has lost a guardian too, so it can force nothing. The writer has nothing to do with it.
+#[test]
+fn a_writer_does_not_wait_for_a_handler_whose_earlier_host_has_a_hung_disk() {
+    for mut scene in casts().map(Scene::new) {
+        let earlier = scene.stage.server(2, "earlier");
+        scene.read(earlier);
+        scene.leave_call_in_hand(scene.y);
+        scene.make_news();
+        scene.stage.crash(5);
+        let Scene { mut stage, owner, x, y, .. } = scene;
+        stage.hang_disk(2, |stage| _ = stage.transact(owner, &[x, y]));
+    }
+}
+
+#[test]
+fn a_writer_does_not_wait_for_a_handler_whose_transaction_keeps_making_other_calls() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        let (gateway, polled) = (scene.stateless(2, "gateway"), scene.stateless(8, "polled"));
+        let within = Some(scene.leave_call_in_hand(gateway));
+        scene.leave_call_in_hand(scene.y);
+        scene.stage.lose(|from, to, _| matches!((from, to), (4, 8) | (8, 4)));
+        scene.make_news();
+        for _ in 0..20 {
+            scene.start_call(scene.txn, gateway, within, polled);
+            scene.stage.pass_ms(30);
+        }
+        scene.write();
+    }
+}
+
+#[test]
+fn a_handler_is_stopped_in_time_if_the_lock_was_lost_on_the_birth_host() {
+    for mut scene in casts().map(Scene::new) {
+        scene.x = scene.server(0);
+        scene.read(scene.x);
+        scene.leave_call_in_hand(scene.y);
+        scene.stage.lose(|_, to, it| to == 8 && matches!(it, Message::Cancel(_) | Message::Abort(_)));
+        scene.x = scene.lose_lock(scene.x);
+        scene.write();
+        scene.assert_stopped_in_time();
+    }
+}
+
+/// The bearer has read `x` itself, and its response tells of that. Meanwhile its issuer asks for the new `y`.
+#[test]
+fn an_issuer_is_not_shown_a_response_that_is_older_than_its_other_reads() {
+    for is_handler in [false, true] {
+        for mut scene in casts().map(Scene::new) {
+            let (bearer, gateway) = (scene.stateless(2, "bearer"), scene.stateless(6, "gateway"));
+            let (txn, outer) = (scene.txn, is_handler.then(|| scene.leave_call_in_hand(gateway)));
+            let issuer = if is_handler { gateway } else { scene.reader };
+            let token = scene.issue(txn, issuer, outer);
+            let call = scene.redeem(txn, bearer, token).unwrap();
+            scene.call(txn, bearer, Some(call), scene.x);
+            scene.lose_x_to_the_writer();
+            scene.try_call(txn, issuer, outer, scene.y);
+            scene.reply(bearer, txn, call);
+            scene.recall(txn, issuer);
+            let shown = [(); 2].map(|()| scene.wait_for_return(issuer));
+            assert_eq!(shown[1], Err(Reason::Failure));
+        }
+    }
+}
+
+/// The bearer has read `x` from its own data, and its host has been replaced since. The issuer may be there too.
+#[test]
+fn an_issuer_is_not_shown_a_mix_by_a_bearer_on_an_old_copy() {
+    for birth in [0, 4] {
+        for mut scene in casts().map(|cast| Scene::on(Stage::new(HOSTS), cast, birth)) {
+            let (reader, txn, x, y) = (scene.reader, scene.txn, scene.x, scene.y);
+            let call = scene.leave_call_in_hand(y);
+            let token = scene.issue(txn, reader, None);
+            let request = scene.redeem(txn, x, token).unwrap();
+            // Nobody learns that the reader's part has gone, and the old copy hears nothing of its successor.
+            scene.stage.lose(|_, _, it| matches!(it, Message::Inquire(_) | Message::Probe(_)));
+            scene.while_replaced(4, |scene| {
+                scene.x = scene.server(4);
+                scene.write();
+            });
+            scene.stage.lose(|from, to, it| (from == 4 || to == 4) && is_about_logs(it));
+            scene.reply(y, txn, call);
+            scene.stage.pass_ms(20);
+            scene.reply(x, txn, request);
+            scene.recall(txn, reader);
+            scene.stage.pass_ms(20);
+            let shown = std::iter::from_fn(|| scene.returned(reader)).filter(Result::is_ok).count();
+            assert!(shown < 2, "it is shown the old x beside the new y: {birth}");
+        }
+    }
 }
 
 #[test]
 fn a_request_under_way_holds_up_no_other_reply() {
-    let mut scene = Scene::new();
-    let local = scene.stage.server(0, "local");
-    let token = scene.issue(scene.reader, None);
-    scene.stage.ask(scene.y, Redeem { tag: 72, token });
-    hears!(scene.stage, scene.y, Invoke);
-    scene.stage.lose(|from, to, _| (from, to) == (0, 8));
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-    let pledges = scene.stage.counter(0, "pledges");
-    scene.stage.call(scene.txn, &[scene.reader, local]);
-    assert_eq!(scene.stage.counter(0, "pledges"), pledges);
+    for mut scene in casts().map(Scene::new) {
+        let local = scene.server(0);
+        let token = scene.issue(scene.txn, scene.reader, None);
+        scene.redeem(scene.txn, scene.y, token).unwrap();
+        scene.stage.lose(|from, to, _| (from, to) == (0, 8));
+        scene.read(scene.x);
+        scene.read(local);
+    }
 }
 
+/// News would add to the load of a jam.
 #[test]
-fn a_birth_host_that_is_set_back_frees_no_lock_of_an_orphan_by_a_commit() {
-    let (snapshot, mut scene) = (Scene::having_read_x(), Scene::having_read_x());
-    scene.leave_call_in_hand(scene.y);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.stage.commit(scene.reader, scene.txn);
-    assert!(!matches!(scene.stage.next(scene.x), Some(Notice::Prepare(_))));
-}
-
-/// The root knows host 4 only by a server without locks, so its call to the relay carries no voucher.
-#[test]
-fn a_birth_host_that_forgets_a_call_without_vouchers_leaves_no_orphan_to_be_shown_a_mix() {
-    let [(mut scene, relay), (snapshot, _)] = [(); 2].map(|()| {
-        let mut scene = Scene::new();
-        let [clock, relay] = [4, 13].map(|at| scene.stage.styled_server(at, "s", Style::Stateless));
-        scene.stage.call(scene.txn, &[scene.reader, clock]);
-        (scene, relay)
-    });
-    let within = Some(scene.leave_call_in_hand(relay));
-    scene.stage.call_within(scene.txn, within, &[relay, scene.x]);
-    scene.stage.send_call(relay, within, scene.txn, scene.y);
-    hears!(scene.stage, scene.y, Invoke);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-    assert!(!scene.stage.ended(scene.x));
-    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8 | 13));
-    scene.stage.pass_ms(100);
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
-}
-
-/// In the snapshot the call waits for its pledge, which the guardians have stored.
-#[test]
-fn a_call_that_waits_for_its_pledge_is_not_taken_for_one_that_never_left() {
-    let [mut scene, snapshot] = [(); 2].map(|()| {
-        let mut scene = Scene::having_read_x();
-        scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+fn a_refusal_for_overload_makes_no_news() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.stage.reconfigure(8, |config| config.transactions_max = 0);
+        scene.stage.pass_ms(1000);
         scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-        scene
-    });
-    let unread = scene.stage.lost.clone();
-    scene.stage.deliver_lost();
-    hears!(scene.stage, scene.y, Invoke);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.stage.lose(|from, to, _| (from, to) == (0, 8));
-    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-    assert!(!scene.stage.ended(scene.x));
-    scene.stage.lost = unread;
-    scene.stage.hop();
-    scene.stage.lose(|from, to, _| (from, to) == (0, 8) || from == 4 && matches!(to, 0 | 8));
-    scene.stage.pass_ms(100);
-    scene.write();
-    assert_eq!(scene.stage.next(scene.owner), None, "the writer could commit beside the orphan");
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Overload)));
+        scene.stage.pass_ms(200);
+        assert_eq!(scene.total("declared_dead"), 0);
+    }
 }
 
 #[test]
-fn an_abort_that_overtakes_the_pledge_of_a_call_starts_no_era() {
-    let mut scene = Scene::having_read_x();
-    let eras = scene.eras();
-    scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
-    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-    scene.stage.ask(scene.reader, Cancel { txn: scene.txn });
-    assert!(!scene.stage.ended(scene.x));
-    scene.stage.deliver_lost();
-    assert_eq!(scene.stage.next(scene.y), None);
-    scene.stage.call(scene.writer, &[scene.owner, scene.x]);
-    scene.stage.pass_ms(200);
-    assert_eq!((scene.eras(), scene.stage.status(8).transactions), (eras, 0));
-}
-
-/// Host 13 drains, or cannot open. The writer then commits on other hosts.
-#[test]
-fn a_host_that_is_set_back_and_takes_a_call_that_it_refused_passes_on_nothing_stale() {
-    for is_closed in [false, true] {
-        let ((mut scene, relay), (snapshot, _)) = (calling_a_relay(), calling_a_relay());
-        let unread = std::mem::take(&mut scene.stage.lost);
-        if is_closed {
-            scene.stage.lose(|from, to, it| [from, to].contains(&13) && is_about_logs(it));
-            scene.stage.restart(13);
-            scene.stage.lost.clear();
-        } else {
-            scene.stage.host(13).set_intake(amalgam_core::Intake::Nothing);
-        }
-        scene.stage.lost = unread.clone();
-        scene.stage.hop();
-        assert!(!scene.stage.ended(scene.x));
-        scene.stage.lose(|from, to, _| [from, to].contains(&13));
-        scene.stage.pass_ms(100);
-        scene.write();
-        scene.commit();
-        scene.stage.set_back(13, snapshot.stage);
-        scene.stage.lost = unread;
+fn an_abort_that_overtakes_the_proof_of_a_call_makes_no_news() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.stage.lose(|_, to, it| to == 0 && is_about_logs(it));
+        scene.leave_call_in_hand(scene.y);
+        scene.cancel();
+        assert!(scene.is_stopped(scene.y));
         scene.stage.deliver_lost();
-        if let Some(Notice::Invoke(invoke)) = scene.stage.next(relay) {
-            scene.stage.send_call(relay, Some(invoke.call), scene.txn, scene.y);
-        }
-        assert_eq!(scene.stage.next(scene.y), None, "{is_closed}");
+        assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+        scene.write();
+        scene.stage.pass_ms(200);
+        assert_eq!((scene.total("declared_dead"), scene.stage.status(8).transactions), (0, 0));
     }
 }
 
 fn is_about_logs(message: &Message) -> bool {
-    matches!(message, Message::Replica(_))
+    matches!(message, Message::Replica(_) | Message::Witnessed(_))
 }
 
-/// Eras would add to the load of a jam.
+/// A scene, and its twin, which stays as it is and so serves as a snapshot.
+fn twins<T>(cast: Cast, prologue: impl Fn(&mut Scene) -> T) -> (Scene, Stage, T) {
+    let [(scene, result), (snapshot, _)] = [(); 2].map(|()| {
+        let mut scene = Scene::new(cast);
+        let result = prologue(&mut scene);
+        (scene, result)
+    });
+    (scene, snapshot.stage, result)
+}
+
+/// The reader's host aborts it, and knows of no handler.
+fn assert_abort_leaves_no_orphan(scene: &mut Scene) {
+    scene.cancel();
+    scene.wait_for_abort(scene.x);
+    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8 | 13));
+    scene.write();
+    scene.assert_stopped_in_time();
+}
+
 #[test]
-fn a_refusal_for_overload_starts_no_era() {
-    let mut scene = Scene::having_read_x();
-    scene.stage.reconfigure(8, |config| config.transactions_max = 0);
-    scene.stage.pass_ms(1000);
-    let eras = scene.eras();
-    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-    assert_eq!(scene.stage.returned(scene.reader), Err(Reason::Overload));
-    scene.stage.pass_ms(200);
-    assert_eq!(scene.eras(), eras);
+fn a_birth_host_that_is_set_back_leaves_no_orphan_to_be_shown_a_mix() {
+    for (mut scene, snapshot, ()) in casts().map(|cast| twins(cast, |it| it.read(it.x))) {
+        scene.leave_call_in_hand(scene.y);
+        scene.stage.set_back(0, snapshot);
+        assert_abort_leaves_no_orphan(&mut scene);
+    }
+}
+
+#[test]
+fn a_birth_host_that_is_set_back_frees_no_lock_of_an_orphan_by_a_commit() {
+    for (mut scene, snapshot, ()) in casts().map(|cast| twins(cast, |it| it.read(it.x))) {
+        scene.leave_call_in_hand(scene.y);
+        scene.stage.set_back(0, snapshot);
+        scene.stage.commit(scene.reader, scene.txn);
+        assert_eq!(scene.stage.next(scene.x), None);
+    }
+}
+
+/// The root knows host 4 only by a server without locks.
+#[test]
+fn a_birth_host_that_forgets_its_call_to_a_relay_leaves_no_orphan_to_be_shown_a_mix() {
+    for cast in casts() {
+        let (mut scene, snapshot, relay) = twins(cast, |scene| {
+            let [clock, relay] = [4, 13].map(|host| scene.stateless(host, "s"));
+            scene.read(clock);
+            relay
+        });
+        let within = Some(scene.leave_call_in_hand(relay));
+        scene.call(scene.txn, relay, within, scene.x);
+        scene.start_call(scene.txn, relay, within, scene.y);
+        scene.stage.set_back(0, snapshot);
+        assert_abort_leaves_no_orphan(&mut scene);
+    }
+}
+
+/// In the snapshot the root has yet to hear that its guardians hold the call. Afterwards it cannot reach `y`.
+#[test]
+fn a_call_that_waits_for_its_proof_is_not_taken_for_one_that_never_left() {
+    for cast in casts() {
+        let (mut scene, snapshot, _) = twins(cast, |scene| {
+            scene.read(scene.x);
+            scene.stage.lose(|_, to, it| to == 0 && is_about_logs(it));
+            scene.leave_call_in_hand(scene.y)
+        });
+        let unread = scene.stage.lost.clone();
+        scene.stage.deliver_lost();
+        scene.stage.set_back(0, snapshot);
+        scene.stage.lose(|from, to, _| (from, to) == (0, 8));
+        scene.stage.lost = unread;
+        scene.stage.hop();
+        assert_abort_leaves_no_orphan(&mut scene);
+    }
+}
+
+/// The reader has read `x`, and calls a relay on host 13. The network holds that call back.
+fn call_a_relay(scene: &mut Scene) -> Process {
+    scene.read(scene.x);
+    let relay = scene.stateless(13, "relay");
+    scene.stage.lose(|_, _, message| matches!(message, Message::Call(_)));
+    scene.stage.send_call(scene.reader, None, scene.txn, relay);
+    relay
+}
+
+/// A handler on a host that was set back passes the old `x` on to `y`.
+fn assert_stale_call_comes_to_nothing(scene: &mut Scene, relay: Process, outer: u64) {
+    let (txn, y) = (scene.txn, scene.y);
+    scene.stage.send_call(relay, Some(outer), txn, y);
+    if let Some(call) = scene.invoked(y, txn) {
+        scene.confirm(y, Some(call));
+        assert_eq!(scene.wait_for_return(y), Err(Reason::Failure), "a mix is confirmed");
+        scene.reply(y, txn, call);
+        scene.wait_for_abort(y);
+    }
+}
+
+#[test]
+fn what_a_handler_that_is_set_back_passes_on_from_before_its_abort_comes_to_nothing() {
+    for ending in ["reply", "veto", "none"] {
+        for cast in casts() {
+            let (mut scene, snapshot, (relay, call)) = twins(cast, |scene| {
+                let relay = call_a_relay(scene);
+                scene.stage.deliver_lost();
+                (relay, scene.invoked(relay, scene.txn).unwrap())
+            });
+            match ending {
+                "reply" => scene.reply(relay, scene.txn, call),
+                "veto" => scene.refuse(relay, call, Reason::Vetoed),
+                _ => {}
+            }
+            scene.cancel();
+            assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+            scene.write();
+            scene.stage.set_back(13, snapshot);
+            assert_stale_call_comes_to_nothing(&mut scene, relay, call);
+        }
+    }
+}
+
+/// Host 13 has logged nothing for the call, and so can refuse it with a proof.
+#[test]
+fn the_orphan_of_a_host_that_is_set_back_and_refuses_a_call_that_it_took_comes_to_nothing() {
+    for (mut scene, snapshot, relay) in casts().map(|cast| twins(cast, call_a_relay)) {
+        let (txn, y, unread) = (scene.txn, scene.y, scene.stage.lost.clone());
+        scene.stage.deliver_lost();
+        let outer = scene.invoked(relay, txn);
+        let call = scene.start_call(txn, relay, outer, y);
+        scene.stage.set_back(13, snapshot);
+        scene.stage.host(13).set_intake(Intake::Nothing);
+        scene.stage.lost = unread;
+        scene.stage.deliver_lost();
+        scene.wait_for_abort(scene.x);
+        scene.write();
+        scene.confirm(y, Some(call));
+        assert_eq!(scene.wait_for_return(y), Err(Reason::Failure), "a mix is confirmed");
+        scene.wait_for_abort(y);
+    }
+}
+
+/// Host 13 drains, or cannot open. The writer then commits on other hosts.
+#[test]
+fn what_a_host_that_is_set_back_does_for_a_call_that_it_had_refused_comes_to_nothing() {
+    for is_closed in [false, true] {
+        for (mut scene, snapshot, relay) in casts().map(|cast| twins(cast, call_a_relay)) {
+            let unread = std::mem::take(&mut scene.stage.lost);
+            if is_closed {
+                scene.stage.lose(|from, to, it| [from, to].contains(&13) && is_about_logs(it));
+                scene.stage.restart(13);
+                scene.stage.lost.clear();
+            } else {
+                scene.stage.host(13).set_intake(Intake::Nothing);
+            }
+            scene.stage.lost = unread.clone();
+            scene.stage.hop();
+            assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+            scene.stage.lose(|from, to, _| [from, to].contains(&13));
+            scene.stage.pass_ms(100);
+            scene.write();
+            scene.stage.set_back(13, snapshot);
+            scene.stage.lost = unread;
+            scene.stage.deliver_lost();
+            if let Some(outer) = scene.invoked(relay, scene.txn) {
+                assert_stale_call_comes_to_nothing(&mut scene, relay, outer);
+            }
+        }
+    }
 }
 
 #[test]
 fn a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on() {
-    let [mut scene, snapshot] = [(); 2].map(|()| {
-        let mut scene = Scene::having_read_x();
-        let token = scene.issue(scene.reader, None);
-        scene.stage.ask(scene.y, Redeem { tag: 72, token });
-        hears!(scene.stage, scene.y, Invoke);
-        scene
-    });
-    scene.stage.set_back(8, snapshot.stage);
-    scene.lose_x();
-    scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
-    let Scene { mut stage, owner, writer, x, y, .. } = scene;
-    stage.call(writer, &[owner, x]);
-    stage.send_call(owner, None, writer, y);
-    stage.reply_if_called(y);
-    assert_eq!(stage.next(owner), None, "the writer could commit beside the bearer");
+    for cast in casts() {
+        let (mut scene, snapshot, _) = twins(cast, |scene| {
+            scene.read(scene.x);
+            let token = scene.issue(scene.txn, scene.reader, None);
+            scene.redeem(scene.txn, scene.y, token).unwrap()
+        });
+        scene.stage.set_back(8, snapshot);
+        scene.lose_x();
+        scene.stage.lose(|from, to, _| from == 4 && matches!(to, 0 | 8));
+        scene.write();
+        scene.assert_stopped_in_time();
+    }
 }
 
 /// The issuer reads `x`, gets a token, and sends a request that tells of `x`. The snapshot is from before
@@ -712,20 +682,27 @@ fn a_bearers_host_that_is_set_back_does_not_forget_what_its_bearer_relies_on() {
 #[test]
 fn a_token_is_refused_after_its_issuer_is_set_back_to_before_it() {
     for (is_handler, has_read) in [(false, false), (false, true), (true, false)] {
-        let [(mut scene, within), (snapshot, _)] = [(); 2].map(|()| {
-            let mut scene = Scene::new();
-            scene.x = scene.stage.server(0, "x");
-            let within = is_handler.then(|| scene.leave_call_in_hand(scene.x));
-            if has_read {
-                scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+        for cast in casts() {
+            let (mut scene, snapshot, within) = twins(cast, |scene| {
+                scene.x = scene.server(0);
+                if has_read {
+                    scene.read(scene.x);
+                }
+                is_handler.then(|| scene.leave_call_in_hand(scene.x))
+            });
+            if !is_handler && !has_read {
+                scene.read(scene.x);
             }
-            (scene, within)
-        });
-        if !is_handler && !has_read {
-            scene.stage.call(scene.txn, &[scene.reader, scene.x]);
+            let token = scene.issue(scene.txn, if is_handler { scene.x } else { scene.reader }, within);
+            scene.stage.set_back(0, snapshot);
+            // The writer commits, unless host 0 is found out and has no return proved.
+            scene.try_call(scene.writer, scene.owner, None, scene.x);
+            if scene.returned(scene.owner) == Some(Ok(())) {
+                scene.call(scene.writer, scene.owner, None, scene.y);
+                scene.commit();
+            }
+            assert_eq!(scene.redeem(scene.txn, scene.y, token), None, "the bearer is shown a mix");
         }
-        let token = scene.issue(if is_handler { scene.x } else { scene.reader }, within);
-        assert_request_shows_no_mix(scene, snapshot.stage, token);
     }
 }
 
@@ -733,87 +710,137 @@ fn a_token_is_refused_after_its_issuer_is_set_back_to_before_it() {
 #[test]
 fn an_issuer_that_is_set_back_to_after_its_token_knows_what_the_request_rests_on() {
     for (is_handler, host) in [(false, 0), (false, 4), (true, 0)] {
-        let [(mut scene, token), (snapshot, _)] = [(); 2].map(|()| {
-            let mut scene = Scene::new();
-            if host == 0 {
-                scene.x = scene.stage.server(0, "x");
-            }
-            let within = is_handler.then(|| scene.leave_call_in_hand(scene.x));
-            if !is_handler {
-                scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-            }
-            let token = scene.issue(if is_handler { scene.x } else { scene.reader }, within);
-            (scene, token)
-        });
-        scene.stage.set_back(0, snapshot.stage);
-        scene.stage.lose(|_, _, message| matches!(message, Message::Objection(_)));
-        scene.stage.kill(scene.x);
-        scene.x = scene.stage.server(host, "x");
-        scene.write();
-        scene.commit();
-        scene.stage.ask(scene.y, Redeem { tag: 72, token });
-        let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
-        assert!(!is_shown, "the bearer is shown the old x beside the new y: {is_handler}, {host}");
+        for cast in casts() {
+            let (mut scene, snapshot, token) = twins(cast, |scene| {
+                if host == 0 {
+                    scene.x = scene.server(0);
+                }
+                let within = is_handler.then(|| scene.leave_call_in_hand(scene.x));
+                if !is_handler {
+                    scene.read(scene.x);
+                }
+                scene.issue(scene.txn, if is_handler { scene.x } else { scene.reader }, within)
+            });
+            scene.stage.set_back(0, snapshot);
+            scene.lose_x_to_the_writer();
+            assert_eq!(scene.redeem(scene.txn, scene.y, token), None, "{is_handler}, {host}");
+        }
     }
 }
 
-/// After the set-back the writer commits, unless host 0 is found out and serves it no reply. Then the request arrives.
-fn assert_request_shows_no_mix(mut scene: Scene, snapshot: Stage, token: String) {
-    scene.stage.set_back(0, snapshot);
-    scene.stage.send_call(scene.owner, None, scene.writer, scene.x);
-    scene.stage.reply_if_called(scene.x);
-    if scene.stage.next(scene.owner).is_some_and(|it| is_reply(&it)) {
-        scene.stage.call(scene.writer, &[scene.owner, scene.y]);
-        scene.stage.commit(scene.owner, scene.writer);
-        scene.stage.vote(scene.y, Vote::Recoverable);
-        scene.stage.vote(scene.x, Vote::Recoverable);
-        assert!(scene.stage.ended(scene.y));
-    }
-    scene.stage.ask(scene.y, Redeem { tag: 72, token });
-    let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
-    assert!(!is_shown, "the bearer is shown the old x beside the new y");
-}
-
-fn is_reply(notice: &Notice) -> bool {
-    matches!(notice, Notice::Returned(it) if matches!(it.result.answer, Some(Answer::Reply(_))))
-}
-
-/// In the snapshot the call to `x` has left, so the second history has no voucher of host 4.
+/// In the snapshot the call to `x` has left, so the second history does not know that it rests on host 4.
 #[test]
 fn a_token_is_refused_after_its_issuer_forgets_a_return_from_another_host() {
-    let [(mut scene, call), (snapshot, _)] = [(); 2].map(|()| {
-        let mut scene = Scene::new();
-        let call = scene.leave_call_in_hand(scene.x);
-        (scene, call)
-    });
-    scene.stage.reply(scene.x, call);
-    assert_eq!(scene.stage.returned(scene.reader), Ok(()));
-    let token = scene.issue(scene.reader, None);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.lose_x_to_the_writer();
-    scene.stage.ask(scene.y, Redeem { tag: 72, token });
-    let is_shown = matches!(scene.stage.next(scene.y), Some(Notice::Invoke(_)));
-    assert!(!is_shown, "the bearer is shown the old x beside the new y");
+    for (mut scene, snapshot, call) in casts().map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x))) {
+        scene.reply(scene.x, scene.txn, call);
+        assert_eq!(scene.returned(scene.reader), Some(Ok(())));
+        let token = scene.issue(scene.txn, scene.reader, None);
+        scene.stage.set_back(0, snapshot);
+        scene.lose_x_to_the_writer();
+        assert_eq!(scene.redeem(scene.txn, scene.y, token), None, "the bearer is shown a mix");
+    }
 }
 
-/// The source of random numbers goes back with the machine.
+/// The source of random numbers goes back with the machine. The first history has logged nothing, since its
+/// issuer is a handler that has read its own data.
 #[test]
 fn a_token_is_refused_in_a_second_history_that_draws_the_same_secret() {
-    let [mut scene, snapshot] = [(); 2].map(|()| {
-        let mut scene = Scene::new();
-        scene.x = scene.stage.server(0, "x");
-        scene
-    });
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-    let stale = scene.issue(scene.reader, None);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.stage.pass_ms(1);
-    scene.write();
-    scene.commit();
-    scene.stage.call(scene.txn, &[scene.reader, scene.x]);
-    let token = scene.issue(scene.reader, None);
-    scene.stage.ask(scene.y, Redeem { tag: 72, token: stale });
-    let _ = hears!(scene.stage, scene.y, Refused);
-    scene.stage.ask(scene.y, Redeem { tag: 72, token });
-    let _ = hears!(scene.stage, scene.y, Invoke);
+    for cast in casts() {
+        let (mut scene, snapshot, call) = twins(cast, |scene| {
+            scene.x = scene.server(0);
+            scene.leave_call_in_hand(scene.x)
+        });
+        let stale = scene.issue(scene.txn, scene.x, Some(call));
+        scene.stage.set_back(0, snapshot);
+        scene.stage.pass_ms(1);
+        scene.write();
+        let token = scene.issue(scene.txn, scene.x, Some(call));
+        assert_eq!(scene.redeem(scene.txn, scene.y, stale), None);
+        assert!(scene.is_turned_away(scene.y));
+        assert!(scene.redeem(scene.txn, scene.y, token).is_some());
+    }
+}
+
+/// The reader calls `x`, which calls `y`, perhaps by way of a relay on host 13 and of a token. Gives the call to `y`.
+fn call_y_from_x(scene: &mut Scene, relay: Option<Process>, by_token: bool) -> u64 {
+    let (txn, mut caller, mut within) = (scene.txn, scene.x, scene.leave_call_in_hand(scene.x));
+    if let Some(relay) = relay {
+        (caller, within) = (relay, scene.start_call(txn, caller, Some(within), relay));
+    }
+    if by_token {
+        let token = scene.issue(txn, caller, Some(within));
+        return scene.redeem(txn, scene.y, token).unwrap();
+    }
+    scene.start_call(txn, caller, Some(within), scene.y)
+}
+
+#[test]
+fn a_handlers_confirmation_succeeds_and_its_transaction_goes_on_to_commit() {
+    for mut scene in casts().map(Scene::new) {
+        let (txn, owner, x, y) = (scene.writer, scene.owner, scene.x, scene.y);
+        let (local, relay) = (scene.stateless(4, "local"), scene.stateless(12, "relay"));
+        let mut calls = vec![(owner, None)];
+        for to in [x, local, relay, y] {
+            let (from, within) = calls[calls.len() - 1];
+            calls.push((to, Some(scene.start_call(txn, from, within, to))));
+        }
+        while let Some((server, within @ Some(call))) = calls.pop() {
+            scene.stage.ask(server, amalgam_wire::local::Confirm { tag: 73, txn, within });
+            assert_eq!(scene.returned(server), Some(Ok(())));
+            scene.reply(server, txn, call);
+            assert_eq!(scene.returned(calls[calls.len() - 1].0), Some(Ok(())));
+        }
+        scene.commit();
+    }
+}
+
+#[test]
+fn a_handlers_confirmation_fails_on_an_old_copy_or_when_called_from_one() {
+    for is_called_from_it in [false, true] {
+        for mut scene in casts().map(Scene::new) {
+            let (handler, call) = match is_called_from_it {
+                true => (scene.y, call_y_from_x(&mut scene, None, false)),
+                false => (scene.x, scene.leave_call_in_hand(scene.x)),
+            };
+            scene.confirm(handler, Some(call));
+            assert_eq!(scene.returned(handler), Some(Ok(())));
+            scene.stage.supplant(4, |_| {});
+            scene.stage.lose(|from, to, it| [from, to].contains(&4) && is_about_logs(it));
+            scene.confirm(handler, Some(call));
+            assert_eq!(scene.wait_for_return(handler), Err(Reason::Failure));
+        }
+    }
+}
+
+/// In the snapshot the handler has the old `x`. It has replied since, and the writer has come after the reader.
+#[test]
+fn a_handlers_confirmation_fails_on_a_host_that_is_set_back() {
+    for (mut scene, snapshot, call) in casts().map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x))) {
+        scene.reply(scene.x, scene.txn, call);
+        scene.cancel();
+        scene.write();
+        scene.stage.set_back(4, snapshot);
+        scene.confirm(scene.x, Some(call));
+        scene.stage.pass_ms(4000);
+        assert_ne!(scene.returned(scene.x), Some(Ok(())));
+    }
+}
+
+/// Host 4 has logged nothing for the call, so it is not found out. It still has a branch from an earlier call, but
+/// has forgotten the lock whose value it passed on.
+#[test]
+fn a_handlers_confirmation_fails_if_a_caller_above_it_has_forgotten_the_call() {
+    for (has_relay, by_token) in [(false, false), (true, false), (false, true), (true, true)] {
+        for cast in casts() {
+            let (mut scene, snapshot, relay) = twins(cast, |scene| {
+                scene.read(scene.x);
+                scene.stateless(13, "relay")
+            });
+            let call = call_y_from_x(&mut scene, has_relay.then_some(relay), by_token);
+            scene.stage.set_back(4, snapshot);
+            scene.write();
+            scene.confirm(scene.y, Some(call));
+            assert_eq!(scene.wait_for_return(scene.y), Err(Reason::Failure), "a mix is confirmed");
+        }
+    }
 }

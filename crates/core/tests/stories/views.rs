@@ -1,318 +1,368 @@
 //! What an owner is shown after a host has lost its lock, and what that costs everybody else.
-//!
-//! The reader is born on host 0. It reads `x` on host 4 and then `y` on host 8, whose groups share nobody.
 
-use amalgam_wire::{
-    Abort, Outcome, Reason, TxnId, Vote,
-    local::{Confirm, Invoke, Notice, Quit, Reply},
-    peer::Message,
+use amalgam_wire::{Abort, Outcome, Reason, Vote, local::Quit, peer::Message};
+
+use crate::{
+    scene::{HOSTS, Scene, Servers, casts},
+    stage::Stage,
 };
 
-use crate::stage::{Process, Stage, hears};
-
-const HOSTS: u32 = 16;
-/// Until the last run's lease is over.
-const RESTART_MS: u64 = 110;
-
-struct Scene {
-    stage: Stage,
-    reader: Process,
-    txn: TxnId,
-    x: Process,
-    y: Process,
-}
-
 impl Scene {
-    fn having_read_x() -> Self {
-        Self::having_read_x_on(Stage::new(HOSTS))
+    /// The host starts again, and nobody is told.
+    fn restart(&mut self, host: u32) {
+        self.stage.restart(host);
+        let server = self.server(host);
+        *(if host == 4 { &mut self.x } else { &mut self.y }) = server;
     }
 
-    fn having_read_x_on(mut stage: Stage) -> Self {
-        let (reader, x, y) = (stage.owner(0), stage.server(4, "x"), stage.server(8, "y"));
-        let txn = stage.begin(reader);
-        stage.call(txn, &[reader, x]);
-        Self { stage, reader, txn, x, y }
+    fn read_y(&mut self) -> Option<Result<(), Reason>> {
+        self.try_call(self.txn, self.reader, None, self.y);
+        self.returned(self.reader)
     }
-
-    /// Host 4 starts again, and host 0 notices nothing.
-    fn restart_x(&mut self) {
-        self.stage.restart(4);
-        self.stage.pass_ms(RESTART_MS);
-        self.x = self.stage.server(4, "x");
-    }
-
-    fn restart_y(&mut self) {
-        self.stage.restart(8);
-        self.stage.pass_ms(RESTART_MS);
-        self.y = self.stage.server(8, "y");
-    }
-
-    fn read_y(&mut self) {
-        self.stage.send_call(self.reader, None, self.txn, self.y);
-        self.stage.reply_if_called(self.y);
-    }
-
-    fn returned(&mut self) -> Result<(), Reason> {
-        self.stage.reply_if_called(self.y);
-        self.stage.returned(self.reader)
-    }
-
-    fn total(&self, counter: &str) -> u64 {
-        (0..HOSTS).map(|host| self.stage.counter(host, counter)).sum()
-    }
-}
-
-/// Somebody on `birth` commits at these servers, with these votes.
-fn commit(stage: &mut Stage, birth: u32, servers: &[(Process, Vote)]) {
-    let owner = stage.owner(birth);
-    let txn = stage.begin(owner);
-    servers.iter().for_each(|&(server, _)| stage.call(txn, &[owner, server]));
-    stage.commit(owner, txn);
-    servers.iter().for_each(|&(server, vote)| stage.vote(server, vote));
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    for &(server, vote) in servers {
-        assert!(vote == Vote::ReadOnly || stage.ended(server));
-    }
-}
-
-fn write_both(stage: &mut Stage, x: Process, y: Process) {
-    commit(stage, 12, &[(x, Vote::Recoverable), (y, Vote::Recoverable)]);
 }
 
 #[test]
-fn while_nothing_fails_no_reply_waits_or_costs_a_message() {
-    let mut scene = Scene::having_read_x();
-    write_both(&mut scene.stage, scene.x, scene.y);
-    scene.read_y();
-    assert_eq!(scene.returned(), Ok(()));
-    assert_eq!((scene.total("validations"), scene.total("messages_vouchers")), (0, 0));
+fn while_nothing_fails_no_reply_waits_and_there_is_no_news() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.write();
+        assert_eq!(scene.read_y(), Some(Ok(())));
+        let counters = ["declared_dead", "news_asked_for", "proofs_late"];
+        assert_eq!(counters.map(|it| scene.total(it)), [0; 3]);
+    }
 }
 
 #[test]
 fn a_reader_is_not_shown_what_was_written_after_its_server_died() {
-    let mut scene = Scene::having_read_x();
-    scene.stage.lose(|from, to, _| (from, to) == (4, 0));
-    scene.stage.kill(scene.x);
-    let x = scene.stage.server(4, "x");
-    write_both(&mut scene.stage, x, scene.y);
-    scene.stage.heal();
-    scene.read_y();
-    assert_eq!(scene.returned(), Err(Reason::Failure));
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        scene.x = scene.lose_lock(scene.x);
+        scene.write();
+        scene.stage.heal();
+        assert_eq!(scene.read_y(), Some(Err(Reason::Failure)));
+    }
 }
 
 /// As PostgreSQL does, which has rolled back by the time that its server hears of an error.
 #[test]
-fn nor_after_its_server_quit() {
-    let mut scene = Scene::having_read_x();
-    scene.stage.lose(|from, to, _| (from, to) == (4, 0));
-    scene.stage.ask(scene.x, Quit { txn: scene.txn, abort: Abort::new(Reason::Conflict, "") });
-    while scene.stage.next(scene.x).is_some() {}
-    write_both(&mut scene.stage, scene.x, scene.y);
-    scene.stage.heal();
-    scene.read_y();
-    assert_eq!(scene.returned(), Err(Reason::Failure));
+fn a_reader_is_not_shown_what_was_written_after_its_server_quit() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        scene.stage.ask(scene.x, Quit { txn: scene.txn, abort: Abort::new(Reason::Conflict, "") });
+        scene.write();
+        scene.stage.heal();
+        assert_eq!(scene.read_y(), Some(Err(Reason::Failure)));
+    }
 }
 
 #[test]
-fn nor_after_its_host_restarted() {
-    let mut scene = Scene::having_read_x();
-    scene.restart_x();
-    write_both(&mut scene.stage, scene.x, scene.y);
-    scene.read_y();
-    assert_eq!(scene.returned(), Err(Reason::Failure));
+fn a_reader_is_not_shown_what_was_written_after_its_host_restarted() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.restart(4);
+        scene.write();
+        assert_eq!(scene.read_y(), Some(Err(Reason::Failure)));
+    }
 }
 
+/// The branch on host 4 rests on host 2, and the root does not know that yet.
 #[test]
-fn a_host_does_not_vouch_for_an_era_that_its_successor_would_not_know() {
-    let mut scene = Scene::having_read_x();
-    scene.restart_y();
-    scene.stage.lose(|from, _, message| from == 4 && matches!(message, Message::Replica(_)));
-    scene.read_y();
-    assert_eq!(scene.stage.next(scene.reader), None);
-    scene.stage.deliver_lost();
-    assert_eq!(scene.returned(), Ok(()));
+fn a_reader_is_not_shown_what_was_written_after_a_third_hosts_restart_freed_its_lock() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        let (gateway, third) = (scene.stateless(4, "gateway"), scene.stage.server(2, "third"));
+        let within = Some(scene.leave_call_in_hand(gateway));
+        scene.call(scene.txn, gateway, within, third);
+        scene.stage.lose(|from, to, _| matches!((from, to), (4, 0) | (2, 0)));
+        scene.stage.restart(2);
+        let messenger = scene.stage.owner(2);
+        let txn = scene.stage.begin(messenger);
+        scene.call(txn, messenger, None, gateway);
+        scene.wait_for_abort(scene.x);
+        scene.write();
+        scene.try_call(scene.txn, scene.reader, None, scene.y);
+        assert_eq!(scene.wait_for_return(scene.reader), Err(Reason::Failure));
+    }
 }
 
-/// Without pledges, nothing but the ceiling holds that voucher back.
-#[test]
-fn nor_if_machines_are_never_set_back() {
-    let mut scene = Scene::having_read_x_on(Stage::implicit(HOSTS));
-    scene.restart_y();
-    scene.stage.lose(|from, _, message| from == 4 && matches!(message, Message::Replica(_)));
-    scene.read_y();
-    assert_eq!(scene.stage.next(scene.reader), None);
-    scene.stage.deliver_lost();
-    assert_eq!(scene.returned(), Ok(()));
-}
+/// One transaction comes after the reader by `x`, and only reads `y`. These hosts then lose power. A second one
+/// overwrites `y`, and so comes after the first.
+fn assert_news_outlives_the_crash_of_a_host_that_only_read(hosts: &[u32]) {
+    for first_only_reads in [false, true] {
+        for mut scene in casts().map(Scene::having_read_x) {
+            scene.lose_x();
+            scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+            let (mut owner, mut txn, x, y) = (scene.owner, scene.writer, scene.x, scene.y);
+            scene.call(txn, owner, None, x);
+            if first_only_reads {
+                scene.commit_at(owner, txn, &[x]);
+                owner = scene.stage.owner(8);
+                txn = scene.stage.begin(owner);
+                scene.stage.offer(x, txn, Vote::ReadOnly);
+                scene.stage.call(txn, &[owner, x]);
+            }
+            scene.stage.offer(y, txn, Vote::ReadOnly);
+            scene.stage.call(txn, &[owner, y]);
+            scene.stage.commit(owner, txn);
+            scene.vote_if_asked(x, txn, Vote::Recoverable);
+            assert_eq!(scene.finished(owner), Some(Ok(Outcome::Committed)));
 
-#[test]
-fn an_old_copy_cannot_vouch_for_what_its_successor_let_happen() {
-    let mut scene = Scene::having_read_x();
-    let y = scene.y;
-    scene.stage.supplant(4, |stage| {
-        stage.pass_ms(RESTART_MS);
-        let x = stage.server(4, "x");
-        write_both(stage, x, y);
-    });
-    scene.read_y();
-    scene.stage.pass_ms(1000);
-    scene.stage.pass_further_patience();
-    assert_eq!(scene.returned(), Err(Reason::Failure));
-}
-
-#[test]
-fn a_bystander_of_a_new_era_pays_one_round_trip_even_if_that_must_be_repeated() {
-    let mut scene = Scene::having_read_x();
-    scene.restart_y();
-    scene.stage.lose(|_, _, message| matches!(message, Message::Inquire(_)));
-    scene.read_y();
-    assert_eq!(scene.stage.next(scene.reader), None);
-    scene.stage.heal();
-    scene.stage.pass_ms(120);
-    assert_eq!(scene.returned(), Ok(()));
-    scene.read_y();
-    assert_eq!(scene.returned(), Ok(()));
-    // One request was lost. Its repeat and the answer each went straight, and in two steps by the root.
-    assert_eq!((scene.total("validations"), scene.total("messages_vouchers")), (1, 7));
-}
-
-#[test]
-fn a_refusal_makes_no_era_unless_the_root_is_silent() {
-    for is_silent in [false, true] {
-        let Scene { mut stage, reader, txn, x, .. } = Scene::having_read_x();
-        let eras = stage.counter(4, "eras_begun");
-        stage.send_call(reader, None, txn, x);
-        let call = hears!(stage, x, Invoke).call;
-        stage.lose(move |from, to, _| is_silent && (from, to) == (0, 4));
-        let result = Abort::new(Reason::Overload, "").into();
-        stage.ask(x, Reply { call, result, ..Reply::default() });
-        assert_eq!(stage.returned(reader), Err(Reason::Overload));
-        if is_silent {
-            assert_eq!(stage.next(x), None);
-            stage.pass_ms(70);
+            hosts.iter().for_each(|&host| scene.stage.crash(host));
+            hosts.iter().for_each(|&host| scene.stage.restart(host));
+            scene.wait_for("host 8", |it| it.stage.status(8).open.then_some(()));
+            let (y, owner) = (scene.server(8), scene.stage.owner(8));
+            scene.stage.transact(owner, &[y]);
+            scene.y = y;
+            assert_eq!(scene.read_y(), Some(Err(Reason::Failure)), "{first_only_reads}");
         }
-        assert!(!stage.ended(x));
-        assert_eq!(stage.counter(4, "eras_begun"), eras + u64::from(is_silent));
+    }
+}
+
+#[test]
+fn news_outlives_the_crash_of_a_host_that_only_read() {
+    assert_news_outlives_the_crash_of_a_host_that_only_read(&[8]);
+}
+
+#[test]
+fn news_outlives_the_crash_of_a_whole_group_that_only_read() {
+    assert_news_outlives_the_crash_of_a_host_that_only_read(&[8, 9, 10, 11]);
+}
+
+#[test]
+fn a_reader_needs_no_word_from_an_earlier_host_when_a_later_one_has_restarted() {
+    for never_set_back in [false, true] {
+        for cast in casts() {
+            let stage = Stage::with(HOSTS, |it| it.machines_are_never_set_back = never_set_back);
+            let mut scene = Scene::on(stage, cast, 0);
+            scene.read(scene.x);
+            scene.restart(8);
+            scene.stage.lose(|from, _, _| from == 4);
+            assert_eq!([scene.read_y(), scene.read_y()], [Some(Ok(())); 2]);
+        }
+    }
+}
+
+#[test]
+fn a_reader_is_not_shown_what_the_successor_of_an_old_copy_let_happen() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.while_replaced(4, |scene| {
+            scene.x = scene.server(4);
+            scene.write();
+        });
+        assert_eq!(scene.read_y(), Some(Err(Reason::Failure)));
+    }
+}
+
+/// The return that brought the news was another transaction's, and was lost.
+#[test]
+fn a_birth_host_that_has_missed_an_update_of_the_news_shows_no_mix() {
+    for mut scene in casts().map(Scene::new) {
+        let (call, desk) = (scene.leave_call_in_hand(scene.y), scene.stateless(8, "desk"));
+        scene.read(scene.x);
+        scene.stage.lose(|from, to, it| (from, to) == (4, 0) || matches!(it, Message::Return(_)) && to == 0);
+        if scene.cast.servers == Servers::Plain {
+            scene.stage.restart(4);
+            scene.x = scene.server(4);
+        } else {
+            scene.x = scene.lose_lock(scene.x);
+        }
+        scene.write();
+        let other = scene.stage.owner(0);
+        let txn = scene.stage.begin(other);
+        scene.try_call(txn, other, None, desk);
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        scene.reply(scene.y, scene.txn, call);
+        assert_eq!(scene.wait_for_return(scene.reader), Err(Reason::Failure));
+    }
+}
+
+#[test]
+fn a_refusal_makes_no_news_unless_the_root_is_silent() {
+    for is_silent in [false, true] {
+        for mut scene in casts().map(Scene::having_read_x) {
+            let call = scene.leave_call_in_hand(scene.x);
+            scene.stage.lose(move |from, to, _| is_silent && (from, to) == (0, 4));
+            scene.refuse(scene.x, call, Reason::Overload);
+            assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Overload)));
+            if is_silent {
+                assert_eq!(scene.ended(scene.x, scene.txn), None);
+                scene.wait_for_abort(scene.x);
+            } else {
+                assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+            }
+            assert_eq!(scene.total("declared_dead"), u64::from(is_silent));
+        }
     }
 }
 
 #[test]
 fn a_confirmation_finds_an_old_copy_although_nothing_else_was_read() {
-    // The first finds it by a pledge, and the second by a poll.
-    for stage in [Stage::new(HOSTS), Stage::implicit(HOSTS)] {
-        let mut scene = Scene::having_read_x_on(stage);
-        let confirm = Confirm { tag: 1, txn: scene.txn, within: None };
-        scene.stage.ask(scene.reader, confirm);
-        assert_eq!(scene.returned(), Ok(()));
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.confirm(scene.reader, None);
+        assert_eq!(scene.returned(scene.reader), Some(Ok(())));
         scene.stage.supplant(4, |_| {});
-        scene.stage.ask(scene.reader, confirm);
+        scene.confirm(scene.reader, None);
         scene.stage.pass_ms(1000);
         scene.stage.pass_further_patience();
-        assert_eq!(scene.returned(), Err(Reason::Failure));
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Failure)));
+    }
+}
+
+/// Seed 7342707: the call had gone on to a host that was added a moment before.
+#[test]
+fn a_ballot_from_a_host_that_is_not_yet_on_the_roots_map_cannot_be_confirmed() {
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.stage.lose(|_, _, message| matches!(message, Message::Return(_)));
+        assert_eq!(scene.read_y(), None);
+        let [(_, _, Message::Return(returned))] = &mut scene.stage.lost[..] else { panic!() };
+        let mut ballot = returned.ballots[0].clone();
+        (ballot.host, ballot.superior, ballot.taken) = (HOSTS, Some(8), Vec::new());
+        returned.ballots.push(ballot);
+        scene.stage.deliver_lost();
+        assert_eq!(scene.returned(scene.reader), Some(Ok(())));
+        scene.stage.lose(|_, to, _| to == HOSTS);
+        scene.confirm(scene.reader, None);
+        scene.stage.pass_ms(100);
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Failure)));
     }
 }
 
 #[test]
 fn a_handler_is_shown_no_mix_by_its_own_calls() {
-    let mut stage = Stage::new(HOSTS);
-    let (owner, gateway) = (stage.owner(0), stage.server(0, "gateway"));
-    let (x, y) = (stage.server(4, "x"), stage.server(8, "y"));
-    let txn = stage.begin(owner);
-    stage.send_call(owner, None, txn, gateway);
-    let outer = Some(hears!(stage, gateway, Invoke).call);
-    stage.call_within(txn, outer, &[gateway, x]);
-    stage.lose(|from, to, _| (from, to) == (4, 0));
-    stage.kill(x);
-    let x = stage.server(4, "x");
-    write_both(&mut stage, x, y);
-    stage.heal();
+    for mut scene in casts().map(Scene::new) {
+        let gateway = scene.stage.server(0, "gateway");
+        let outer = Some(scene.leave_call_in_hand(gateway));
+        scene.call(scene.txn, gateway, outer, scene.x);
+        scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+        scene.x = scene.lose_lock(scene.x);
+        scene.write();
+        scene.stage.heal();
 
-    stage.send_call(gateway, outer, txn, y);
-    stage.reply_if_called(y);
-    assert!(!stage.ended(gateway), "it was handed the new y beside the old x");
-    assert_eq!(stage.returned(gateway), Err(Reason::Failure));
+        scene.try_call(scene.txn, gateway, outer, scene.y);
+        assert_eq!(scene.ended(gateway, scene.txn), Some(false));
+        assert_eq!(scene.returned(gateway), Some(Err(Reason::Failure)));
+    }
 }
 
 #[test]
 fn a_veto_that_may_rest_on_a_mix_is_not_passed_on() {
-    let mut scene = Scene::having_read_x();
-    scene.restart_x();
-    write_both(&mut scene.stage, scene.x, scene.y);
-    scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
-    if let Some(Notice::Invoke(Invoke { call, .. })) = scene.stage.next(scene.y) {
-        let result = Abort::new(Reason::Vetoed, "x and y do not add up").into();
-        scene.stage.ask(scene.y, Reply { call, result, ..Reply::default() });
+    for mut scene in casts().map(Scene::having_read_x) {
+        scene.restart(4);
+        scene.write();
+        scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+        if let Some(call) = scene.invoked(scene.y, scene.txn) {
+            scene.refuse(scene.y, call, Reason::Vetoed);
+        }
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Failure)));
     }
-    let heard = scene.returned();
-    assert_eq!(heard, Err(Reason::Failure), "the owner hears a verdict on the old x and the new y");
 }
 
-/// Host 0 notices nothing, since its link to host 4 was idle.
+/// The handler on the old copy may have called `y` before, or the birth host. The owner has a call at `y` too.
+#[test]
+fn the_veto_of_a_handler_on_an_old_copy_reaches_the_owner_by_no_way() {
+    for way in ["its return", "an earlier callee", "a present callee", "the birth host", "a full disk"] {
+        for mut scene in casts().map(Scene::new) {
+            let (txn, x, y, home) = (scene.txn, scene.x, scene.y, scene.stateless(0, "home"));
+            let first = scene.leave_call_in_hand(x);
+            if way == "an earlier callee" {
+                scene.call(txn, x, Some(first), y);
+            }
+            scene.stage.reply(x, first);
+            assert_eq!(scene.returned(scene.reader), Some(Ok(())));
+            let [call, _] = [x, y].map(|it| scene.leave_call_in_hand(it));
+            if way == "a full disk" {
+                scene.stage.resize_disk(4, 0);
+                scene.stage.pass_ms(2000);
+            }
+            scene.stage.lose(|_, _, it| matches!(it, Message::Probe(_) | Message::Objection(_)));
+            scene.stage.supplant(4, |_| {});
+            scene.stage.lose(|from, to, it| [from, to].contains(&4) && matches!(it, Message::Replica(_)));
+            match way {
+                "a present callee" => scene.stage.send_call(x, Some(call), txn, y),
+                "the birth host" => scene.stage.send_call(x, Some(call), txn, home),
+                _ => {}
+            }
+            scene.refuse(x, call, Reason::Vetoed);
+            let heard = [(); 2].map(|()| scene.wait_for_return(scene.reader));
+            assert_eq!(heard, [Err(Reason::Failure); 2], "by {way}");
+        }
+    }
+}
+
+/// The cancel takes a short cut to the owner's other call, which returns first.
+#[test]
+fn a_true_veto_reaches_the_owner_although_it_first_cancels_another_of_its_calls() {
+    for mut scene in casts().map(Scene::new) {
+        let (txn, x, y) = (scene.txn, scene.x, scene.y);
+        let [call, _] = [x, y].map(|it| scene.leave_call_in_hand(it));
+        scene.start_call(txn, x, Some(call), y);
+        scene.refuse(x, call, Reason::Vetoed);
+        let heard = [(); 2].map(|()| scene.returned(scene.reader));
+        assert_eq!(heard, [Some(Err(Reason::Vetoed)); 2]);
+    }
+}
+
+/// The writer's call may reach `x`, but the writer is not shown the reply. Host 0 notices nothing.
+fn assert_no_writer_gets_past_x(scene: &mut Scene) {
+    scene.try_call(scene.writer, scene.owner, None, scene.x);
+    let heard = scene.wait_for_return(scene.owner);
+    assert_eq!(heard, Err(Reason::Failure), "it serves as if nobody held the lock");
+}
+
 #[test]
 fn a_reader_is_not_shown_what_was_written_after_its_host_was_set_back() {
-    let (mut scene, mut snapshot) = (Scene::having_read_x(), Stage::new(HOSTS));
-    let _ = (snapshot.owner(0), snapshot.server(4, "x"));
-    scene.stage.set_back(4, snapshot);
-    let writer = scene.stage.owner(12);
-    let txn = scene.stage.begin(writer);
-    scene.stage.send_call(writer, None, txn, scene.x);
-    assert_eq!(scene.stage.next(scene.x), None, "it serves as if nobody held the lock");
+    for cast in casts() {
+        let (mut scene, snapshot) = (Scene::having_read_x(cast), Scene::new(cast));
+        scene.stage.set_back(4, snapshot.stage);
+        assert_no_writer_gets_past_x(&mut scene);
 
-    scene.stage.pass_ms(RESTART_MS);
-    scene.x = scene.stage.server(4, "x");
-    write_both(&mut scene.stage, scene.x, scene.y);
-    scene.read_y();
-    assert_eq!(scene.returned(), Err(Reason::Failure));
+        scene.x = scene.server(4);
+        scene.writer = scene.stage.begin(scene.owner);
+        scene.write();
+        assert_eq!(scene.read_y(), Some(Err(Reason::Failure)));
+    }
 }
 
-/// One guardian has missed the read, and another has lost power since. So a reader's pledge must be on their disks.
+/// One guardian has missed the read, and another has lost power since. The third is cut off.
 #[test]
-fn nor_if_a_guardian_has_lost_its_memory_too() {
-    let [(mut stage, reader, x), (snapshot, ..)] = [(); 2].map(|()| {
-        let mut stage = Stage::new(HOSTS);
-        let (reader, x) = (stage.owner(0), stage.server(4, "x"));
-        stage.pass_ms(1000);
-        (stage, reader, x)
-    });
-    stage.lose(|from, to, _| from == 7 || to == 7);
-    let txn = stage.begin(reader);
-    stage.call(txn, &[reader, x]);
-    stage.lose(|from, to, _| from == 6 || to == 6);
-    stage.set_back(4, snapshot);
-    stage.restart(5);
-    stage.pass_ms(RESTART_MS);
-    let writer = stage.owner(12);
-    let txn = stage.begin(writer);
-    stage.send_call(writer, None, txn, x);
-    stage.pass_ms(RESTART_MS);
-    assert_eq!(stage.next(x), None, "it serves as if nobody held the lock");
+fn a_host_that_is_set_back_serves_no_writer_with_guardians_that_do_not_remember_the_reader() {
+    for cast in casts() {
+        let (mut scene, snapshot) = (Scene::new(cast), Scene::new(cast));
+        scene.stage.lose(|from, to, _| from == 7 || to == 7);
+        scene.try_call(scene.txn, scene.reader, None, scene.x);
+        assert_eq!(scene.wait_for_return(scene.reader), Ok(()));
+        scene.stage.lose(|from, to, _| from == 6 || to == 6);
+        scene.stage.set_back(4, snapshot.stage);
+        scene.stage.restart(5);
+        scene.stage.pass_ms(110);
+        scene.try_call(scene.writer, scene.owner, None, scene.x);
+        let heard = scene.wait_for_return(scene.owner);
+        if heard.is_ok() {
+            scene.call(scene.writer, scene.owner, None, scene.y);
+            scene.commit();
+            assert_eq!(scene.read_y(), Some(Err(Reason::Failure)));
+        }
+    }
 }
 
-/// Host 4 would let go without a new era, since it has forgotten that it vouched for this one.
 #[test]
-fn nor_if_the_host_has_forgotten_only_that_it_vouched_again() {
-    let (mut scene, snapshot) = (Scene::having_read_x(), Scene::having_read_x());
-    let (near, other) = (scene.stage.owner(9), scene.stage.server(8, "other"));
-    let txn = scene.stage.begin(near);
-    scene.stage.call(txn, &[near, other]);
-    scene.stage.kill(other);
-    scene.read_y();
-    assert_eq!((scene.returned(), scene.total("validations") > 0), (Ok(()), true));
-
-    scene.stage.set_back(4, snapshot.stage);
-    let writer = scene.stage.owner(12);
-    let txn = scene.stage.begin(writer);
-    scene.stage.send_call(writer, None, txn, scene.x);
-    assert_eq!(scene.stage.next(scene.x), None, "it serves as if it had not vouched");
+fn a_host_that_has_forgotten_only_a_second_read_serves_no_writer() {
+    for cast in casts() {
+        let (mut scene, snapshot) = (Scene::having_read_x(cast), Scene::having_read_x(cast));
+        scene.read(scene.x);
+        scene.stage.set_back(4, snapshot.stage);
+        assert_no_writer_gets_past_x(&mut scene);
+    }
 }
 
 #[test]
 fn a_reader_that_is_set_back_with_its_host_is_not_shown_what_followed_its_own_abort() {
-    let (mut scene, snapshot) = (Scene::having_read_x(), Scene::having_read_x());
-    scene.stage.ask(scene.reader, amalgam_wire::local::Cancel { txn: scene.txn });
-    assert!(!scene.stage.ended(scene.x));
-    write_both(&mut scene.stage, scene.x, scene.y);
-    scene.stage.set_back(0, snapshot.stage);
-    scene.read_y();
-    assert!(scene.returned().is_err(), "it is shown the new y beside the old x");
+    for cast in casts() {
+        let (mut scene, snapshot) = (Scene::having_read_x(cast), Scene::having_read_x(cast));
+        scene.cancel();
+        assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+        scene.write();
+        scene.stage.set_back(0, snapshot.stage);
+        scene.try_call(scene.txn, scene.reader, None, scene.y);
+        scene.stage.pass_ms(4000);
+        assert_ne!(scene.returned(scene.reader), Some(Ok(())), "it is shown a mix");
+        assert_eq!(scene.stage.outcome(8, scene.txn), Outcome::Aborted);
+    }
 }
