@@ -67,6 +67,11 @@ impl Newsfeed {
         self.version
     }
 
+    /// Whether this host would still have all its news after its whole group has lost power.
+    pub fn is_forced(&self, replicas: &Replicas) -> bool {
+        replicas.own_ledger().news().digest() == self.news.digest() || planted!("news-unforced")
+    }
+
     /// The host leads its group in a new term, and so may write to its log.
     pub fn open(&mut self, host: HostId, term: u64, replicas: &mut Replicas) {
         if !self.is_logging {

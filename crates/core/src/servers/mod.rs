@@ -7,7 +7,7 @@ mod succession;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    Style,
+    Style, TxnId,
     local::{Attach, End, Invoke, Notice},
 };
 use rustc_hash::FxHashMap;
@@ -270,9 +270,22 @@ impl Servers {
         self.servers[id.0].pauses += 1;
     }
 
-    pub fn resume(&mut self, id: ServerId, out: &mut Outbox) {
+    /// The end of this transaction waits for no other pause, since the two may wait for each other's locks.
+    pub fn resume(&mut self, id: ServerId, txn: TxnId, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
         server.pauses -= 1;
+        let is_about_it = |notice: &Notice| match notice {
+            Notice::End(it) => it.txn == txn,
+            Notice::Invoke(it) => it.txn == txn,
+            Notice::Prepare(it) => it.txn == txn,
+            _ => false,
+        };
+        if let Some(session) = server.ready().filter(|_| server.pauses > 0)
+            && let Some(at) = server.unheard.iter().position(is_about_it)
+            && matches!(server.unheard[at], Notice::End(_))
+        {
+            out.notify(session, server.unheard.remove(at));
+        }
         std::mem::take(&mut server.unheard).into_iter().for_each(|it| server.hear(it, out));
     }
 

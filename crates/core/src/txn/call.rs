@@ -18,7 +18,7 @@ pub(super) struct Call {
     pub caller: Caller,
     pub callee: Callee,
     pub since: Time,
-    /// For another host: the digest of the [calls to it](super::accounts), up to this one.
+    /// To or from another host: the digest of the [calls that way](super::accounts), up to this one.
     pub digest: u32,
     /// For another host: its return has come, and waits for its proof.
     pub is_returning: bool,

@@ -175,6 +175,7 @@ impl Manager {
         }
         let is_known = self.table.get(txn).is_some();
         if let Err(abort) = self.join(cx, from, &call) {
+            self.bearers.turn_away(cx, call.redeems, abort.clone());
             match self.table.get(txn).filter(|it| it.has_stopped()) {
                 Some(_) => drop(
                     self.step(cx, txn, |it, cx, shared| it.fail_call(cx, shared, caller, abort)),
@@ -186,6 +187,9 @@ impl Manager {
         }
         self.commit_previous(cx, txn);
         let is_doomed = self.table.get(txn).is_some_and(|it| it.is_doomed(cx.news.table()));
+        if is_doomed {
+            self.bearers.turn_away(cx, call.redeems, already_ended());
+        }
         let (kind, service) = (call.kind(), (cx.config.host, call.service));
         match call.redeems {
             Some(id) if !is_doomed => self.call_bearer(cx, txn, caller, id),
@@ -195,7 +199,9 @@ impl Manager {
                 }
                 CallKind::Plain => it.call(cx, shared, caller, service, Some(call.payload)),
                 CallKind::Last => it.call(cx, shared, caller, service, None),
-                CallKind::Confirm => it.handle_confirmation(cx, shared, from, caller),
+                CallKind::Confirm => {
+                    it.handle_confirmation(cx, shared, (from, caller), call.confirms)
+                }
             })),
         }
     }
@@ -367,7 +373,9 @@ impl Manager {
     /// A link keeps its order: a probe arrives after its call, and the answer after any real return. So
     /// this fails no call that is merely slow.
     fn handle_probe(&self, cx: &mut Context, from: HostId, probe: Probe) {
-        let answered = BTreeSet::from_iter(self.shared.proofs.returns_to(from));
+        // A host that is not open can get none of its returns proved.
+        let returns = self.shared.proofs.returns_to(from).filter(|_| super::not_open(cx).is_none());
+        let answered = BTreeSet::from_iter(returns);
         for ProbedCall { txn, call } in probe.calls {
             let (caller, host) = (Caller::Peer { host: from, call }, cx.config.host);
             let has_it = |it: &Branch| it.calls().has_any_by(caller) || it.has_stopped();

@@ -34,6 +34,8 @@ struct Participant {
     last_lsn: Option<Lsn>,
     /// The stamp of its last call.
     called_at: Stamp,
+    /// As it said when it was called. A server that has died says nothing, and its earlier vote may still commit.
+    can_interrupt: bool,
     /// It has offered a volatile vote.
     is_volatile: bool,
     /// It said with its offer that its recovery would take all of these locks again.
@@ -97,7 +99,9 @@ impl Participants {
             None if server.style == Style::Stateless => {}
             None => self.list.push(Participant::new(id, server.style)),
         }
-        self.find(id).into_iter().for_each(|it| it.called_at = call);
+        self.find(id)
+            .into_iter()
+            .for_each(|it| (it.called_at, it.can_interrupt) = (call, server.can_interrupt));
     }
 
     /// Notes a record of the server's. True if its offer stood, and None if it may not write at all.
@@ -214,7 +218,7 @@ impl Participants {
             if it.style != Style::TwoPhase || !calls.is_calling(it.server) {
                 return true;
             }
-            if cx.servers[it.server].can_interrupt {
+            if it.can_interrupt {
                 cx.servers.notify(it.server, Interrupt { txn: ending.txn }, &mut cx.out);
                 return true;
             }
@@ -441,6 +445,7 @@ impl Participant {
             first_lsn: None,
             last_lsn: None,
             called_at: Stamp::default(),
+            can_interrupt: false,
             is_volatile: false,
             locks_are_logged: false,
             bequeaths: false,

@@ -19,7 +19,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::{Secret, Stamp, Token, TxnId, peer::Redeem};
+use amalgam_wire::{Abort, Secret, Stamp, Token, TxnId, peer::Redeem};
 use bytes::Bytes;
 
 use super::{owner::refuse, unreachable};
@@ -80,6 +80,13 @@ impl Bearers {
     ) -> Option<(ServerId, (SessionId, u64))> {
         let bearer = self.0.remove(&id).filter(|bearer| bearer.token.txn == txn)?;
         Some((cx.servers.of(bearer.session)?, (bearer.session, bearer.tag)))
+    }
+
+    /// The issuer has found a token good, if there is one, but its transaction can do no work here.
+    pub fn turn_away(&mut self, cx: &mut Context, id: Option<Stamp>, abort: Abort) {
+        if let Some(Bearer { session, tag, .. }) = id.and_then(|id| self.0.remove(&id)) {
+            refuse(cx, session, tag, abort);
+        }
     }
 
     pub fn handle_dishonoured(&mut self, cx: &mut Context, id: Stamp) {

@@ -59,6 +59,8 @@ impl Untold {
     }
 
     fn release(&mut self, cx: &mut Context, is_due: impl Fn(&mut Waiting) -> bool) {
-        self.aborts.extract_if(.., is_due).for_each(|it| cx.servers.resume(it.server, &mut cx.out));
+        self.aborts
+            .extract_if(.., is_due)
+            .for_each(|it| cx.servers.resume(it.server, it.txn, &mut cx.out));
     }
 }

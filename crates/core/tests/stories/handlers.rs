@@ -110,7 +110,9 @@ fn a_handler_is_stopped_in_time_if_the_host_of_its_lock_has_restarted() {
     for is_daemon_only in [false, true] {
         for mut scene in casts().map(Scene::having_read_x) {
             scene.leave_call_in_hand(scene.y);
-            scene.stage.lose(|_, to, it| matches!(it, Message::Cancel(_) | Message::Abort(_)) && to == 8);
+            scene
+                .stage
+                .lose(|_, to, it| matches!(it, Message::Cancel(_) | Message::Abort(_)) && to == 8);
             match is_daemon_only {
                 true => scene.stage.restart_daemon(4),
                 false => scene.stage.restart(4),
@@ -144,7 +146,8 @@ fn a_handler_is_stopped_in_time_if_the_writer_has_called_by_a_token() {
 fn a_handler_is_stopped_in_time_if_only_a_last_call_has_found_the_lock_free() {
     for mut scene in casts().map(Scene::having_read_x) {
         scene.leave_call_in_hand(scene.y);
-        let (owner, writer, checker) = (scene.owner, scene.writer, scene.stage.server(4, "checker"));
+        let (owner, writer, checker) =
+            (scene.owner, scene.writer, scene.stage.server(4, "checker"));
         scene.call(writer, owner, None, scene.y);
         let call = scene.start_call(writer, owner, None, checker);
         let (result, wants_last_call) = (Answer::Reply(Default::default()).into(), Some(true));
@@ -154,7 +157,9 @@ fn a_handler_is_stopped_in_time_if_only_a_last_call_has_found_the_lock_free() {
         scene.lose_x();
         scene.stage.commit(owner, writer);
         scene.stage.reply_if_called(checker);
-        [checker, scene.y].into_iter().for_each(|it| scene.vote_if_asked(it, writer, Vote::Recoverable));
+        [checker, scene.y]
+            .into_iter()
+            .for_each(|it| scene.vote_if_asked(it, writer, Vote::Recoverable));
         assert_eq!(scene.ended(scene.y, writer), Some(true));
         scene.assert_stopped_in_time();
     }
@@ -202,7 +207,9 @@ fn news_stops_no_sound_handler_and_costs_a_writer_no_time() {
         let calls = [scene.start_call(second, other, None, x), scene.leave_call_in_hand(y)];
         scene.make_news();
         scene.write();
-        for (server, txn, call, owner) in [(x, second, calls[0], other), (y, scene.txn, calls[1], scene.reader)] {
+        for (server, txn, call, owner) in
+            [(x, second, calls[0], other), (y, scene.txn, calls[1], scene.reader)]
+        {
             scene.reply(server, txn, call);
             assert_eq!(scene.returned(owner), Some(Ok(())));
         }
@@ -296,7 +303,9 @@ fn a_cancel_that_is_never_answered_frees_no_lock_until_it_has_made_news() {
             } else {
                 scene.leave_call_in_hand(scene.y);
             }
-            scene.stage.lose(|_, to, it| to == 8 && matches!(it, Message::Cancel(_) | Message::Abort(_)));
+            scene
+                .stage
+                .lose(|_, to, it| to == 8 && matches!(it, Message::Cancel(_) | Message::Abort(_)));
             scene.cancel();
             assert_eq!(scene.ended(scene.x, scene.txn), None, "the lock goes before the handler");
             scene.stage.pass_ms(70);
@@ -344,7 +353,8 @@ fn a_bearer_relies_on_all_that_its_issuer_read_before_the_token() {
 #[test]
 fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
     for mut scene in casts().map(Scene::having_read_x) {
-        let proxies = [(2, "first"), (0, "second"), (2, "third")].map(|(at, name)| scene.stateless(at, name));
+        let proxies =
+            [(2, "first"), (0, "second"), (2, "third")].map(|(at, name)| scene.stateless(at, name));
         let (txn, mut issuer, mut within) = (scene.txn, scene.reader, None);
         for (byte, bearer) in (0..).zip(proxies.into_iter().chain([scene.y])) {
             let secret = vec![byte; 16].into();
@@ -395,7 +405,9 @@ fn a_handler_is_stopped_in_time_if_the_lock_was_lost_on_the_birth_host() {
         scene.x = scene.server(0);
         scene.read(scene.x);
         scene.leave_call_in_hand(scene.y);
-        scene.stage.lose(|_, to, it| to == 8 && matches!(it, Message::Cancel(_) | Message::Abort(_)));
+        scene
+            .stage
+            .lose(|_, to, it| to == 8 && matches!(it, Message::Cancel(_) | Message::Abort(_)));
         scene.x = scene.lose_lock(scene.x);
         scene.write();
         scene.assert_stopped_in_time();
@@ -693,7 +705,8 @@ fn a_token_is_refused_after_its_issuer_is_set_back_to_before_it() {
             if !is_handler && !has_read {
                 scene.read(scene.x);
             }
-            let token = scene.issue(scene.txn, if is_handler { scene.x } else { scene.reader }, within);
+            let token =
+                scene.issue(scene.txn, if is_handler { scene.x } else { scene.reader }, within);
             scene.stage.set_back(0, snapshot);
             // The writer commits, unless host 0 is found out and has no return proved.
             scene.try_call(scene.writer, scene.owner, None, scene.x);
@@ -731,7 +744,9 @@ fn an_issuer_that_is_set_back_to_after_its_token_knows_what_the_request_rests_on
 /// In the snapshot the call to `x` has left, so the second history does not know that it rests on host 4.
 #[test]
 fn a_token_is_refused_after_its_issuer_forgets_a_return_from_another_host() {
-    for (mut scene, snapshot, call) in casts().map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x))) {
+    for (mut scene, snapshot, call) in
+        casts().map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x)))
+    {
         scene.reply(scene.x, scene.txn, call);
         assert_eq!(scene.returned(scene.reader), Some(Ok(())));
         let token = scene.issue(scene.txn, scene.reader, None);
@@ -815,7 +830,9 @@ fn a_handlers_confirmation_fails_on_an_old_copy_or_when_called_from_one() {
 /// In the snapshot the handler has the old `x`. It has replied since, and the writer has come after the reader.
 #[test]
 fn a_handlers_confirmation_fails_on_a_host_that_is_set_back() {
-    for (mut scene, snapshot, call) in casts().map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x))) {
+    for (mut scene, snapshot, call) in
+        casts().map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x)))
+    {
         scene.reply(scene.x, scene.txn, call);
         scene.cancel();
         scene.write();

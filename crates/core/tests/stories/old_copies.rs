@@ -37,23 +37,34 @@ fn the_vote_of_an_old_copy_is_soon_refused_and_the_copy_stops() {
     }
 }
 
+/// The birth host hears nothing of the successor. That finds the vote with its guardians, unless one of them has
+/// restarted. Then it keeps the store closed until the birth group has answered.
 #[test]
-fn unless_its_successor_keeps_the_store_closed_and_then_collects_the_commit() {
-    let mut stage = Stage::implicit(8);
-    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
-    let txn = stage.work(owner, &[store], Vote::Recoverable);
-    stage.lose(|from, to, _| from == 4 && to < 4);
-    stage.supplant(4, |stage| {
-        let store = stage.start(4, "store", Style::TwoPhase);
-        stage.pass_ms(100);
-        assert_eq!(stage.attached(store), None);
-        stage.commit(owner, txn);
-        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+fn a_successor_collects_the_commit_of_a_vote_that_the_old_copy_gave_in_time() {
+    for has_guardian_restarted in [false, true] {
+        let mut stage = Stage::implicit(8);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        stage.transact(owner, &[store]);
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        if has_guardian_restarted {
+            stage.lose(|from, to, _| from == 4 || to == 4);
+            stage.restart_daemon(5);
+        }
+        stage.lose(|from, to, _| from == 4 && to < 4);
+        stage.supplant(4, |stage| {
+            let store = stage.start(4, "store", Style::TwoPhase);
+            stage.pass_ms(100);
+            assert_eq!(stage.attached(store), (!has_guardian_restarted).then(|| vec![txn]));
+            stage.commit(owner, txn);
+            assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
 
-        stage.heal();
-        stage.pass_ms(1000);
-        assert_eq!((stage.attached(store), stage.scan(store)), (Some(vec![]), vec![false]));
-    });
+            stage.heal();
+            stage.pass_ms(1000);
+            stage.kill(store);
+            let (store, in_doubt) = stage.attach(4, "store", Style::TwoPhase);
+            assert_eq!((in_doubt, stage.scan(store)), (vec![], vec![false; 2]));
+        });
+    }
 }
 
 #[test]
@@ -63,7 +74,7 @@ fn the_one_guardian_that_missed_the_successor_is_not_enough() {
 
 /// With the defaults the successor opens only on the operator's word, which is false here.
 #[test]
-fn nor_is_it_if_the_operator_let_the_successor_in() {
+fn one_ignorant_guardian_is_not_enough_if_the_operator_let_the_successor_in() {
     miss_the_successor(false);
 }
 
@@ -100,7 +111,6 @@ fn a_read_lock_that_came_by_a_second_path_needs_proof_too() {
 #[test]
 fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
     for name in SERVERS {
-        // Only a lease lets the old copy serve the call at all.
         let mut stage = Stage::new(8);
         let (owner, server) = (stage.owner(0), stage.server(4, name));
         for _ in 0..2 {
@@ -113,15 +123,19 @@ fn nothing_stale_commits_even_if_the_clocks_of_both_hosts_stood_still() {
         let frozen_at = stage.now;
         stage.supplant(4, |stage| stage.pass_ms(1000));
         stage.now = frozen_at;
-        let txn = stage.work(owner, &[server], Vote::ReadOnly);
-        stage.commit(owner, txn);
+        let txn = stage.begin(owner);
+        stage.offer(server, txn, Vote::ReadOnly);
+        stage.send_call(owner, None, txn, server);
+        stage.reply_if_called(server);
         stage.pass_ms(3100);
+        assert_eq!(stage.returned(owner), Err(Reason::Failure), "{name}");
+        stage.commit(owner, txn);
         assert_eq!(stage.finished(owner), Err(Reason::Failure), "{name}");
     }
 }
 
 #[test]
-fn an_old_copy_whose_clock_stood_still_serves_no_call() {
+fn an_old_copy_whose_clock_stood_still_shows_no_reply() {
     let cases = [(4, false), (0, false), (0, true)];
     for (name, (birth, is_birth_host_replaced)) in
         SERVERS.into_iter().flat_map(|name| cases.map(|case| (name, case)))
@@ -148,11 +162,12 @@ fn an_old_copy_whose_clock_stood_still_serves_no_call() {
             is_old && matches!(message, Message::Replica(_))
         });
         stage.send_call(owner, None, txn, server);
-        assert_eq!(stage.next(server), None, "{name}, born on host {birth}");
+        stage.reply_if_called(server);
+        stage.pass_ms(3100);
+        assert_eq!(stage.returned(owner), Err(Reason::Failure), "{name}, born on host {birth}");
     }
 }
 
-/// Votes are asked for and pledged, so the owner hears later than it does where they are implicit.
 #[test]
 fn with_the_defaults_the_vote_of_an_old_copy_is_refused_too() {
     for (name, replicas) in SERVERS.into_iter().flat_map(|name| (2..=4).map(move |it| (name, it))) {
@@ -171,7 +186,7 @@ fn with_the_defaults_the_vote_of_an_old_copy_is_refused_too() {
 }
 
 #[test]
-fn and_nothing_stale_is_returned_even_if_the_clocks_of_both_hosts_stood_still() {
+fn nothing_stale_is_returned_even_if_the_clocks_of_both_hosts_stood_still() {
     for name in SERVERS {
         let mut stage = Stage::new(8);
         let (owner, server) = (stage.owner(0), stage.server(4, name));

@@ -82,7 +82,7 @@ fn a_reader_is_shown_no_mix_after_a_prepared_server_quit() {
     a_reader_is_shown_no_mix("store");
 }
 
-/// The server quits while its host holds a request back, which is then turned away. That response travels
+/// The server quits while the call for a request is on its way, and the request is then turned away. That response travels
 /// apart from the hosts' messages, and comes before the news of the quit.
 #[test]
 fn a_request_that_is_turned_away_after_a_quit_is_no_failure() {
@@ -94,10 +94,14 @@ fn a_request_that_is_turned_away_after_a_quit_is_no_failure() {
         .ask(owner, Issue { tag: 70, returned_tag: 71, txn, secret: secret.clone(), within: None });
     let token = hears!(stage, owner, Issued).token;
 
-    stage.lose(|from, _, message| from == 4 && !matches!(message, Message::Redeem(_)));
+    stage.lose(|_, _, message| matches!(message, Message::Call(_) | Message::Objection(_)));
     stage.ask(server, Redeem { tag: 72, token });
     stage.ask(server, Quit { txn, abort: Abort::new(Reason::Overload, "it is busy") });
-    stage.lose(|_, _, message| matches!(message, Message::Objection(_) | Message::Return(_)));
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Objection(_) | Message::Return(_) | Message::Inquire(_))
+    });
+    let (from, to, call) = stage.lost.remove(0);
+    stage.input(to, amalgam_core::Input::Message(from, call));
     stage.pass_ms(200);
     let mut told = std::iter::from_fn(|| stage.next(server));
     assert!(told.any(|notice| matches!(notice, Notice::Finished(_))));

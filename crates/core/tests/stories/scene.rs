@@ -66,12 +66,24 @@ impl Scene {
     pub fn on(mut stage: Stage, cast: Cast, birth: HostId) -> Self {
         let (reader, owner) = (stage.owner(birth), stage.owner(12));
         if cast.is_warm {
-            let servers = [0, 2, 4, 8, 12, 13].map(|host| stage.server(host, "store of earlier work"));
+            let servers =
+                [0, 2, 4, 8, 12, 13].map(|host| stage.server(host, "store of earlier work"));
             [reader, owner].into_iter().for_each(|it| _ = stage.transact(it, &servers));
         }
         let [x, y] = [4, 8].map(|host| stage.server(host, cast.name()));
         let (txn, writer) = (stage.begin(reader), stage.begin(owner));
-        Self { stage, cast, reader, txn, owner, writer, x, y, lockers: vec![x, y], told: Vec::new() }
+        Self {
+            stage,
+            cast,
+            reader,
+            txn,
+            owner,
+            writer,
+            x,
+            y,
+            lockers: vec![x, y],
+            told: Vec::new(),
+        }
     }
 
     pub fn having_read_x(cast: Cast) -> Self {
@@ -108,7 +120,13 @@ impl Scene {
         self.start_call(self.txn, self.reader, None, server)
     }
 
-    pub fn start_call(&mut self, txn: TxnId, from: Process, within: Option<u64>, to: Process) -> u64 {
+    pub fn start_call(
+        &mut self,
+        txn: TxnId,
+        from: Process,
+        within: Option<u64>,
+        to: Process,
+    ) -> u64 {
         self.stage.send_call(from, within, txn, to);
         self.invoked(to, txn).expect("the call is kept from its server")
     }
@@ -274,7 +292,9 @@ impl Scene {
 
     pub fn finished(&mut self, owner: Process) -> Option<Result<Outcome, Reason>> {
         match self.take(owner, |it| matches!(it, Notice::Finished(_)))? {
-            Notice::Finished(it) => Some(it.abort.as_ref().map_or(Ok(it.outcome()), |it| Err(it.reason()))),
+            Notice::Finished(it) => {
+                Some(it.abort.as_ref().map_or(Ok(it.outcome()), |it| Err(it.reason())))
+            }
             _ => None,
         }
     }
@@ -298,7 +318,8 @@ impl Scene {
     pub fn assert_stopped_in_time(&mut self) {
         let (y, writer) = (self.y, self.writer);
         let ended_at = self.position(y, |it| matches!(it, Notice::End(it) if it.txn == writer));
-        let is_in_time = self.stopped_at(y).is_some_and(|at| at < ended_at.expect("it has committed"));
+        let is_in_time =
+            self.stopped_at(y).is_some_and(|at| at < ended_at.expect("it has committed"));
         assert!(is_in_time, "a handler with the old x can read the new y");
     }
 

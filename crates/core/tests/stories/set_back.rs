@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
     HostId, Outcome, Reason, Style, TxnId, Vote,
-    local::{Cancel, Checkpoint, Force, Notice, Write},
+    local::{Cancel, Checkpoint, Force, Notice, Ready, Scan, Write},
     peer::Message,
     replica::Body,
 };
@@ -76,16 +76,17 @@ fn is_fetched(message: &Message) -> bool {
 }
 
 #[test]
-fn a_ward_that_is_set_back_serves_no_call_and_takes_its_log_back() {
+fn a_ward_that_is_set_back_shows_no_reply_and_takes_its_log_back() {
     let (mut stage, snapshot, server) = twins(|_, _| {});
     write_for_good(&mut stage, server, 2);
     stage.set_back(0, snapshot);
     let owner = stage.owner(4);
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, server);
+    stage.reply_if_called(server);
     stage.pass_ms(100);
-    assert_eq!(stage.next(server), None);
     assert_nothing_lost(&mut stage, server, 2, "");
+    assert_eq!(stage.returned(owner), Err(Reason::Failure));
 }
 
 /// Host 3 has missed the commits, and so takes what the ward writes in their place. With many commits,
@@ -304,20 +305,72 @@ fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one()
     let (owner, other) = (stage.owner(0), stage.server(5, "store"));
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, other);
+    stage.offer(other, txn, Vote::Recoverable);
+    stage.reply_if_called(other);
+    assert_eq!(stage.next(owner), None);
     stage.crash(0);
     stage.heal();
     stage.pass_ms(15_000);
-    assert_eq!(stage.next(other), None, "a call has left under the id of a commit");
+    assert!(!stage.ended(other), "it has committed under the id of another transaction");
+    assert_eq!(aborted_records(&mut stage, other), [true]);
 }
 
-/// In the snapshot a call is pledged and has yet to leave. Its callee has restarted since, and so takes it again.
+/// Whether each of a store's records is aborted, as it finds them when it starts again.
+fn aborted_records(stage: &mut Stage, store: Process) -> Vec<bool> {
+    stage.kill(store);
+    let (store, in_doubt) = stage.attach(store.host, "store", Style::TwoPhase);
+    assert_eq!(in_doubt, []);
+    let aborted = stage.scan(store);
+    stage.kill(store);
+    aborted
+}
+
+/// The store starts again while the second transaction is in doubt, and will undo the records that bear its id.
 #[test]
-fn nor_is_work_that_comes_again_under_the_id_of_a_commit() {
+fn a_store_does_not_take_a_commit_for_a_later_transaction_with_the_same_id() {
+    for restarts_host in [false, true] {
+        let (mut stage, snapshot, _) = twins(|_, _| {});
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        let first = stage.transact(owner, &[store]);
+        stage.pass_ms(100);
+        stage.server(4, "new, so that the end is forced");
+        // So it takes a second call with the same stamp.
+        stage.restart_daemon(4);
+        let store = stage.server(4, "store");
+        let is_asking = |it: &Message| matches!(it, Message::Inquire(_) | Message::Objection(_));
+        stage.lose(move |from, to, it| {
+            is_asking(it) || [from, to].contains(&0) && matches!(it, Message::Replica(_))
+        });
+        stage.set_back(0, snapshot);
+        let owner = stage.owner(0);
+        assert_eq!(stage.begin(owner), first);
+        stage.send_call(owner, None, first, store);
+        stage.offer(store, first, Vote::Recoverable);
+        stage.reply_if_called(store);
+        match restarts_host {
+            true => stage.restart_daemon(4),
+            false => stage.kill(store),
+        }
+        let (store, in_doubt) = stage.attach(4, "store", Style::TwoPhase);
+        assert_eq!(in_doubt, [first]);
+        stage.ask(store, Scan { tag: 1, from: 0, limit: None, txn: None });
+        let records = hears!(stage, store, Scanned).records;
+        assert_eq!(Vec::from_iter(records.iter().map(|it| it.txn == Some(first))), [false, true]);
+        stage.ask(store, Ready {});
+        stage.heal();
+        stage.pass_ms(15_000);
+        assert_eq!(aborted_records(&mut stage, store), [false, true]);
+    }
+}
+
+/// In the snapshot a call has yet to leave the machine. Its callee has restarted since, and so takes it again.
+#[test]
+fn work_that_comes_again_under_the_id_of_a_commit_is_aborted() {
     let [(mut stage, owner, store, txn), (snapshot, ..)] = [(); 2].map(|()| {
         let mut stage = Stage::new(8);
         let (owner, store) = (stage.owner(0), stage.server(4, "store"));
         let txn = stage.begin(owner);
-        stage.lose(|_, to, it| to == 0 && matches!(it, Message::Replica(_)));
+        stage.lose(|_, _, it| matches!(it, Message::Call(_)));
         stage.send_call(owner, None, txn, store);
         (stage, owner, store, txn)
     });
@@ -329,6 +382,7 @@ fn nor_is_work_that_comes_again_under_the_id_of_a_commit() {
     stage.commit(owner, txn);
     assert!(stage.ended(store));
     stage.pass_ms(100);
+    stage.server(4, "new, so that the end is forced");
     stage.restart(4);
     let store = stage.server(4, "store");
     cut_off(&mut stage, &[1, 2, 3]);
@@ -342,6 +396,7 @@ fn nor_is_work_that_comes_again_under_the_id_of_a_commit() {
     stage.heal();
     stage.pass_ms(15_000);
     assert!(!stage.ended(store), "it has done the work twice");
+    assert_eq!(aborted_records(&mut stage, store), [false, true]);
 }
 
 /// A transaction of host 0 that has written at a store on host 4, and a snapshot from just after `prologue`.
@@ -371,9 +426,12 @@ fn assert_no_call_reopens(
     stage.lose(|from, to, _| from == 0 && to != 4);
     stage.set_back(0, snapshot);
     stage.send_call(from, None, txn, store);
+    stage.reply_if_called(store);
     stage.crash(0);
     stage.pass_ms(5000);
-    assert!(stage.ended(store));
+    // A store that has done stray work beside the commit is made to start again.
+    let aborted = aborted_records(&mut stage, store);
+    assert!(aborted == [false] && stage.ended(store) || aborted == [false, true], "{aborted:?}");
 }
 
 #[test]
@@ -385,7 +443,7 @@ fn a_call_of_the_other_history_does_not_reopen_a_branch_that_has_committed() {
 }
 
 #[test]
-fn nor_does_a_late_call() {
+fn a_late_call_of_the_other_history_does_not_reopen_a_branch_that_has_committed() {
     let (mut stage, snapshot, [owner, local, store], txn) = at_work(|stage, owner, local, txn| {
         stage.call(txn, &[owner, local]);
         stage.commit(owner, txn);
@@ -427,19 +485,151 @@ fn an_abort_that_cannot_be_pledged_frees_only_those_who_have_not_voted() {
     assert!(!stage.ended(store) && stage.is_idle());
 }
 
+/// Only if the guardians have not heard of the forgotten call can the second history commit at all.
 #[test]
-fn a_branch_that_prepared_in_one_history_has_no_part_in_the_commit_of_the_other() {
-    let (mut stage, snapshot, [owner, _, _], txn) = at_work(|_, _, _, _| {});
-    let other = stage.server(5, "store");
-    stage.offer(other, txn, Vote::Recoverable);
-    stage.call(txn, &[owner, other]);
-    stage.lose(|from, to, it| [from, to] == [0, 4] || matches!(it, Message::Voted(_)));
-    stage.commit(owner, txn);
-    stage.heal();
-    stage.set_back(0, snapshot);
-    stage.commit(owner, txn);
-    stage.pass_ms(10_000);
-    assert!(!stage.ended(other), "the decision did not count its vote");
+fn a_branch_that_voted_in_one_history_has_no_part_in_the_commit_of_the_other() {
+    for is_logged in [true, false] {
+        let (mut stage, snapshot, [owner, _, store], txn) = at_work(|_, _, _, _| {});
+        let other = stage.server(5, "store");
+        stage.offer(other, txn, Vote::Recoverable);
+        stage.lose(move |from, _, it| !is_logged && from == 0 && is_about_group(0, it));
+        stage.send_call(owner, None, txn, other);
+        stage.reply_if_called(other);
+        while stage.next(owner).is_some() {}
+        stage.heal();
+        stage.set_back(0, snapshot);
+        stage.commit(owner, txn);
+        stage.pass_ms(10_000);
+        assert!(!stage.ended(other), "the decision did not count its vote");
+        assert_eq!(stage.ended(store), !is_logged);
+    }
+}
+
+fn is_about_group(group: HostId, message: &Message) -> bool {
+    matches!(message, Message::Replica(it) if it.group == group)
+}
+
+/// The root calls the store a second time, and forgets that call before its guardians hear of it. It then commits
+/// the first ballot. The second call has been answered, or is still in hand. The store or its host may restart.
+#[test]
+fn stray_work_after_the_named_ballot_is_undone_and_the_rest_commits() {
+    for (is_answered, mishap) in
+        [false, true].into_iter().flat_map(|it| (0..6).map(move |mishap| (it, mishap)))
+    {
+        let [(mut stage, owner, store, txn), (snapshot, ..)] = [(); 2].map(|()| {
+            let mut stage = Stage::new(8);
+            let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+            stage.transact(owner, &[store]);
+            let txn = stage.work(owner, &[store], Vote::Recoverable);
+            (stage, owner, store, txn)
+        });
+        stage.lose(|from, _, it| from == 0 && is_about_group(0, it));
+        stage.send_call(owner, None, txn, store);
+        let call = hears!(stage, store, Invoke).call;
+        if is_answered {
+            stage.reply(store, call);
+        }
+        stage.lose(move |_, _, it| mishap > 0 && matches!(it, Message::Commit(_)));
+        stage.set_back(0, snapshot);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        match mishap {
+            2 => stage.kill(store),
+            3 => stage.restart_daemon(4),
+            4 => stage.restart(4),
+            5 => lose_power(&mut stage, 4..8),
+            _ => {}
+        }
+        stage.pass_ms(5000);
+        let story = format!("{is_answered}, mishap {mishap}");
+        let mut told = std::iter::from_fn(|| stage.next(store));
+        assert!(!told.any(|it| matches!(it, Notice::End(it) if it.committed)), "{story}");
+        let aborted = aborted_records(&mut stage, store);
+        assert_eq!(
+            Vec::from_iter(aborted.iter().filter(|&&it| !it)).len(),
+            2,
+            "{story}: {aborted:?}"
+        );
+        assert!(!aborted[0] && stage.is_idle(), "{story}: {aborted:?}");
+    }
+}
+
+fn lose_power(stage: &mut Stage, hosts: std::ops::Range<HostId>) {
+    hosts.clone().for_each(|host| stage.crash(host));
+    hosts.for_each(|host| stage.restart(host));
+}
+
+/// A server on host 4 calls the store on host 8 a second time. Host 4 logs nothing for that, and forgets it.
+#[test]
+fn a_call_that_a_superior_has_forgotten_commits_in_no_later_ballot() {
+    let [(mut stage, [owner, relay, store], txn, outer), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(12);
+        let (owner, store) = (stage.owner(0), stage.server(8, "store"));
+        let relay = stage.styled_server(4, "relay", Style::Stateless);
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.send_call(owner, None, txn, relay);
+        let outer = hears!(stage, relay, Invoke).call;
+        (stage, [owner, relay, store], txn, outer)
+    });
+    stage.call_within(txn, Some(outer), &[relay, store]);
+    stage.set_back(4, snapshot);
+    stage.reply(relay, outer);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.send_call(owner, None, txn, store);
+    stage.reply_if_called(store);
+    assert_eq!(stage.returned(owner), Err(Reason::Failure), "it is shown the stray work");
+    assert_eq!(aborted_records(&mut stage, store), [true; 3]);
+}
+
+/// Host 4 votes from the memory of hosts 5 and 6, and is set back to before that. One or both of them restart,
+/// before or after the set-back. Whatever host 4 does next, it must not open its store without the commit.
+#[test]
+fn guardians_that_restart_beside_a_ward_that_is_set_back_lose_no_commit() {
+    for restarted in [&[5][..], &[5, 6], &[5, 6, 7]] {
+        for way in 0..8 {
+            let [(mut stage, owner, store), (snapshot, ..)] = [(); 2].map(|()| {
+                let mut stage = Stage::new(12);
+                let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+                stage.transact(owner, &[store]);
+                stage.pass_ms(1000);
+                (stage, owner, store)
+            });
+            cut_off(&mut stage, &[7]);
+            let txn = stage.work(owner, &[store], Vote::Recoverable);
+            cut_off(&mut stage, &[4, 7]);
+            stage.commit(owner, txn);
+            assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+            let restart =
+                |stage: &mut Stage| restarted.iter().for_each(|&host| stage.restart(host));
+            if way & 1 == 0 {
+                restart(&mut stage);
+            }
+            stage.set_back(4, snapshot);
+            match way & 2 == 0 {
+                true => stage.heal(),
+                false => {
+                    stage.lose(|from, to, _| [from, to].contains(&6) && [from, to].contains(&4))
+                }
+            }
+            if way & 1 != 0 {
+                restart(&mut stage);
+            }
+            stage.pass_ms(if way & 4 == 0 { 0 } else { 1000 });
+
+            let (reader, story) = (stage.owner(8), format!("{restarted:?}, way {way}"));
+            let stale = stage.begin(reader);
+            stage.offer(store, stale, Vote::ReadOnly);
+            stage.send_call(reader, None, stale, store);
+            for _ in 0..40 {
+                stage.reply_if_called(store);
+                stage.pass_ms(100);
+            }
+            assert_eq!(stage.returned(reader), Err(Reason::Failure), "{story}: a commit is missed");
+            stage.heal();
+            stage.pass_ms(5000);
+            assert_eq!(aborted_records(&mut stage, store), [false; 2], "{story}");
+        }
+    }
 }
 
 /// A server that may keep its data on another machine has voted on host 0 or 4. Its host waits for the vote
@@ -475,7 +665,7 @@ fn a_host_that_was_set_back_has_no_server_undo_its_part_of_a_commit() {
 }
 
 #[test]
-fn nor_does_it_commit_what_a_server_has_undone() {
+fn a_host_that_was_set_back_does_not_commit_what_a_server_has_undone() {
     for host in [0, 4] {
         let (mut stage, snapshot, [owner, outside, slow], txn) = after_one_vote(host);
         stage.lose(move |from, _, _| from == host);
@@ -611,14 +801,23 @@ fn nor_a_vote_that_a_late_call_has_voided() {
     assert_not_told_to_undo(&mut stage, outside);
 }
 
+/// The host gives up a transaction of a host that it cannot reach, which has not aborted it yet.
+fn abort_alone(stage: &mut Stage, host: HostId, birth: HostId) {
+    stage.input(host, Input::LinkLost(birth));
+}
+
+fn is_objection(message: &Message) -> bool {
+    matches!(message, Message::Objection(_))
+}
+
 #[test]
 fn only_a_server_that_prepares_when_asked_hears_of_an_abort_before_that_is_pledged() {
     let mut stage = Stage::new(8);
     let (owner, servers) = (stage.owner(0), ["s", DATABASE].map(|name| stage.server(4, name)));
     let txn = stage.begin(owner);
     servers.into_iter().for_each(|server| stage.call(txn, &[owner, server]));
-    cut_off(&mut stage, &[5, 6]);
-    stage.ask(owner, Cancel { txn });
+    stage.lose(|from, to, it| [from, to].iter().any(|it| [5, 6].contains(it)) || is_objection(it));
+    abort_alone(&mut stage, 4, 0);
     assert!(!stage.ended(servers[0]));
     assert_eq!(stage.next(servers[1]), None);
     stage.pass_ms(1000);
@@ -626,16 +825,30 @@ fn only_a_server_that_prepares_when_asked_hears_of_an_abort_before_that_is_pledg
 }
 
 #[test]
+fn no_server_on_the_birth_host_hears_of_an_abort_before_that_is_forced() {
+    let mut stage = Stage::new(8);
+    let (owner, server) = (stage.owner(0), stage.server(0, DATABASE));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, server]);
+    stage.lose(|_, to, it| to == 0 && is_about_group(0, it));
+    stage.ask(owner, Cancel { txn });
+    assert_eq!(stage.next(server), None);
+    stage.deliver_lost();
+    assert!(!stage.ended(server));
+}
+
+#[test]
 fn no_call_overtakes_an_abort_that_waits_for_its_pledge() {
     let mut stage = Stage::new(8);
     let (owner, server) = (stage.owner(0), stage.server(0, DATABASE));
-    let (first, next) = (stage.begin(owner), stage.begin(owner));
-    stage.call(first, &[owner, server]);
+    let far = stage.owner(4);
+    let (first, next) = (stage.begin(far), stage.begin(owner));
+    stage.call(first, &[far, server]);
     stage.lose(|_, _, it| {
-        use amalgam_wire::replica::{Body, GroupMessage};
-        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Appended(_)), .. }))
+        is_objection(it)
+            || matches!(it, Message::Replica(it) if matches!(it.body, Some(Body::Appended(_))))
     });
-    stage.ask(owner, Cancel { txn: first });
+    abort_alone(&mut stage, 0, 4);
     stage.send_call(owner, None, next, server);
     stage.deliver_lost();
     assert!(!stage.ended(server));
@@ -647,11 +860,13 @@ fn no_call_overtakes_an_abort_that_waits_for_its_pledge() {
 fn a_call_that_waits_for_such_an_abort_holds_up_none_to_other_servers() {
     let mut stage = Stage::new(8);
     let (owner, [server, other]) = (stage.owner(0), [DATABASE, "s"].map(|it| stage.server(0, it)));
-    let [first, next, bystander] = [(); 3].map(|()| stage.begin(owner));
-    stage.call(first, &[owner, server]);
+    let far = stage.owner(4);
+    let [first, next, bystander] = [far, owner, owner].map(|it| stage.begin(it));
+    stage.call(first, &[far, server]);
     stage.crash(3);
+    stage.lose(|_, _, it| is_objection(it));
     stage.hang_disk(0, |stage| {
-        stage.ask(owner, Cancel { txn: first });
+        abort_alone(stage, 0, 4);
         stage.send_call(owner, None, next, server);
         stage.send_call(owner, None, bystander, other);
         stage.pass_ms(100);

@@ -25,6 +25,12 @@ enum Sequel {
     OtherCall,
     /// It finds its links broken, and so aborts what it can.
     LinksBreak,
+    /// It goes on as before, and two of its guardians lose power.
+    GuardiansRestart,
+    /// It goes on as before for a few steps, and then its whole group loses power.
+    GroupLosesPower,
+    /// It goes on as before, and the other two hosts restart, so they know no call for a repeat.
+    OthersRestart,
 }
 
 /// A process, with all that a snapshot holds of it.
@@ -147,8 +153,11 @@ impl Play {
         }
     }
 
-    fn set_back(&mut self, at: usize, mut snapshot: Self, sequel: Sequel) {
+    /// If `is_unlogged`, what the first history last sent to its guardians never leaves the machine.
+    fn set_back(&mut self, at: usize, mut snapshot: Self, sequel: Sequel, is_unlogged: bool) {
         let host = HOSTS[at];
+        let is_logging = |from, it: &Message| from == host && matches!(it, Message::Replica(_));
+        self.stage.lost.retain(|(from, _, it)| !is_unlogged || !is_logging(*from, it));
         let pending = std::mem::take(&mut snapshot.stage.lost).into_iter();
         self.stage.lost.retain(|&(_, to, _)| to != host);
         self.stage.lost.extend(pending.filter(|&(from, to, _)| from == host || to == host));
@@ -160,7 +169,21 @@ impl Play {
             Sequel::LinksBreak => {
                 HOSTS.into_iter().for_each(|peer| self.stage.input(host, Input::LinkLost(peer)));
             }
+            Sequel::GuardiansRestart => self.restart(&[host + 1, host + 2]),
+            Sequel::GroupLosesPower => {
+                (0..3).for_each(|_| self.step());
+                self.restart(&Vec::from_iter(host..host + 4));
+            }
+            Sequel::OthersRestart => {
+                self.restart(&Vec::from_iter(HOSTS.into_iter().filter(|&it| it != host)))
+            }
         }
+    }
+
+    fn restart(&mut self, hosts: &[HostId]) {
+        self.stage.lost.retain(|(_, to, _)| !hosts.contains(to));
+        hosts.iter().for_each(|&host| self.stage.crash(host));
+        hosts.iter().for_each(|&host| self.stage.restart(host));
     }
 
     /// The numbers of the records that stand in the end.
@@ -194,11 +217,12 @@ fn set_back_at_every_step(at: usize, sequel: Sequel) {
         steps += 1;
     }
     assert_eq!((play.acknowledged.clone(), play.finish()), (vec![vec![1, 2]], vec![1, 2]));
-    for (first, last) in (1..steps).flat_map(|it| (it + 1..=steps).map(move |last| (it, last))) {
+    let spans = (1..steps).flat_map(|it| (it + 1..=steps).map(move |last| (it, last)));
+    for ((first, last), is_unlogged) in spans.flat_map(|it| [(it, false), (it, true)]) {
         let mut play = Play::until(last);
-        play.set_back(at, Play::until(first), sequel);
+        play.set_back(at, Play::until(first), sequel, is_unlogged);
         let kept = play.finish();
-        let story = format!("from step {last} to {first}: {kept:?} stand");
+        let story = format!("from step {last} to {first}, {is_unlogged}: {kept:?} stand");
         assert!(kept.is_empty() || play.proposed.contains(&kept), "{story} of {:?}", play.proposed);
         assert!(play.acknowledged.iter().all(|it| *it == kept), "{story}, and a commit is lost");
         assert!(kept.is_empty() || play.refused.is_empty(), "{story}, and the owner heard not");
@@ -243,4 +267,49 @@ fn a_leaf_that_does_its_work_again_commits_only_what_the_owner_was_shown() {
 #[test]
 fn a_leaf_that_finds_its_links_broken_keeps_its_vote() {
     set_back_at_every_step(2, Sequel::LinksBreak);
+}
+
+#[test]
+fn one_history_commits_with_a_birth_host_that_is_set_back_and_guardians_that_restart() {
+    set_back_at_every_step(0, Sequel::GuardiansRestart);
+}
+
+#[test]
+fn one_history_commits_with_a_superior_that_is_set_back_and_guardians_that_restart() {
+    set_back_at_every_step(1, Sequel::GuardiansRestart);
+}
+
+#[test]
+fn one_history_commits_with_a_leaf_that_is_set_back_and_guardians_that_restart() {
+    set_back_at_every_step(2, Sequel::GuardiansRestart);
+}
+
+#[test]
+fn one_history_commits_with_a_birth_host_that_is_set_back_and_a_group_that_loses_power() {
+    set_back_at_every_step(0, Sequel::GroupLosesPower);
+}
+
+#[test]
+fn one_history_commits_with_a_superior_that_is_set_back_and_a_group_that_loses_power() {
+    set_back_at_every_step(1, Sequel::GroupLosesPower);
+}
+
+#[test]
+fn one_history_commits_with_a_leaf_that_is_set_back_and_a_group_that_loses_power() {
+    set_back_at_every_step(2, Sequel::GroupLosesPower);
+}
+
+#[test]
+fn one_history_commits_with_a_birth_host_that_is_set_back_and_other_hosts_that_restart() {
+    set_back_at_every_step(0, Sequel::OthersRestart);
+}
+
+#[test]
+fn one_history_commits_with_a_superior_that_is_set_back_and_other_hosts_that_restart() {
+    set_back_at_every_step(1, Sequel::OthersRestart);
+}
+
+#[test]
+fn one_history_commits_with_a_leaf_that_is_set_back_and_other_hosts_that_restart() {
+    set_back_at_every_step(2, Sequel::OthersRestart);
 }

@@ -70,11 +70,17 @@ fn a_reader_is_not_shown_what_was_written_after_a_third_hosts_restart_freed_its_
         let (gateway, third) = (scene.stateless(4, "gateway"), scene.stage.server(2, "third"));
         let within = Some(scene.leave_call_in_hand(gateway));
         scene.call(scene.txn, gateway, within, third);
-        scene.stage.lose(|from, to, _| matches!((from, to), (4, 0) | (2, 0)));
+        scene.stage.lose(|from, to, it| {
+            matches!((from, to), (4, 0) | (2, 0)) || matches!(it, Message::Inquire(_)) && from == 4
+        });
         scene.stage.restart(2);
         let messenger = scene.stage.owner(2);
         let txn = scene.stage.begin(messenger);
         scene.call(txn, messenger, None, gateway);
+        if scene.cast.servers != Servers::Plain {
+            // It has voted, and so keeps its lock until the root has heard.
+            scene.stage.heal();
+        }
         scene.wait_for_abort(scene.x);
         scene.write();
         scene.try_call(scene.txn, scene.reader, None, scene.y);
@@ -156,7 +162,9 @@ fn a_birth_host_that_has_missed_an_update_of_the_news_shows_no_mix() {
     for mut scene in casts().map(Scene::new) {
         let (call, desk) = (scene.leave_call_in_hand(scene.y), scene.stateless(8, "desk"));
         scene.read(scene.x);
-        scene.stage.lose(|from, to, it| (from, to) == (4, 0) || matches!(it, Message::Return(_)) && to == 0);
+        scene.stage.lose(|from, to, it| {
+            (from, to) == (4, 0) || matches!(it, Message::Return(_)) && to == 0
+        });
         if scene.cast.servers == Servers::Plain {
             scene.stage.restart(4);
             scene.x = scene.server(4);
@@ -218,6 +226,8 @@ fn a_ballot_from_a_host_that_is_not_yet_on_the_roots_map_cannot_be_confirmed() {
         scene.stage.deliver_lost();
         assert_eq!(scene.returned(scene.reader), Some(Ok(())));
         scene.stage.lose(|_, to, _| to == HOSTS);
+        // So the root cannot leave the confirmation to its subordinates.
+        scene.leave_call_in_hand(scene.y);
         scene.confirm(scene.reader, None);
         scene.stage.pass_ms(100);
         assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Failure)));
@@ -257,7 +267,9 @@ fn a_veto_that_may_rest_on_a_mix_is_not_passed_on() {
 /// The handler on the old copy may have called `y` before, or the birth host. The owner has a call at `y` too.
 #[test]
 fn the_veto_of_a_handler_on_an_old_copy_reaches_the_owner_by_no_way() {
-    for way in ["its return", "an earlier callee", "a present callee", "the birth host", "a full disk"] {
+    for way in
+        ["its return", "an earlier callee", "a present callee", "the birth host", "a full disk"]
+    {
         for mut scene in casts().map(Scene::new) {
             let (txn, x, y, home) = (scene.txn, scene.x, scene.y, scene.stateless(0, "home"));
             let first = scene.leave_call_in_hand(x);
@@ -273,7 +285,9 @@ fn the_veto_of_a_handler_on_an_old_copy_reaches_the_owner_by_no_way() {
             }
             scene.stage.lose(|_, _, it| matches!(it, Message::Probe(_) | Message::Objection(_)));
             scene.stage.supplant(4, |_| {});
-            scene.stage.lose(|from, to, it| [from, to].contains(&4) && matches!(it, Message::Replica(_)));
+            scene
+                .stage
+                .lose(|from, to, it| [from, to].contains(&4) && matches!(it, Message::Replica(_)));
             match way {
                 "a present callee" => scene.stage.send_call(x, Some(call), txn, y),
                 "the birth host" => scene.stage.send_call(x, Some(call), txn, home),

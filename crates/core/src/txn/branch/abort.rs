@@ -44,7 +44,7 @@ const UNFORCED_TIME_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Stop {
     pub abort: Abort,
     pub since: Time,
-    /// News has stopped it, and a return or an objection may yet bring the true cause.
+    /// News or a cancel has stopped it, and a return or an objection may yet bring the true cause.
     is_cause_unknown: bool,
     /// The callers that have yet to be answered, by the sequence numbers that their calls had here.
     owed: BTreeMap<u64, Caller>,
@@ -67,9 +67,9 @@ pub(super) enum Word {
 impl Stop {
     pub fn new(now: Time, abort: Abort) -> Self {
         Self {
+            is_cause_unknown: abort == unknown_cause(),
             abort,
             since: now,
-            is_cause_unknown: false,
             owed: BTreeMap::new(),
             force: None,
             is_announced: false,
@@ -145,7 +145,7 @@ impl Branch {
             None if cx.news.table().term(self.txn.birth) > self.txn.term => {
                 lost_its_part(self.txn.birth)
             }
-            None => Abort::new(Reason::Failure, "one of its hosts has had to let go of its locks"),
+            None => unknown_cause(),
         };
         // Whoever has declared it dead may be sending a veto up.
         let is_cause_unknown = abort.lost_host.is_none() && !self.calls.is_empty();
@@ -244,7 +244,7 @@ impl Branch {
             }
         }
         for host in self.calls.hosts().filter(|&host| host != cx.config.host).collect::<Vec<_>>() {
-            cx.send(host, Cancel { txn, abort: abort.clone() });
+            cx.send(host, Cancel { txn, abort: self.unproved_form(abort) });
         }
         self.retracting.drain(..).for_each(|invocation| invocation.give_up(cx));
         for (_, unproved) in std::mem::take(&mut self.unproved) {
@@ -322,9 +322,16 @@ impl Branch {
                         Return { call, result: abort.clone().into(), ..Return::default() };
                     self.send_return(cx, shared, host, returned, None);
                 }
-                _ => caller.abort(cx, abort.clone()),
+                _ => caller.abort(cx, self.unproved_form(abort)),
             }
         }
+    }
+
+    /// An abort as other hosts may be told it without a proof. This host may be an old copy, whose veto rests on
+    /// stale values, and they would pass that on to the owner with proofs of their own.
+    fn unproved_form(&self, abort: &Abort) -> Abort {
+        let needs_proof = abort.reason() == Reason::Vetoed && !self.is_root() && !self.is_late;
+        if needs_proof && !planted!("veto-in-a-cancel") { unknown_cause() } else { abort.clone() }
     }
 
     fn advance_abort_at_root(&mut self, cx: &mut Context, shared: &mut Shared, mut abort: Abort) {
@@ -408,7 +415,7 @@ impl Branch {
                 Word::Forced => {
                     cx.send(host, peer::Abort { txn, abort: abort.clone(), news: None })
                 }
-                Word::None => cx.send(host, Cancel { txn, abort: abort.clone() }),
+                Word::None => cx.send(host, Cancel { txn, abort: self.unproved_form(&abort) }),
             }
         }
         self.drop_calls(cx, shared, &abort);
@@ -445,12 +452,18 @@ impl Branch {
         std::mem::take(&mut self.calls)
             .into_iter()
             .for_each(|it| _ = shared.calls.remove(&it.stamp.sequence));
-        callers.into_iter().for_each(|(_, caller)| caller.abort(cx, abort.clone()));
+        for (_, caller) in callers {
+            let is_local = caller.session().is_some();
+            caller.abort(cx, if is_local { abort.clone() } else { self.unproved_form(abort) });
+        }
     }
 
     /// Its locks are about to go although it may still run somewhere. Once it is late, it takes no more.
+    /// News of a closed term is not enough, since other branches may not rest on that term.
     pub(super) fn declare_dead(&self, cx: &mut Context) {
-        if (!self.is_late || self.is_recovered()) && !self.is_doomed(cx.news.table()) {
+        let is_known = cx.news.table().is_dead(self.txn)
+            || planted!("doomed-is-dead") && self.is_doomed(cx.news.table());
+        if (!self.is_late || self.is_recovered()) && !is_known {
             cx.out.count("declared_dead");
             cx.news.declare_dead(self.txn, &mut cx.replicas);
         }
@@ -523,6 +536,11 @@ impl Branch {
         }
         self.advance_abort(cx, shared);
     }
+}
+
+/// Stands in for a cause that may yet come with a return.
+fn unknown_cause() -> Abort {
+    Abort::new(Reason::Failure, "another of its hosts has had to stop it")
 }
 
 /// The log limits the rate of each statement apart, so a storm of overload hides no deadlock.

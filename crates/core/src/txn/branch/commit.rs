@@ -31,7 +31,11 @@ impl Branch {
         match self.state {
             State::Preparing => self.conclude_round(cx, shared),
             State::Stopped(_) => self.advance_abort(cx, shared),
-            State::Confirming(ticket) if shared.proofs.is_proved(ticket) => self.commit_at_root(cx),
+            State::Confirming(ticket)
+                if shared.proofs.is_proved(ticket) && self.news_force <= cx.replicas.forced() =>
+            {
+                self.commit_at_root(cx)
+            }
             State::Deciding(force) if force <= cx.replicas.forced() => {
                 // The decision may have reached the log only in a later term, where it is void.
                 if cx.replicas.own_ledger().outcome(self.txn) == Outcome::Committed {
@@ -70,8 +74,12 @@ impl Branch {
         } else if self.has_called() && !planted!("reader-unconfirmed") {
             let ticket = shared.proofs.pledge(cx, digest_of("end", txn));
             self.enter(cx.now, State::Confirming(ticket));
+            // Whoever overwrites what it has read must get its news, even after a loss of power.
+            if !cx.news.is_forced(&cx.replicas) {
+                self.news_force = shared.proofs.force(cx, txn);
+            }
             match shared.proofs.is_proved(ticket) {
-                true => self.commit_at_root(cx),
+                true => self.advance(cx, shared),
                 false => shared.proofs.await_proof(ticket, txn),
             }
         } else {

@@ -86,6 +86,8 @@ pub(super) struct Branch {
     /// The last entry that it has logged for its own sake, and what waits for such entries to be proved.
     pledge: Ticket,
     unproved: VecDeque<(Ticket, Unproved)>,
+    /// At the root of a transaction that only read: the force of the news, if its end must wait for one.
+    news_force: Ticket,
     /// The calls that wait until the root has heard that its votes are retracted.
     retracting: Vec<Invocation>,
     inquiry: Inquiry,
@@ -192,6 +194,7 @@ impl Branch {
             rests_on: Vec::new(),
             pledge: Ticket::default(),
             unproved: VecDeque::new(),
+            news_force: Ticket::default(),
             retracting: Vec::new(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),

@@ -29,7 +29,7 @@ use crate::{
 /// What waits for an entry of this host's own log to be proved.
 #[derive(Debug)]
 pub(super) enum Unproved {
-    /// At the root it also waits until all calls are accounted for.
+    /// For the owner it also waits until all calls are accounted for.
     Reply(Caller, CallResult),
     Call(HostId, Box<peer::Call>),
     /// The root's first round of Prepare.
@@ -334,18 +334,25 @@ impl Branch {
     }
 
     pub(super) fn release_proved(&mut self, cx: &mut Context, shared: &mut Shared) {
-        while let Some((ticket, next)) = self.unproved.front()
+        let mut at = 0;
+        while let Some((ticket, next)) = self.unproved.get(at)
             && shared.proofs.is_proved(*ticket)
         {
-            if matches!(next, Unproved::Reply(..)) && self.is_root() && !self.is_accounted_for(cx) {
+            let is_for_owner = matches!(next, Unproved::Reply(to, _) if to.within().is_none());
+            if is_for_owner && self.is_root() && !self.is_late && !self.is_accounted_for(cx) {
                 // The caller of an unconfirmed call has yet to return, unless it has forgotten that call.
                 if self.calls.hosts().next().is_none() {
                     let abort = forgotten_call(cx);
-                    self.fail(cx, shared, abort);
+                    return self.fail(cx, shared, abort);
                 }
-                return;
+                // That caller may be waiting for a handler here, whose confirmation comes later.
+                if self.accounts.taken.is_empty() {
+                    return;
+                }
+                at += 1;
+                continue;
             }
-            match self.unproved.pop_front().expect("it was just seen").1 {
+            match self.unproved.remove(at).expect("it was just seen").1 {
                 Unproved::Reply(caller, result) => self.show(cx, shared, caller, result),
                 Unproved::Call(host, call) => cx.send(host, *call),
                 Unproved::Round => self.start_first_round(cx, shared),

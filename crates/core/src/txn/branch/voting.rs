@@ -189,7 +189,9 @@ impl Branch {
             // A call for its heir will pass for the outcome, which is sound only if this vote is the true one.
             let must_force = !self.records.is_empty()
                 || self.chain.next.is_some()
-                || self.participants.need_forced_vote();
+                || self.participants.need_forced_vote()
+                // Its readers have let go, and whoever overwrites what they have read must get their news.
+                || !cx.news.is_forced(&cx.replicas);
             let is_volatile = self.participants.strongest() == Vote::Volatile;
             match Basis::cheapest(cx) {
                 _ if must_force => Basis::Disks,

@@ -154,9 +154,9 @@ impl Branch {
     }
 
     fn find_fault(&self, cx: &mut Context, is_overdue: bool) -> Option<Abort> {
-        let needs_own_group = self.is_proving() || !self.calls.is_empty();
+        let needs_own_group = self.is_proving() || !self.calls.is_empty() || self.round > 0;
         if let Some(abort) = not_open(cx).filter(|_| needs_own_group) {
-            // No return of its calls could be proved, and they may be waiting in a cycle.
+            // No vote and no return of its calls could be proved, and they may be waiting in a cycle.
             Some(abort)
         } else if self.inquiry.is_in_vain()
             || planted!("two-strangers-fail-all") && cx.peers.down().count() > 1
