@@ -11,7 +11,7 @@ from helpers import once, once_async
 
 import amalgam
 from amalgam import AsyncHost, Host, Transaction, store
-from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER
+from amalgam.http import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
 
 
 @pytest.fixture
@@ -305,3 +305,36 @@ async def test_so_does_a_cancellation(cluster: Cluster) -> None:
     await asyncio.wait([sending])
     assert request.cancelled()
     assert not sending.cancelled()
+
+
+def test_a_response_from_another_run_of_the_handler_aborts(
+    host: Host, client: httpx.Client, desk: str
+) -> None:
+    """To its issuer, a bearer that is rolled back looks like this."""
+
+    def swap(first: str, second: str, keeps_digest: bool = True) -> type[Exception] | None:
+        with suppress(KeyError), host.transaction() as forgotten:
+            response = forgotten.request(client.post, desk, content=first)
+            raise KeyError
+        if not keeps_digest:
+            del response.headers[DIGEST_HEADER]
+
+        def run_again(headers: dict[str, str]) -> httpx.Response:
+            client.post(desk, content=second, headers=headers)
+            response.headers[RECEIPT_HEADER] = headers[TOKEN_HEADER]
+            return response
+
+        try:
+            with host.transaction() as tx, suppress(amalgam.Aborted):
+                tx.request(run_again, headers={})
+        except amalgam.Aborted as abort:
+            return type(abort)
+        return None
+
+    assert swap("add a 1", "add a 2") is amalgam.Failure
+    assert swap("add a 1", "nonsense") is amalgam.Failure
+    assert swap("nonsense", "add a 1") is amalgam.Failure
+    assert swap("add a 1", "add a 1", keeps_digest=False) is amalgam.Vetoed
+    assert swap("nonsense", "nonsense") is None
+    assert swap("add a 1", "add a 1") is None
+    assert host.transact(lambda tx: tx.call(1, "desk", "add a 0")) == b"1"

@@ -13,6 +13,7 @@ use crate::{
     Error, Result,
     link::{Link, lock, unexpected},
     owner::Deadline,
+    token::ReceivedDigest,
 };
 
 /// More calls than this at once, from one owner's transaction or one handler, wait their turn.
@@ -43,6 +44,8 @@ struct Progress {
     /// It, or a server that it has called, may have changed something.
     has_changed: bool,
     doom: Option<Abort>,
+    /// Of the response that a token's bearer sends.
+    digest: Option<Bytes>,
 }
 
 /// A call that the daemon has yet to answer, whether or not anybody still listens.
@@ -50,11 +53,17 @@ pub(crate) struct Outstanding {
     progress: Arc<Mutex<Progress>>,
     /// False for a question to the daemon, which reaches no server.
     may_change: bool,
+    /// For a token whose issuer compares digests.
+    pub received: Option<ReceivedDigest>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Outstanding {
     pub fn note_answer(self, answer: &Notice) {
+        // Before the permit is given back, since a commit or a reply may be waiting for that.
+        if let Some(Err(abort)) = self.received.as_ref().map(|it| it.compare(answer)) {
+            lock(&self.progress).doom.get_or_insert(abort);
+        }
         if let Notice::Returned(Returned { result, .. }) = answer
             && matches!(result.answer, Some(Answer::Reply(_)))
         {
@@ -194,7 +203,12 @@ impl Caller {
         let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         match &lock(&self.progress).doom {
             Some(abort) => Err(abort.clone().into()),
-            None => Ok(Outstanding { progress: self.progress.clone(), may_change: true, _permit }),
+            None => Ok(Outstanding {
+                progress: self.progress.clone(),
+                may_change: true,
+                received: None,
+                _permit,
+            }),
         }
     }
 
@@ -219,6 +233,14 @@ impl Caller {
         progress.doom.clone().map_or(Ok(()), |abort| Err(abort.into()))
     }
 
+    pub(crate) fn set_digest(&self, digest: Bytes) {
+        lock(&self.progress).digest = Some(digest);
+    }
+
+    pub(crate) fn take_digest(&self) -> Option<Bytes> {
+        lock(&self.progress).digest.take()
+    }
+
     pub(crate) fn finish(&self) {
         lock(&self.progress).is_over = true;
     }
@@ -229,6 +251,12 @@ impl Caller {
 
     pub(crate) fn has_changed(&self) -> bool {
         lock(&self.progress).has_changed
+    }
+}
+
+impl AsRef<Self> for Caller {
+    fn as_ref(&self) -> &Self {
+        self
     }
 }
 

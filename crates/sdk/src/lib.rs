@@ -43,7 +43,7 @@ pub use self::{
     error::{Error, Result},
     owner::{DAEMON_WAIT_MAX, Host, RETRIES_QUEUED_MAX, Transaction},
     server::Door,
-    token::{RECEIPT_HEADER, TOKEN_HEADER},
+    token::{DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER},
 };
 
 /// Has the tests compile the guide's code.

@@ -1,9 +1,13 @@
 //! The caller's end of a call that travels by a transport of its own.
 
-use std::pin::pin;
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    pin::pin,
+    sync::{Arc, OnceLock},
+};
 
 use amalgam_wire::{
-    Abort, Reason, Secret, TxnId,
+    Abort, Answer, Reason, Secret, TxnId,
     local::{Issue, Notice, Recall},
 };
 use bytes::Bytes;
@@ -15,6 +19,8 @@ use crate::{Caller, Error, Result, link::unexpected};
 pub const TOKEN_HEADER: &str = "amalgam-token";
 /// The one in which whoever redeemed the token sends it back with the response.
 pub const RECEIPT_HEADER: &str = "amalgam-receipt";
+/// The one in which it sends [the digest of that response](Caller::digest_response).
+pub const DIGEST_HEADER: &str = "amalgam-digest";
 
 tokio::task_local! {
     /// The transaction whose request is being sent.
@@ -33,13 +39,51 @@ impl Caller {
     /// then nobody ever will. In any other case the transaction aborts, as it does if this future is
     /// dropped after the token was redeemed. An abort drops `send`. So what has no receipt is no
     /// handler's: take it for a failure whatever it says, or [doom](Self::doom) the transaction.
+    ///
+    /// For a door on another machine, use [`Self::carry_with_digest`].
     pub async fn carry<F: Future>(
         &self,
         send: impl FnOnce(String) -> F,
         has_receipt: impl FnOnce(&F::Output, &str) -> bool,
     ) -> Result<F::Output> {
+        self.carry_comparing(send, has_receipt, |_| None).await
+    }
+
+    /// Like [`Self::carry`], and makes sure that the response is from the run of the handler whose work
+    /// is in the transaction. A handler runs again if its machine is rolled back to a snapshot, and may
+    /// then do something else than the response that has already left says.
+    ///
+    /// `digest` takes from a response what its handler got from [`Self::digest_response`], or an empty
+    /// string if there is none. The transaction aborts if the run that counts gave another.
+    pub async fn carry_with_digest<F: Future>(
+        &self,
+        send: impl FnOnce(String) -> F,
+        has_receipt: impl FnOnce(&F::Output, &str) -> bool,
+        digest: impl FnOnce(&F::Output) -> String,
+    ) -> Result<F::Output> {
+        self.carry_comparing(send, has_receipt, |response| Some(digest(response))).await
+    }
+
+    /// For work behind a [`crate::Door`], once its response is complete, be that a rejection. Returns a short
+    /// text to send with the response. The daemons bring the same to [`Self::carry_with_digest`].
+    pub fn digest_response(&self, response: &(impl Hash + ?Sized)) -> String {
+        // Only runs of one program are compared, so the hash need not be the same in the next build.
+        let mut hasher = DefaultHasher::new();
+        response.hash(&mut hasher);
+        let digest = format!("{:016x}", hasher.finish());
+        self.set_digest(digest.clone().into());
+        digest
+    }
+
+    async fn carry_comparing<F: Future>(
+        &self,
+        send: impl FnOnce(String) -> F,
+        has_receipt: impl FnOnce(&F::Output, &str) -> bool,
+        digest: impl FnOnce(&F::Output) -> Option<String>,
+    ) -> Result<F::Output> {
         let carried = async {
-            let (permit, secret) = (self.permit().await?, new_secret()?);
+            let (mut permit, secret) = (self.permit().await?, new_secret()?);
+            let received = permit.received.insert(ReceivedDigest::default()).clone();
             let (txn, within) = (self.id(), self.within);
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
@@ -59,11 +103,18 @@ impl Caller {
                 Either::Right(responded) => responded,
             };
             recalling.recall.has_receipt = has_receipt(&response, &token);
+            if recalling.recall.has_receipt
+                && let Some(digest) = digest(&response)
+            {
+                _ = received.0.set(digest);
+            }
             let mut undelivered = Undelivered(recalling.recall.has_receipt.then_some(self));
             drop(recalling);
             let returned = returned.await;
             undelivered.0 = None;
-            match Self::result_of(returned?) {
+            let returned = returned?;
+            received.compare(&returned)?;
+            match Self::result_of(returned) {
                 Ok(_) | Err(Error::Rejected(_)) => Ok(response),
                 Err(error) => Err(error),
             }
@@ -81,6 +132,30 @@ impl Caller {
                     .into(),
             )),
             _ => Ok(()),
+        }
+    }
+}
+
+/// The digest in a response that has the token's receipt, once that has come.
+#[derive(Clone, Default)]
+pub(crate) struct ReceivedDigest(Arc<OnceLock<String>>);
+
+impl ReceivedDigest {
+    /// Fails if the token's return is from another run of the handler than the response.
+    pub fn compare(&self, returned: &Notice) -> Result<(), Abort> {
+        let (Some(received), Notice::Returned(returned)) = (self.0.get(), returned) else {
+            return Ok(());
+        };
+        match &returned.result.answer {
+            Some(Answer::Aborted(_)) => Ok(()),
+            // An empty one is from a bearer that makes no digests.
+            Some(Answer::Reply(digest)) if digest.is_empty() || digest == received => Ok(()),
+            // Another try would lose it too.
+            Some(Answer::Reply(_)) if received.is_empty() => Err(Abort::new(
+                Reason::Vetoed,
+                format!("a response has lost its digest: a proxy must pass {DIGEST_HEADER} on"),
+            )),
+            _ => Err(Abort::new(Reason::Failure, "a response was from a run that was rolled back")),
         }
     }
 }

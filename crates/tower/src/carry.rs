@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam::{Abort, Caller, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
+use amalgam::{Abort, Caller, DIGEST_HEADER, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
 use futures::{FutureExt, future::BoxFuture};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use tower::{BoxError, Service};
@@ -81,7 +81,12 @@ where
                 is_handlers = receipt.is_some_and(|receipt| receipt == token);
                 is_handlers
             };
-            let response = txn.carry(|token| send(token, request), has_receipt).await??;
+            let digest = |response: &Result<Response<R>, BoxError>| {
+                let digest = response.as_ref().ok().and_then(|it| it.headers().get(DIGEST_HEADER));
+                digest.and_then(|it| it.to_str().ok()).unwrap_or_default().to_owned()
+            };
+            let send = |token| send(token, request);
+            let response = txn.carry_with_digest(send, has_receipt, digest).await??;
             if !is_handlers && !is_turned_away(&response) {
                 // No retry, since a service outside of the transaction may have done the work.
                 let detail = format!("a response of {} was not the handler's", response.status());

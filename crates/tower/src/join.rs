@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam::{Bytes, Door, Error, RECEIPT_HEADER, TOKEN_HEADER};
+use amalgam::{Bytes, Caller, DIGEST_HEADER, Door, Error, RECEIPT_HEADER, TOKEN_HEADER};
 use futures::{FutureExt, TryFutureExt, channel::oneshot, future::BoxFuture};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use http_body::Body;
@@ -70,7 +70,7 @@ where
     S: Service<Request<B>, Response = Response<R>> + Clone + Send + 'static,
     S::Error: Into<BoxError> + Send,
     S::Future: Send,
-    T: Clone + Send + Sync + 'static,
+    T: AsRef<Caller> + Clone + Send + Sync + 'static,
     B: Send + 'static,
     R: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
@@ -94,6 +94,7 @@ where
         let (start, mut started) = oneshot::channel();
         let handle = move |txn: T| async move {
             _ = start.send(());
+            let caller = txn.as_ref().clone();
             request.extensions_mut().insert(txn);
             let response = async move {
                 let response = inner.call(request).await.map_err(|error| failed(error.into()))?;
@@ -105,7 +106,7 @@ where
             let response = AssertUnwindSafe(response).catch_unwind().await;
             let response = response.unwrap_or_else(|_| Err(Error::veto("a handler panicked")))?;
             let verdict = judge(&response);
-            _ = respond.send(response);
+            _ = respond.send(with_digest(response, &caller));
             verdict
         };
         Box::pin(async move {
@@ -115,7 +116,10 @@ where
                 // The handler started and has no response, so the transaction aborts. Without a
                 // receipt the caller would take the response for lost, and might retry a veto.
                 _ if started.try_recv() == Ok(Some(())) => {
-                    with_receipt(bare(StatusCode::SERVICE_UNAVAILABLE), token)
+                    let mut response = bare(StatusCode::SERVICE_UNAVAILABLE);
+                    // It matches no run of the handler that did have a response.
+                    response.headers_mut().insert(DIGEST_HEADER, HeaderValue::from_static("none"));
+                    with_receipt(response, token)
                 }
                 _ if matches!(entered, Err(Error::Refused(_))) => bare(StatusCode::FORBIDDEN),
                 _ => bare(StatusCode::SERVICE_UNAVAILABLE),
@@ -149,6 +153,14 @@ fn judge(response: &Response<WholeBody>) -> Result<(), Error> {
         None | Some("0") => Ok(()),
         Some(code) => Err(Error::rejected(format!("gRPC code {code}"))),
     }
+}
+
+fn with_digest(mut response: Response<WholeBody>, txn: &Caller) -> Response<WholeBody> {
+    let (headers, body) = (response.headers(), response.body());
+    let fields: Vec<_> = headers.iter().chain(body.trailers().into_iter().flatten()).collect();
+    let digest = txn.digest_response(&(response.status(), fields, body.data()));
+    response.headers_mut().insert(DIGEST_HEADER, digest.try_into().expect("a digest is ASCII"));
+    response
 }
 
 fn with_receipt<R>(mut response: Response<R>, token: HeaderValue) -> Response<R> {

@@ -51,6 +51,10 @@ impl WholeBody {
         Ok(Self { data, trailers })
     }
 
+    pub(crate) fn data(&self) -> &Bytes {
+        &self.data
+    }
+
     pub(crate) fn trailers(&self) -> Option<&HeaderMap> {
         self.trailers.as_ref()
     }

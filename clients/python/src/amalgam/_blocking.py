@@ -14,7 +14,7 @@ from ._caller import AsyncCaller
 from ._id import TxnId
 from ._link import Path
 from ._owner import AsyncHost, Opening, Retries
-from ._token import Response, receipt_of, with_token
+from ._token import Response, digest_of, receipt_of, with_token
 from ._transaction import AsyncTransaction
 from ._wire import local_pb2 as local
 
@@ -49,15 +49,22 @@ class Caller:
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """See `AsyncCaller.request`."""
         positional, named = complete(args, kwargs)
-        return self.carry(lambda it: send(*positional, **with_token(named, it)), receipt_of)
+        return self.carry(
+            lambda it: send(*positional, **with_token(named, it)), receipt_of, digest_of
+        )
 
-    def carry(self, send: Callable[[str], T], receipt: Callable[[T], str | None]) -> T:
+    def carry(
+        self,
+        send: Callable[[str], T],
+        receipt: Callable[[T], str | None],
+        digest: Callable[[T], str | None] | None = None,
+    ) -> T:
         """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""
         token = self._bridge.wait(self._caller._issue())
         try:
             with self._caller._sending():
                 response = finished("send", send(token.text))
-            token.note(finished("receipt", receipt(response)))
+            token.note(response, receipt, digest)
             return response
         finally:
             self._bridge.wait(self._caller._close(token))

@@ -8,7 +8,7 @@ from contextvars import ContextVar
 from typing import Any, NoReturn, ParamSpec, TypeVar
 
 from ._bodies import complete_async
-from ._callbacks import awaited, finished
+from ._callbacks import awaited
 from ._errors import (
     Aborted,
     Disconnected,
@@ -22,7 +22,7 @@ from ._errors import (
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, within_limit
 from ._runtime import ensure_own, running_loop
-from ._token import Response, Token, receipt_of, with_token
+from ._token import Response, Token, digest_of, receipt_of, with_token
 from ._wire import local_pb2 as local
 
 P = ParamSpec("P")
@@ -131,10 +131,15 @@ class AsyncCaller:
         """
         async with before_commit(self._deadline):
             positional, named = await complete_async(args, kwargs)
-        return await self.carry(lambda it: send(*positional, **with_token(named, it)), receipt_of)
+        return await self.carry(
+            lambda it: send(*positional, **with_token(named, it)), receipt_of, digest_of
+        )
 
     async def carry(
-        self, send: Callable[[str], Awaitable[T]], receipt: Callable[[T], str | None]
+        self,
+        send: Callable[[str], Awaitable[T]],
+        receipt: Callable[[T], str | None],
+        digest: Callable[[T], str | None] | None = None,
     ) -> T:
         """Makes one call over any transport. `send` takes a token to a door on any host.
 
@@ -147,6 +152,10 @@ class AsyncCaller:
         if this is cancelled after the token was redeemed. So what has no receipt is no handler's:
         take it for a failure, whatever it says. An abort or a cancellation is raised at once, and
         cancels `send` if that is still running a second later.
+
+        For a door on another machine pass `digest`, which finds what the handler got from
+        `Call.digest_response`. A handler runs again if its machine is rolled back to a snapshot,
+        and the transaction then aborts unless the run that counts made the same response.
         """
         token = await self._issue()
         try:
@@ -156,7 +165,7 @@ class AsyncCaller:
                 async with before_commit(self._deadline):
                     await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
                 if sending.done() and not sending.cancelled() and not sending.exception():
-                    token.note(finished("receipt", receipt(sending.result())))
+                    token.note(sending.result(), receipt, digest)
             finally:
                 _give_up(sending)
         finally:
@@ -201,19 +210,13 @@ class AsyncCaller:
             if token.has_receipt:
                 self._doom(Failure("a request was carried out, and its response was given up"))
             raise
-        if veto := self._judge(token):
-            raise veto
+        if abort := self._judge(token):
+            raise abort
 
     def _judge(self, token: Token) -> Aborted | None:
-        """Runs as the token returns, ahead of a commit or a reply that waits for that.
-
-        No retry follows, since a service outside of the transaction may have done the work.
-        """
-        notice = token.returned.result()
-        goes_on = isinstance(notice, local.Returned) and not notice.result.HasField("aborted")
-        if goes_on and token.has_wrong_receipt:
-            return self._doom(Vetoed("a response was not the handler's"))
-        return None
+        """Runs as the token returns, ahead of a commit or a reply that waits for that."""
+        abort = token.judge()
+        return self._doom(abort) if abort else None
 
     def _doom(self, abort: Aborted) -> Aborted:
         """Aborts the transaction even if the exception is swallowed."""

@@ -1,13 +1,19 @@
 """The caller's end of a call that travels by a transport of its own."""
 
 import asyncio
-from typing import Any, Protocol
+from collections.abc import Callable
+from typing import Any, Protocol, TypeVar
 
+from ._callbacks import finished
+from ._errors import Aborted, Failure, Vetoed
 from ._link import Link
 from ._wire import local_pb2 as local
 
+T = TypeVar("T")
+
 TOKEN_HEADER = "amalgam-token"
 RECEIPT_HEADER = "amalgam-receipt"
+DIGEST_HEADER = "amalgam-digest"
 _OURS = (TOKEN_HEADER, "cache-control")
 
 
@@ -30,6 +36,11 @@ def receipt_of(response: Response) -> str | None:
     return receipt or (None if _is_turned_away(response) else "none")
 
 
+def digest_of(response: Response) -> str | None:
+    digest: str | None = response.headers.get(DIGEST_HEADER)
+    return digest
+
+
 def _is_turned_away(response: Response) -> bool:
     """Whether it says only that the request got nowhere. A cache keeps 404 and 410 unasked."""
     status = getattr(response, "status_code", None) or getattr(response, "status", 0)
@@ -43,15 +54,44 @@ class Token:
     has_receipt = False
     #: What came back passes for an answer and is not the handler's, as if from a cache.
     has_wrong_receipt = False
+    #: What came with the receipt, if the issuer compares digests.
+    _digest: str | None = None
 
     def __init__(self, link: Link, recall: local.Recall, returned: asyncio.Future[Any]) -> None:
         self.returned = returned
         self._link = link
         self._recall: local.Recall | None = recall
 
-    def note(self, receipt: str | None) -> None:
+    def note(
+        self,
+        response: T,
+        find_receipt: Callable[[T], str | None],
+        find_digest: Callable[[T], str | None] | None,
+    ) -> None:
+        receipt = finished("receipt", find_receipt(response))
+        if find_digest and receipt == self.text:
+            self._digest = finished("digest", find_digest(response)) or ""
         self.has_receipt = receipt == self.text
         self.has_wrong_receipt = bool(receipt) and not self.has_receipt
+
+    def judge(self) -> Aborted | None:
+        """Once it has returned: the abort, if the response is not from the run that counts."""
+        notice = self.returned.result()
+        if not isinstance(notice, local.Returned) or notice.result.HasField("aborted"):
+            return None
+        if self.has_wrong_receipt:
+            # No retry follows, since a service outside of the transaction may have done the work.
+            return Vetoed("a response was not the handler's")
+        if self._digest is None:
+            return None
+        if notice.result.HasField("reply"):
+            # An empty one is from a bearer that makes no digests.
+            if notice.result.reply in (b"", self._digest.encode()):
+                return None
+            if not self._digest:
+                why = f"a response has lost its digest: a proxy must pass {DIGEST_HEADER} on"
+                return Vetoed(why)
+        return Failure("a response was from a run that was rolled back")
 
     def recall(self) -> None:
         if self._recall is not None:

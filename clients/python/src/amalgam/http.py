@@ -14,10 +14,10 @@ from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
 from ._innermost import misplacement, misplacement_of_sender
 from ._runtime import running_loop
-from ._token import RECEIPT_HEADER, TOKEN_HEADER
+from ._token import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
 
-__all__ = ["RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
+__all__ = ["DIGEST_HEADER", "RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
 
 T = TypeVar("T")
 _Message = MutableMapping[str, Any]
@@ -98,6 +98,8 @@ class _Visit:
         self._tail: list[_Message] = []
         # A response may show what is not committed, and is true only within its transaction.
         self._ours = {RECEIPT_HEADER.encode(): token, b"cache-control": b"no-store"}
+        # Until the handler has a response. This matches no run that had one.
+        self._ours[DIGEST_HEADER.encode()] = b"none"
         self._context = contextvars.copy_context()
         self._task: asyncio.Task[None] | None = None
         #: Known once the response is complete.
@@ -140,6 +142,7 @@ class _Visit:
         if self._task is None or self._status.cancelled():
             raise Failure("a request was cut short")
         if not self._status.done():
+            self._digest(call, describe(self._stand_in()[1]).encode())
             self._task.result()
             # An application stops its body without an error when its client has gone.
             raise Failure("a response was cut short") if self._head else Vetoed(_NO_RESPONSE)
@@ -156,13 +159,19 @@ class _Visit:
             logging.getLogger("amalgam").error("a response is refused: %s", refusal)
             raise call._doom(Vetoed(str(refusal))) from None
         if is_last and (head := self._head):
-            self._status.set_result(head["status"])
-            await self._has_replied.wait()
             # A gateway may pass on the headers of another response, with that one's receipt.
             others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
+            rest = [{**it, "body": len(it.get("body", b""))} for it in self._tail]
+            bodies = [it.get("body", b"") for it in self._tail]
+            self._digest(call, b"".join([repr((head["status"], others, rest)).encode(), *bodies]))
+            self._status.set_result(head["status"])
+            await self._has_replied.wait()
             await self._send({**head, "headers": [*others, *self._ours.items()]})
-            for rest in self._tail:
-                await self._send(rest)
+            for held in self._tail:
+                await self._send(held)
+
+    def _digest(self, call: Call, response: bytes) -> None:
+        self._ours[DIGEST_HEADER.encode()] = call.digest_response(response).encode()
 
     def _add(self, message: _Message) -> bool:
         """Returns whether the response is complete."""
@@ -188,19 +197,21 @@ class _Visit:
 
     async def _answer_in_its_place(self) -> None:
         """With the receipt, or the caller would take a veto for a lost response, and try again."""
-        task, error = self._task, None
-        if task and task.done() and not task.cancelled():
-            error = task.exception()
+        status, cause = self._stand_in()
         # A handler that outlives its cancellation must not answer too.
         self._status.cancel()
-        if task:
-            task.cancel()
+        if self._task:
+            self._task.cancel()
+        await self._answer(status, cause, list(self._ours.items()))
+
+    def _stand_in(self) -> tuple[int, Error]:
+        """The response for a handler that has given none."""
+        task = self._task
+        error = task.exception() if task and task.done() and not task.cancelled() else None
         cause = leaves(error)[0] if error else Failure("the transaction is over")
         if isinstance(cause, Rejected | Aborted):
-            status = 409 if isinstance(cause, Rejected) else 503
-        else:
-            status, cause = 500, Vetoed("the handler failed")
-        await self._answer(status, cause, list(self._ours.items()))
+            return 409 if isinstance(cause, Rejected) else 503, cause
+        return 500, Vetoed("the handler failed")
 
     async def _answer(self, status: int, why: Error, headers: list[tuple[bytes, bytes]]) -> None:
         headers = [(b"content-type", b"text/plain; charset=utf-8"), *headers]

@@ -112,6 +112,8 @@ pub(super) struct Calls {
     index: BTreeSet<(Key, u64)>,
     /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.
     hosts: Vec<(HostId, u32)>,
+    /// For each token whose bearer has replied: the digest of the response that it sent.
+    digests: BTreeMap<u64, Bytes>,
 }
 
 /// Something by which calls are looked up.
@@ -194,6 +196,7 @@ impl Calls {
             *calls -= u32::from(call.callee == Callee::Peer(*host));
             *calls > 0
         });
+        self.digests.remove(&sequence);
         self.by_sequence.remove(&sequence)
     }
 
@@ -295,6 +298,18 @@ impl Calls {
         {
             call.changed_nothing = true;
         }
+    }
+
+    pub fn note_digest(&mut self, token: Stamp, digest: &[u8]) {
+        const DIGEST_BYTES_MAX: usize = 64;
+        if self.get(token.sequence).is_some_and(|call| call.stamp == token) {
+            let digest = &digest[..digest.len().min(DIGEST_BYTES_MAX)];
+            self.digests.insert(token.sequence, Bytes::copy_from_slice(digest));
+        }
+    }
+
+    pub fn digest(&self, token: Stamp) -> Bytes {
+        self.digests.get(&token.sequence).cloned().unwrap_or_default()
     }
 
     pub fn has_changed_nothing(&self, token: Stamp) -> bool {

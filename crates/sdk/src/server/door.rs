@@ -54,6 +54,8 @@ impl<T> Door<T> {
     /// Redeems a token, and runs `work` as a handler of the server: on its task, to its end even if
     /// this future is dropped, and with the same meaning for its errors.
     ///
+    /// `work` should make the whole response, and send [its digest](Caller::digest_response) with it.
+    ///
     /// `work` does not run if the token is no good, which is [`Error::Refused`], or cannot be checked
     /// now, which is [`Error::Aborted`] or [`Error::Disconnected`].
     pub async fn enter<R, F>(

@@ -79,7 +79,14 @@ impl<'a> Handlers<'a> {
                     afterword()
                 };
             let is_known = notes_changes || offer.is_some_and(|it| it.vote == Vote::ReadOnly);
-            let changed_nothing = (is_known && !caller.has_changed()).then_some(true);
+            let is_rejected = matches!(answer, Answer::Rejected(_));
+            let changed_nothing =
+                (is_rejected || is_known && !caller.has_changed()).then_some(true);
+            // A bearer's rejection is in its response. The daemon needs only the digest of that.
+            let answer = match (caller.take_digest(), answer) {
+                (Some(digest), Answer::Reply(_) | Answer::Rejected(_)) => Answer::Reply(digest),
+                (_, answer) => answer,
+            };
             let result = CallResult { answer: Some(answer), changed_nothing };
             let wants_last_call = wants_last_call.then_some(true);
             Some(Reply { live_bytes, wants_last_call, ..Offer::reply(call, result, offer) }.into())

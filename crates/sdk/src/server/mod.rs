@@ -213,3 +213,9 @@ impl<S> Deref for Visit<S> {
         &self.txn
     }
 }
+
+impl<S> AsRef<Caller> for Visit<S> {
+    fn as_ref(&self) -> &Caller {
+        self
+    }
+}

@@ -168,6 +168,12 @@ impl Deref for Access {
     }
 }
 
+impl AsRef<Caller> for Access {
+    fn as_ref(&self) -> &Caller {
+        self
+    }
+}
+
 /// Takes an operation out of its queue if its future is dropped.
 struct Waiting<'a> {
     handler: &'a Handler,

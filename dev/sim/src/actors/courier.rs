@@ -1,10 +1,13 @@
 //! Both ends of a call that goes by token, over a transport that is no better than HTTP.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
 
 use amalgam_wire::{
-    Answer, HostId, TxnId,
-    local::{Invoke, Issue, Issued, Recall, Redeem, Returned},
+    Abort, Answer, HostId, Reason, TxnId,
+    local::{Invoke, Issue, Issued, Recall, Redeem, Reply, Returned},
 };
 use bytes::Bytes;
 
@@ -16,6 +19,9 @@ use crate::{dice::ms, truth::require, world::ProcessId};
 
 /// Added to a call's tag, it is the tag of the Issue, and the timer that gives the request up.
 pub const BY_TOKEN: u64 = 1 << 62;
+
+/// The detail of an abort that an issuer has decided on, and of which its daemon does not know yet.
+pub const OTHER_RUN: &str = "a response was from a run that was rolled back";
 
 /// What travels between processes.
 #[derive(Clone, Debug)]
@@ -50,6 +56,7 @@ pub struct Courier {
 }
 
 struct Parcel {
+    txn: TxnId,
     job: JobId,
     token: Option<String>,
     /// Until it is sent.
@@ -72,7 +79,7 @@ impl Courier {
         }
         let secret = cx.draw_secret();
         let recall = Some(Recall { txn, secret: secret.clone(), has_receipt: false });
-        self.parcels.insert(tag, Parcel { job, token: None, recall, body: Bytes::new() });
+        self.parcels.insert(tag, Parcel { txn, job, token: None, recall, body: Bytes::new() });
         cx.send(Issue { tag: tag + BY_TOKEN, returned_tag: tag, txn, secret, within });
     }
 
@@ -102,12 +109,18 @@ impl Courier {
         }
     }
 
-    /// Puts the response in the place where a call's reply would be.
-    pub fn complete(&mut self, mut returned: Returned) -> Returned {
+    /// Puts the response in the place where a call's reply would be, unless it is from another run of the handler.
+    pub fn complete(&mut self, mut returned: Returned, cx: &mut Context) -> Returned {
         if let Some(parcel) = self.parcels.remove(&returned.tag)
             && let Some(Answer::Reply(reply)) = &mut returned.result.answer
         {
-            *reply = parcel.body;
+            if reply.is_empty() || *reply == digest(&parcel.body) {
+                *reply = parcel.body;
+            } else {
+                cx.count("sim_responses_of_other_runs");
+                cx.truth.mishandle_token(parcel.txn);
+                returned.result = Abort::new(Reason::Failure, OTHER_RUN).into();
+            }
         }
         returned
     }
@@ -152,10 +165,15 @@ impl Porter {
         self.waiting.remove(&tag).map(|order| order.respond(None, cx)).is_some()
     }
 
-    pub fn respond(&mut self, call: u64, body: Bytes, cx: &mut Context) {
-        if let Some(order) = self.admitted.remove(&call) {
-            order.respond(Some(body), cx);
+    /// Replies to the daemon. If the call came with a token, `body` is the response to its issuer,
+    /// and the daemon gets only a digest.
+    pub fn reply(&mut self, mut reply: Reply, body: Bytes, cx: &mut Context) {
+        let Some(order) = self.admitted.remove(&reply.call) else { return cx.send(reply) };
+        if let Some(Answer::Reply(payload)) = &mut reply.result.answer {
+            *payload = digest(&body);
         }
+        cx.send(reply);
+        order.respond(Some(body), cx);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -168,4 +186,8 @@ impl Order {
         let response = Post::Response { token: self.token, body };
         cx.deeds.push(Deed::Post(Address::Process(self.sender), response));
     }
+}
+
+fn digest(body: &Bytes) -> Bytes {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(body).to_le_bytes().to_vec().into()
 }

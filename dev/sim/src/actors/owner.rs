@@ -217,7 +217,7 @@ impl Owner {
     }
 
     fn handle_returned(&mut self, returned: Returned, cx: &mut Context) {
-        let returned = self.courier.complete(returned);
+        let returned = self.courier.complete(returned, cx);
         let Some(current) = &mut self.current else { return };
         let Some(Begun { txn, .. }) = current.begun.filter(|_| current.calls.remove(&returned.tag))
         else {

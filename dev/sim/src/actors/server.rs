@@ -6,13 +6,15 @@ use amalgam::{server::Offer, store::Hurdle};
 use amalgam_core::Time;
 use amalgam_wire::{
     Abort, Answer, Reason, Style, TxnId, Vote,
-    local::{Attach, Ballot, Bequeath, End, Invoke, Notice, Prepare, Ready, Request, Returned},
+    local::{
+        Attach, Ballot, Bequeath, End, Invoke, Notice, Prepare, Quit, Ready, Request, Returned,
+    },
 };
 use bytes::Bytes;
 
 use super::{
     Actor, Context, Deed, Job, Post, Service,
-    courier::{BY_TOKEN, Courier, Porter},
+    courier::{BY_TOKEN, Courier, OTHER_RUN, Porter},
     script::{JobId, Quirk, decode, encode},
     store::{Setback, Store},
 };
@@ -153,7 +155,7 @@ impl Server {
     }
 
     fn handle_returned(&mut self, returned: Returned, cx: &mut Context) {
-        let Returned { tag, result } = self.courier.complete(returned);
+        let Returned { tag, result } = self.courier.complete(returned, cx);
         let Some(purpose @ (txn, within)) = self.calls.remove(&tag) else { return };
         let (accesses, abort) = match result.answer {
             Some(Answer::Reply(reply)) => (decode(&reply).collect(), None),
@@ -161,6 +163,9 @@ impl Server {
             Some(Answer::Rejected(_)) | None => (Vec::new(), None),
         };
         let Some(call) = within else {
+            if let Some(abort) = abort.filter(|abort| abort.detail == OTHER_RUN) {
+                cx.send(Quit { txn, abort });
+            }
             cx.truth.claim(txn, accesses);
             return self.prepare(txn, cx);
         };
@@ -185,8 +190,7 @@ impl Server {
         let offer = self.offer(task.txn, cx);
         let mut reply = Offer::reply(call, result, offer);
         reply.wants_last_call = (cx.workload.has_last_calls && cx.dice.chance(333)).then_some(true);
-        cx.send(reply);
-        self.porter.respond(call, encode(&task.accesses), cx);
+        self.porter.reply(reply, encode(&task.accesses), cx);
     }
 
     /// The store always offers its vote. Other servers do not, so this one mostly does.
@@ -240,8 +244,7 @@ impl Server {
     fn stop_tasks(&mut self, txn: TxnId, cx: &mut Context) {
         for (call, _) in self.tasks.extract_if(.., |_, task| task.txn == txn) {
             let result = Abort::new(Reason::Failure, "it ended during the call").into();
-            cx.send(Offer::reply(call, result, None));
-            self.porter.respond(call, encode(&[]), cx);
+            self.porter.reply(Offer::reply(call, result, None), encode(&[]), cx);
         }
         self.calls.retain(|_, (of, _)| *of != txn);
     }

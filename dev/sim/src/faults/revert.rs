@@ -276,9 +276,7 @@ mod tests {
         world
     }
 
-    // Known issue: journal/bugs/reverted-bearer-responds-twice.md
     #[test]
-    #[should_panic(expected = "a write nobody committed")]
     fn the_response_to_a_token_comes_from_the_run_that_commits() {
         let [mut world, snapshot] = [(); 2].map(|()| world_with_a_bearer_at_work());
         world.truth.fork(BEARER as HostId);

@@ -1,5 +1,7 @@
 """A handler's part in its transaction."""
 
+import hashlib
+
 from .._caller import AsyncCaller
 from .._id import TxnId
 from .._link import Link
@@ -28,3 +30,13 @@ class Call(AsyncCaller):
         self._has_ended = False
         #: For a voter: the server was called after it was asked, so the daemon ignores this vote.
         self._is_overtaken = False
+        self._digest: bytes | None = None
+
+    def digest_response(self, response: bytes) -> str:
+        """For work behind a door, once its response is complete, be that a rejection.
+
+        Returns a short text to send with the response, for the `digest` of the caller's `carry`.
+        """
+        digest = hashlib.blake2b(response, digest_size=8).hexdigest()
+        self._digest = digest.encode()
+        return digest

@@ -74,7 +74,8 @@ class Door(Generic[T]):
         """Redeems a token, and runs `work` as a handler: what that raises goes to the daemon.
 
         This raises only if `work` does not run: `Refused` if the token is no good, and `Aborted`
-        or `Disconnected` if it cannot be checked now. If it returns, answer with the receipt.
+        or `Disconnected` if it cannot be checked now. If it returns, answer with the receipt,
+        and with what `work` got from `Call.digest_response`.
         """
         await self._enter(token, lambda _, given: awaited("work", work(given)))
 

@@ -226,6 +226,11 @@ class Session:
             result, offer = txn_pb2.CallResult(reply=outcome), self._offer(call)
         if (self._sees_changes or offer == Vote.READ_ONLY.value) and not call._has_changed:
             result.changed_nothing = True
+        if call._digest and not isinstance(outcome, Aborted):
+            # A bearer's rejection is in its response. The daemon needs only the digest of that.
+            result.reply = call._digest
+            if isinstance(outcome, Rejected):
+                result.changed_nothing = True
         reply = local.Reply(call=number, result=result, offer=offer)
         if self.server._live_bytes is not None:
             reply.live_bytes = self.server._live_bytes

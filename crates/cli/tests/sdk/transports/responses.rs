@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Bytes, Caller, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
+use amalgam::{Bytes, Caller, DIGEST_HEADER, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
 use amalgam_tower::{Carry, cause};
 use axum::{
     body::{Body, to_bytes},
@@ -194,6 +194,53 @@ async fn a_response_with_the_receipt_for_another_request_aborts() {
     assert_eq!(read(&txn).await.err().and_then(|error| error.reason()), Some(Reason::Vetoed));
     assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Vetoed));
     assert_eq!(first.headers()[CACHE_CONTROL], "no-store");
+}
+
+/// To its issuer, a bearer that is rolled back looks like this: the response is from one run of the
+/// handler, and the work in the transaction from another.
+#[tokio::test]
+async fn a_response_from_another_run_of_the_handler_aborts() {
+    let fleet = Fleet::start(&[]).await;
+    let accounts = Site::accounts(&fleet, 1).await;
+    let run = |amount: &'static str, token: String| {
+        let request = Request::post(accounts.at("acme")).header(TOKEN_HEADER, token);
+        client().request(request.body(Body::from(amount)).unwrap())
+    };
+    let (failure, veto) = (Err(Some(Reason::Failure)), Err(Some(Reason::Vetoed)));
+    for (first, second, keeps_digest, outcome) in [
+        ("1", "2", true, failure),
+        ("1", "no number", true, failure),
+        ("no number", "1", true, failure),
+        ("no number", "", true, failure),
+        ("1", "1", false, veto),
+        ("no number", "no number", true, Ok(())),
+        ("1", "1", true, Ok(())),
+    ] {
+        let forgotten = fleet.hosts[0].begin().await.unwrap();
+        let response = forgotten.carry(|token| run(first, token), |_, _| true).await;
+        forgotten.abort();
+        let (mut head, body) = response.unwrap().unwrap().into_parts();
+        let body = to_bytes(Body::new(body), 1024).await.unwrap();
+        if !keeps_digest {
+            head.headers.remove(DIGEST_HEADER);
+        }
+
+        let url = accounts.at("acme");
+        let swap = move |token: String| {
+            let request = Request::post(&url).header(TOKEN_HEADER, &token);
+            let mut response = Response::from_parts(head.clone(), Body::from(body.clone()));
+            async move {
+                client().request(request.body(Body::from(second))?).await?;
+                response.headers_mut().insert(RECEIPT_HEADER, token.try_into()?);
+                Ok(response)
+            }
+        };
+        let txn = fleet.hosts[0].begin().await.unwrap();
+        let shown = through(&txn, swap).await;
+        assert_eq!(shown.map(drop).map_err(|it| it.reason()), outcome, "{first}, then {second}");
+        assert_eq!(txn.commit().await.map_err(|it| it.reason()), outcome);
+    }
+    assert_eq!(balance(&fleet, 1, "acme").await, 1);
 }
 
 #[tokio::test]

@@ -381,6 +381,11 @@ impl Branch {
                 if result.changed_nothing() || matches!(result.answer, Some(Answer::Rejected(_))) {
                     self.calls.note_no_change(stamp);
                 }
+                if let Some(Answer::Reply(digest)) = &result.answer
+                    && !planted!("digest-not-passed-on")
+                {
+                    self.calls.note_digest(stamp, digest);
+                }
                 self.close_token_if_done(cx, shared, stamp);
             }
         }
@@ -500,7 +505,7 @@ impl Branch {
         match self.calls.idle_token(stamp) {
             Some(Presented::WithReceipt) => {
                 let changed_nothing = self.calls.has_changed_nothing(stamp).then_some(true);
-                let answer = Some(Answer::Reply(Bytes::new()));
+                let answer = Some(Answer::Reply(self.calls.digest(stamp)));
                 self.close_token(cx, shared, stamp, CallResult { answer, changed_nothing });
             }
             Some(Presented::WithoutReceipt) => self.fail(cx, shared, lost_response()),
