@@ -164,11 +164,16 @@ async fn main() -> Result<()> {
     session.batch_execute(&schema).await?;
     let database = Database::new(&address)?.adopted_by("db@1");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    std::thread::spawn(move || {
+    let service = std::thread::spawn(move || {
         runtime.block_on(amalgam_postgres::serve(socket, "db", database, handle))
     });
     let host = Host::connect(cluster.socket(0)).await?;
-    host.transact(|txn| async move { txn.call(1, "db", "0 SELECT $1::int").await }).await?;
+    let up = || host.transact(|txn| async move { txn.call(1, "db", "0 SELECT $1::int").await });
+    // A call is rejected until the service has first started.
+    while let Err(error) = up().await {
+        ensure!(!service.is_finished(), error);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 
     let mut written = 0;
     for workload in WORKLOADS

@@ -86,8 +86,10 @@ impl Fleet {
         let mut fleet =
             Self { cluster, databases, hosts, wires, services, connections, _directory };
         for bank in BANKS {
-            let role = "CREATE ROLE clerk LOGIN; GRANT SET ON PARAMETER deadlock_timeout TO clerk;
-                        GRANT ALL ON SCHEMA public TO clerk";
+            // PostgreSQL 14 cannot grant a setting.
+            let role = "CREATE ROLE clerk LOGIN; GRANT ALL ON SCHEMA public TO clerk;
+                        DO $$BEGIN IF current_setting('server_version_num')::int >= 150000 THEN
+                            EXECUTE 'GRANT SET ON PARAMETER deadlock_timeout TO clerk'; END IF; END$$";
             connect(&fleet.databases.address(index(bank))).await.batch_execute(role).await.unwrap();
             fleet.bypass(bank).await.batch_execute(SCHEMA).await.unwrap();
             fleet.start_service(bank);
