@@ -136,10 +136,10 @@ impl Database {
 
     /// Runs every statement as [`Sql::unlocked`] does, at the database's own isolation level.
     ///
-    /// A keyed statement then takes one round trip in place of four, and a scan stops no writer. On
-    /// three busy cores eight writers committed 208 to 387 a second in place of 122 to 268. It is
-    /// off because a transaction can then read a mix and commit. Turn it on only if no answer and
-    /// no write depends on two reads fitting together. See
+    /// A scan then runs once and stops no writer: beside one scanner, seven writers committed up to 255
+    /// a second in place of 171. A keyed statement gains nothing. It is off because a transaction can
+    /// then read a mix and commit. Turn it on only if no answer and no write depends on two reads
+    /// fitting together. See
     /// `journal/bugs/postgres-reads-show-a-mix.md`.
     pub fn with_unlocked_reads(self) -> Self {
         Self { locks_reads: false, ..self }

@@ -70,8 +70,7 @@ impl Logged {
                 logged.promises.extend(Promise::read(&record, in_doubt));
             }
         }
-        let late_marks = records.late_marks().iter().map(|&(lsn, host, _)| (lsn, host));
-        logged.mark = late_marks.chain(records.last_mark()).max().filter(|it| it.0 > resumed);
+        logged.mark = records.last_mark().filter(|it| it.0 > resumed);
         Ok(logged)
     }
 

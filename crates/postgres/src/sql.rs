@@ -21,8 +21,8 @@ const RESERVED: [&str; 8] =
 /// Each method runs one statement, with `$1` and so on for its parameters. Any error aborts the
 /// transaction, as it does in PostgreSQL, and so does dropping a statement that has begun.
 ///
-/// What a statement reads stays locked until the transaction votes: the row, if a unique key finds
-/// it, and otherwise the table. A statement may be undone and run again to find out which.
+/// What a statement reads stays locked until the transaction votes: the unique keys that it names,
+/// and otherwise the table. A statement may be undone and run again to find out which.
 #[derive(Clone)]
 pub struct Sql {
     caller: Caller,

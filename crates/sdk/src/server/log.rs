@@ -1,7 +1,6 @@
 //! A server's own part of its host's shared log.
 
 use std::{
-    num::NonZeroU64,
     sync::{Arc, Mutex},
     vec,
 };
@@ -24,7 +23,6 @@ use crate::{
 pub struct Log {
     link: Link,
     extent: Arc<Mutex<Extent>>,
-    takes_subjects: bool,
 }
 
 struct Extent {
@@ -35,11 +33,7 @@ struct Extent {
 impl Log {
     pub(super) fn new(link: Link, attached: &Attached) -> Self {
         let extent = Extent { tail: attached.tail, next: attached.next };
-        Self {
-            link,
-            extent: Arc::new(Mutex::new(extent)),
-            takes_subjects: attached.takes_subjects(),
-        }
+        Self { link, extent: Arc::new(Mutex::new(extent)) }
     }
 
     /// The first record that is kept.
@@ -91,26 +85,7 @@ impl Log {
     /// log. It then [finds out](Scan::last_mark) if it starts again. `name` is in its
     /// [plain form](crate::plain_name). This waits for as long as its host is silent.
     pub async fn follow(&self, host: HostId, name: &str) -> Result<Predecessor> {
-        self.mark(host, name, None).await
-    }
-
-    /// The same for a server that was followed long ago, whose name may be another's by now. Whoever finds the
-    /// mark [is given](Scan::late_marks) `subject`, by which it must tell whether it is meant. If either daemon
-    /// is too old for that, nothing is marked, and the predecessor is unknown.
-    pub async fn follow_late(
-        &self,
-        host: HostId,
-        name: &str,
-        subject: NonZeroU64,
-    ) -> Result<Predecessor> {
-        match self.takes_subjects {
-            true => self.mark(host, name, Some(subject.get())).await,
-            false => Ok(Predecessor::Unknown),
-        }
-    }
-
-    async fn mark(&self, host: HostId, name: &str, subject: Option<u64>) -> Result<Predecessor> {
-        match self.link.ask(|tag| Follow { tag, host, name: name.into(), subject }).await? {
+        match self.link.ask(|tag| Follow { tag, host, name: name.into(), subject: None }).await? {
             Notice::Followed(followed) => Ok(followed.predecessor()),
             other => Err(unexpected(other)),
         }
@@ -131,13 +106,12 @@ pub struct Scan {
     page: vec::IntoIter<LogRecord>,
     next_page: Option<Asked>,
     last_mark: Option<(Lsn, HostId)>,
-    late_marks: Vec<(Lsn, HostId, NonZeroU64)>,
 }
 
 impl Scan {
     fn new(link: Link, from: Lsn, txn: Option<TxnId>) -> Self {
-        let (page, next_page, last_mark, late_marks) = Default::default();
-        let mut scan = Self { link, txn, page, next_page, last_mark, late_marks };
+        let (page, next_page, last_mark) = Default::default();
+        let mut scan = Self { link, txn, page, next_page, last_mark };
         scan.next_page = Some(scan.ask(from));
         scan
     }
@@ -154,10 +128,8 @@ impl Scan {
             self.next_page = page.next.map(|from| self.ask(from));
             // No server's decoder expects these. All but the marks only keep the numbers in order.
             for record in page.records.extract_if(.., |it| it.aborted && it.data.is_empty()) {
-                let Some(TxnId { birth, term: 0, sequence }) = record.txn else { continue };
-                match NonZeroU64::new(sequence) {
-                    None => self.last_mark = Some((record.lsn, birth)),
-                    Some(subject) => self.late_marks.push((record.lsn, birth, subject)),
+                if let Some(TxnId { birth, term: 0, .. }) = record.txn {
+                    self.last_mark = Some((record.lsn, birth));
                 }
             }
             self.page = page.records.into_iter();
@@ -168,11 +140,6 @@ impl Scan {
     /// Once all has been read: the last mark that a [successor](Log::follow) has left, and that one's host.
     pub fn last_mark(&self) -> Option<(Lsn, HostId)> {
         self.last_mark
-    }
-
-    /// The same for all marks that were [left late](Log::follow_late), in order, each with its subject.
-    pub fn late_marks(&self) -> &[(Lsn, HostId, NonZeroU64)] {
-        &self.late_marks
     }
 
     fn ask(&self, from: Lsn) -> Asked {
