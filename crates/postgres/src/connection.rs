@@ -4,7 +4,10 @@ use std::{
     collections::HashMap,
     fmt,
     future::poll_fn,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -140,6 +143,8 @@ pub struct Connection {
     /// The role that a handler's statements have at first, if that is not the login role.
     role: Option<String>,
     isolation: String,
+    /// A statement may have set the role, perhaps for the whole session.
+    is_role_unknown: AtomicBool,
     /// Its sender lives as long as the socket, and may say why that closed.
     life: watch::Receiver<Option<(Reason, String)>>,
     _socket: Task,
@@ -209,6 +214,7 @@ impl Address {
             tables: Default::default(),
             role,
             isolation,
+            is_role_unknown: false.into(),
             life,
             _socket,
         })
@@ -235,6 +241,25 @@ impl Connection {
         let isolation = if locks_reads { "read committed" } else { &self.isolation };
         let role = self.role.as_ref().map(|role| format!("; SET LOCAL ROLE {role}"));
         self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await
+    }
+
+    pub fn note_unknown_role(&self) {
+        self.is_role_unknown.store(true, Relaxed);
+    }
+
+    /// Runs `last`, and prepares the transaction. Only the role that does so may finish it, so that is the login
+    /// role. And only a warning says that no standby has it.
+    pub async fn prepare(&self, last: &str, gid: &str) -> Result<(), Trouble> {
+        let role = match self.role.is_some() || self.is_role_unknown.load(Relaxed) {
+            true => "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE;",
+            false => "",
+        };
+        self.script(&format!(
+            "{role} SET LOCAL client_min_messages = warning; {last}; PREPARE TRANSACTION '{gid}'"
+        ))
+        .await?;
+        self.is_role_unknown.store(false, Relaxed);
+        Ok(())
     }
 
     /// A statement that PostgreSQL has parsed on this connection.

@@ -275,7 +275,7 @@ impl Locking<'_> {
             None => shape.sharing_text.is_none(),
         };
         let shape = parsed.shape.as_ref().or(parsed.old_values.as_ref()).filter(locks_a_row);
-        self.part.rows.note_unkeyed();
+        self.note_unkeyed();
         let keyed = match shape {
             Some(shape) => self.recall(query, shape).await?,
             None => None,
@@ -307,6 +307,12 @@ impl Locking<'_> {
         run.await
     }
 
+    /// For a statement that may lock or change anything.
+    fn note_unkeyed(&self) {
+        self.part.rows.note_unkeyed();
+        self.connection.note_unknown_role();
+    }
+
     pub fn claimant(&self) -> Claimant<'_> {
         let Adapter { claims, watch, .. } = self.adapter;
         Claimant { claims, waits: watch.waits(), txn: self.txn, serial: self.part.serial }
@@ -314,7 +320,7 @@ impl Locking<'_> {
 
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
     async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
-        self.part.rows.note_unkeyed();
+        self.note_unkeyed();
         let done = query.run(self.connection).await?;
         Ok(Done { may_have_written: false, may_hide_code: false, ..done })
     }
@@ -358,7 +364,7 @@ impl Locking<'_> {
 
     /// Each round but one locks another table, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way) -> Result<Done, Trouble> {
-        self.part.rows.note_unkeyed();
+        self.note_unkeyed();
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             // This must be known beforehand, since a cursor that the trial closes stays closed.

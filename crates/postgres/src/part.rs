@@ -39,9 +39,6 @@ const MAY_HAVE_NOTIFIED: &str = "
         UNION ALL SELECT ev_action::text FROM pg_rewrite
         WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM held)) AS code (text)
     WHERE text ~* 'notify|:funcid 3036 ' LIMIT 1";
-/// Only the role that prepares a transaction may finish it. And only a warning says that no standby has it.
-const PREPARE_AS: &str =
-    "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE; SET LOCAL client_min_messages = warning";
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
 /// A commit would run the rest of a cursor `WITH HOLD`, whose functions may write.
 const LET_GO: &str = "CLOSE ALL; SET LOCAL synchronous_commit = off; COMMIT";
@@ -302,8 +299,7 @@ impl Part {
         }
         let (gid, floor) = self.reserve(adapter);
         let row = history::row(&gid, floor);
-        let prepare = format!("{PREPARE_AS}; {row}; PREPARE TRANSACTION '{gid}'");
-        self.attempt(adapter, connection.script(&prepare)).await?;
+        self.attempt(adapter, connection.prepare(&row, &gid)).await?;
         adapter.promises.make(&gid, self.txn.id(), may_change_catalog);
         lock(&self.state).is_prepared = true;
         // A connection to another server that was checked before this promise knows nothing of it.
@@ -399,7 +395,7 @@ impl Part {
             return connection.check_server();
         }
         let (gid, _) = self.reserve(adapter);
-        connection.script(&format!("{PREPARE_AS}; PREPARE TRANSACTION '{gid}'")).await?;
+        connection.prepare("", &gid).await?;
         connection.finish(&gid, true).await?;
         adapter.promises.forget(&gid);
         Ok(())

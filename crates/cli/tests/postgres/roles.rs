@@ -116,3 +116,17 @@ async fn a_table_of_commits_that_a_stranger_has_made_is_refused() {
     fleet.start_service(1);
     assert_eq!(fleet.read(1, 0).await, 0);
 }
+
+/// The role outlives the reader, and the writer's keyed statement gives no sign of it.
+#[tokio::test]
+async fn a_role_that_an_earlier_transaction_set_for_the_session_does_not_prepare() {
+    let fleet = Fleet::start(1).await;
+    let tenant = "CREATE ROLE tenant; GRANT ALL ON cells TO tenant; GRANT tenant TO clerk";
+    fleet.session(1, "postgres").await.batch_execute(tenant).await.unwrap();
+    for lines in [&*bump(0), "SET ROLE tenant", &bump(0), &bump(0)] {
+        let txn = fleet.begin().await;
+        sql(&txn, 1, lines).await.unwrap();
+        txn.commit().await.unwrap();
+    }
+    assert_eq!(fleet.read(1, 0).await, 3);
+}
