@@ -1,0 +1,58 @@
+# What a keyed statement costs in PostgreSQL
+
+## The problem
+The adapter carried 980 keyed updates a second where plain two-phase commit carried 6,600. It asked the catalog for every statement, which took 0.75 ms beside 0.06 for the update, and it sent nine requests where plain two-phase commit sends four.
+The aim was half of plain two-phase commit. **That was missed: it went from 5 or 6% to 12 to 15%**, on a crowded machine.
+
+## Remembering the catalog
+Any session may add a trigger or drop a key, and a statement that was then still taken for keyed would read without a lock.
+
+| way to know that nothing has changed | verdict |
+| --- | --- |
+| An event trigger | It takes a superuser |
+| Forget after a second | Wrong for that second |
+| The `xmin` of the table's row in `pg_class` | A second trigger or a new index does not change it |
+| **Let PostgreSQL's own cache of plans tell** | Chosen. A prepared statement that names the table is parsed again after any change to it, and `'now'::timestamptz` is fixed at parsing. So its value is a stamp (`stamps.rs`) |
+
+`now` is the start of the transaction, so two changes within one give the same stamp. Such a stamp is trusted only while the transaction holds its lock and runs keyed statements alone. Functions, casts and domains do not
+make PostgreSQL parse again, so the stamp adds up their rows' versions, where the statement could depend on one.
+
+The stamp is read under the statement's own lock on the table. That closed a hole which asking afresh had: a trigger could be made while the statement waited for that lock.
+
+## Each change by itself
+`cargo bench --bench postgres -- update`: 16 clients each update one of 100,000 rows, on PostgreSQL 15 and four hosts, and the sum is checked. One release build without LTO had a switch for each change. The runs alternated, three of each, on six cores.
+
+The machine had a load average of 54 to 113, and other work ran on those cores too. On its disk, plain two-phase commit ranged from 618 to 12,090 a second, so those runs showed nothing, and these had all files in memory. They also had
+`machines_are_never_set_back`, to leave less to the daemon. PostgreSQL's processor time for each transaction is the steadier figure. Plain two-phase commit took 106 to 153 µs, and carried 18,156 to 27,122 a second.
+
+| | commits a second | PostgreSQL's µs for each |
+| --- | --- | --- |
+| none of the five below | 1,330, 884, 882 | 1,941, 2,760, 2,607 |
+| all five | 2,498, 2,424, 3,102 | 495, 512, 355 |
+| without stamps | 1,532, 1,212, 1,394 | 1,567, 1,961, 1,658 |
+| without knowing that the table defers no check | 2,505, 1,830, 2,402 | 558, 664, 555 |
+| without `reach.rs`, so that every write looks at `pg_locks` | 2,362, 2,194, 2,268 | 662, 693, 577 |
+| without skipping the vote's question about what it has done | 2,784, 1,989, 2,026 | 574, 774, 779 |
+| without sending `RELEASE` together with the statement | 3,477, 1,934, 1,734 | 357, 641, 513 |
+| **all five, and the role reset only if it may have been set** | 3,246, 2,942, 2,988 | 346, 376, 346 |
+| all five, and no wait for `BEGIN` | 3,104, 3,132, 3,008 | 375, 392, 385 |
+
+Only the stamps gain far more than the noise. The next three cost more in every round when they were off. The gains of `RELEASE` and of the role are within the noise. Not waiting for `BEGIN` was not kept: that wait is how a dead connection
+is replaced without an abort, and if `BEGIN` failed an unlocked statement would commit by itself.
+
+| with the row in bold, against the first | commits a second | PostgreSQL's µs for each |
+| --- | --- | --- |
+| a fifth of the updates on ten rows | 2,216, 2,694, 2,188, against 1,350, 1,050, 1,066 | 544, 383, 567, against 1,642, 2,286, 2,008 |
+| a keyed read | 2,779, 2,951, 3,968, against 2,702, 1,938, 1,976 | 328, 255, 221, against 783, 1,037, 905 |
+
+## The roofline
+A keyed update now takes five round trips: `BEGIN`; the savepoint, the table's lock and the stamp; the statement and `RELEASE`; the row in `amalgam_commits` and `PREPARE`; and `COMMIT PREPARED`. PostgreSQL works about three times as long as for plain
+two-phase commit, so where its processors are the limit, the adapter can reach a third.
+
+We expected PostgreSQL to be the limit, and here it was not. In the same runs a call that ran no SQL and wrote nothing reached only 4,000 to 10,300 a second, which is under half of plain two-phase commit. That has no coordinator, no log and no second process on its way.
+
+Left to try, on a quiet machine: prepare the insert into `amalgam_commits`; undo a transaction's first statement by starting again, in place of a savepoint; and send `BEGIN` with the stamp, with the retry moved there.
+
+## Versions
+The tests of `crates/cli/tests/postgres` ran on 14, 15 and 18. On 18 those of statements, isolation, keys, roles, lost locks and waits ran, and passed. On 14 all but the example's ran. Three of them cannot pass there, since they
+set `deadlock_timeout` as a role that 14 cannot grant that to.
