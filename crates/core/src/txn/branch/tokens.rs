@@ -15,6 +15,9 @@ use crate::{
     },
 };
 
+/// A bearer's reply is a digest of its response, which the issuer compares with the response that it has.
+const DIGEST_BYTES_MAX: usize = 64;
+
 impl Branch {
     /// Somebody shows a token. The first to do so is called in its name.
     pub fn present_token(&mut self, secret: &Secret) -> Option<Caller> {
@@ -76,6 +79,12 @@ impl Branch {
                         answer: Some(Answer::Reply(Bytes::new())),
                         changed_nothing: Some(true),
                     },
+                    Some(Answer::Reply(digest)) => {
+                        let length =
+                            if planted!("digest-not-passed-on") { 0 } else { digest.len() };
+                        let digest = digest.slice(..length.min(DIGEST_BYTES_MAX));
+                        CallResult { answer: Some(Answer::Reply(digest)), ..result }
+                    }
                     Some(_) => result,
                     None => Answer::Reply(Bytes::new()).into(),
                 };
