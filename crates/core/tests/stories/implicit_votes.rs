@@ -266,7 +266,7 @@ fn a_transaction_that_only_read_forces_nothing_unless_its_hosts_were_long_idle()
         stage.pass_ms(idle_ms);
         let forces = |stage: &Stage| [0, 4, 8].map(|host| stage.counter(host, "forces"));
         let before = forces(&stage);
-        stage.warm_up(owner, &stores);
+        stage.read(owner, &stores);
         assert_eq!(forces(&stage), before.map(|it| it + expected));
     }
 }

@@ -19,7 +19,7 @@ fn is_append(message: &Message) -> bool {
 fn a_return_and_a_reader_wait_for_no_disk() {
     let (mut stage, owner, store) = warm(Stage::new(12), 4);
     stage.hang_disks(0..12);
-    stage.warm_up(owner, &[store]);
+    stage.read(owner, &[store]);
     stage.write_once(owner, store);
     assert_eq!(stage.returned(owner), Ok(()));
 }

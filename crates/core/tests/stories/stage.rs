@@ -645,8 +645,14 @@ impl Stage {
     }
 
     /// A whole transaction that only reads. After it the hosts know each other and have named their
-    /// witnesses, so proofs come from memory.
+    /// witnesses, so proofs come from memory. Its end is forced too, or that alone would keep a store closed.
     pub fn warm_up(&mut self, owner: Process, servers: &[Process]) {
+        self.read(owner, servers);
+        self.pass_ms(1000);
+    }
+
+    /// A whole transaction that reads at each server.
+    pub fn read(&mut self, owner: Process, servers: &[Process]) {
         let txn = self.work(owner, servers, Vote::ReadOnly);
         self.commit(owner, txn);
         assert_eq!(self.finished(owner), Ok(Outcome::Committed));
