@@ -213,6 +213,15 @@ fn heckle_as_peers(rng: &mut SmallRng) -> (u64, Cluster) {
     let mut cluster = Cluster::new(rng.random());
     cluster.work(100, &mut |input| {
         heckler.overhear(input);
+        // An answer to a fence counts only if it comes before the true one.
+        if let Input::Message(from, Message::Fenced(page)) = input
+            && rng.random_ratio(1, 8)
+        {
+            tried += 1;
+            let txn = heckler.txns.any(rng);
+            let parts = heckler.parts(rng, txn);
+            return Some(Input::Message(*from, peer::Fenced { parts, ..page.clone() }.into()));
+        }
         // A step may be answered, and the answers must not feed on each other.
         let is_answer =
             matches!(input, Input::Message(_, it) if !matches!(it, Message::Replica(_)));

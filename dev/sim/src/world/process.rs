@@ -140,8 +140,9 @@ impl World {
             daemon.host.outbox().counters().any(|(event, _)| event == "stray_work_undone");
         let is_store =
             |&id: &ProcessId| matches!(self.processes[id].role, Role::Server(it) if it.has_store());
-        let store = daemon.sessions.remove(&session).filter(is_store);
-        let is_justified = may_have_strays && has_undone && store.is_some();
+        // A store hangs up by itself when it reads why.
+        let store = daemon.sessions.remove(&session);
+        let is_justified = may_have_strays && has_undone && store.iter().all(is_store);
         require!(self.truth, is_justified, Conduct, "host {host} closed {session:?}");
         self.count("sim_stores_restarted_for_strays", 1);
         store.into_iter().for_each(|id| self.close(id, session));
