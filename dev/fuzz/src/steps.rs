@@ -80,10 +80,9 @@ impl Heckler {
     }
 
     fn parts(&self, rng: &mut SmallRng, txn: TxnId) -> Vec<Part> {
-        let term = rng.random_range(0..2);
         let part = |Ballot { host, branch, position, digest, redo, forced, .. }| Part {
             host,
-            position: Stamp { term: position.term + term, ..position },
+            position,
             txn,
             redo,
             forced,
@@ -215,11 +214,13 @@ fn heckle_as_peers(rng: &mut SmallRng) -> (u64, Cluster) {
         heckler.overhear(input);
         // An answer to a fence counts only if it comes before the true one.
         if let Input::Message(from, Message::Fenced(page)) = input
-            && rng.random_ratio(1, 8)
+            && rng.random()
         {
             tried += 1;
             let txn = heckler.txns.any(rng);
-            let parts = heckler.parts(rng, txn);
+            let mut parts = heckler.parts(rng, txn);
+            // The log lacks this one.
+            parts[0].position.term = page.fence.term;
             return Some(Input::Message(*from, peer::Fenced { parts, ..page.clone() }.into()));
         }
         // A step may be answered, and the answers must not feed on each other.
