@@ -314,8 +314,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that first meets a user's quota while it catches up can stay full](quota-met-in-a-rush.md) | **open** |
 |  | [A host that could not store a change to the map never took it](full-disk-missed-a-change.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
-|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | **open** |
-|  | [A transaction that only reads forces the log, unless machines are never set back](readers-force-by-default.md) | **open** |
+|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | fixed |
+|  | [A transaction that only reads forces the log, unless machines are never set back](readers-force-by-default.md) | fixed |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |
 |  | [A transaction that a server had aborted could end as `failure` without a fault](refusal-overtakes-its-reason.md) | fixed |
@@ -423,7 +423,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two guardians that stalled together could each hold up the same commit](two-stalls-held-up-one-commit.md) | fixed |
 |  | [A peer was given up to 75 ms less than the patience when answers had just become slow](beat-counted-for-more-than-it-took.md) | fixed |
 |  | [The audit called a timeout of the votes a missed deadline](audit-forgot-the-votes-time.md) | fixed |
-|  | [After a very long field, a turn with a small input can allocate megabytes](long-field-costs-a-later-turn.md) | **open** |
+|  | [After a very long field, a turn with a small input can allocate megabytes](long-field-costs-a-later-turn.md) | fixed |
 |  | [A daemon exited when its log was on a full btrfs](full-copy-on-write-disk.md) | fixed |
 |  | [One restart on a new binary stranded a host](one-restart-after-upgrade.md) | fixed |
 |  | [A service served a database that had commits which its restored cluster had lost](postgres-ahead-of-its-log.md) | fixed |
@@ -433,10 +433,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The Python package hung, or gave a false reason, under gevent, after a fork and on a second event loop](python-runtimes.md) | fixed |
 |  | [`fleet replace` silently dropped `[access]`, `[limits]`, settings and metrics](replace-dropped-the-config.md) | fixed |
 |  | [Copies of different times were served as one state](restore-shows-a-mix.md) | fixed |
-|  | [An owner can be handed the response of one run of a handler while another run commits](reverted-bearer-responds-twice.md) | **open** |
+|  | [An owner can be handed the response of one run of a handler while another run commits](reverted-bearer-responds-twice.md) | fixed |
 |  | [A reverted ward declared a commit lost that its own log held](reverted-ward-declares-a-loss.md) | fixed |
 |  | [A reverted ward could stay closed for good, although every host ran](reverted-ward-never-opens.md) | fixed |
 |  | [`amalgam shell` changed the white space in a request, and misread scripts with CR line ends](shell-changes-the-request.md) | fixed |
+|  | [A vote waited for ever for an id that its birth host had forgotten](vote-for-a-forgotten-id.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
