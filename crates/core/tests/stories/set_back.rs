@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
-    HostId, Outcome, Reason, Style, TxnId, Vote,
-    local::{Cancel, Checkpoint, Force, Notice, Ready, Scan, Write},
+    Abort, HostId, Outcome, Reason, Style, TxnId, Vote,
+    local::{Cancel, Checkpoint, Force, Notice, Quit, Ready, Scan, Write},
     peer::Message,
     replica::Body,
 };
@@ -510,11 +510,11 @@ fn is_about_group(group: HostId, message: &Message) -> bool {
 }
 
 /// The root calls the store a second time, and forgets that call before its guardians hear of it. It then commits
-/// the first ballot. The second call has been answered, or is still in hand. The store or its host may restart.
+/// the first ballot. The second call has been answered, or is still in hand. A mishap may follow.
 #[test]
 fn stray_work_after_the_named_ballot_is_undone_and_the_rest_commits() {
     for (is_answered, mishap) in
-        [false, true].into_iter().flat_map(|it| (0..6).map(move |mishap| (it, mishap)))
+        [false, true].into_iter().flat_map(|it| (0..9).map(move |mishap| (it, mishap)))
     {
         let [(mut stage, owner, store, txn), (snapshot, ..)] = [(); 2].map(|()| {
             let mut stage = Stage::new(8);
@@ -538,6 +538,9 @@ fn stray_work_after_the_named_ballot_is_undone_and_the_rest_commits() {
             3 => stage.restart_daemon(4),
             4 => stage.restart(4),
             5 => lose_power(&mut stage, 4..8),
+            6 => lose_power(&mut stage, 0..8),
+            7 => stage.ask(store, Quit { txn, abort: Abort::new(Reason::Conflict, "") }),
+            8 => stage.input(4, Input::LinkLost(0)),
             _ => {}
         }
         stage.pass_ms(5000);
@@ -579,6 +582,44 @@ fn a_call_that_a_superior_has_forgotten_commits_in_no_later_ballot() {
     stage.reply_if_called(store);
     assert_eq!(stage.returned(owner), Err(Reason::Failure), "it is shown the stray work");
     assert_eq!(aborted_records(&mut stage, store), [true; 3]);
+}
+
+/// A volatile store could not take stray work back. The root or a relay forgets its call to such a store, which has
+/// voted. The birth host's guardians have heard of all that, or of nothing.
+#[test]
+fn a_volatile_store_commits_no_stray_work() {
+    for (host, is_logged) in [(0, false), (0, true), (4, false), (4, true)] {
+        let [(mut stage, [owner, relay, store], txn, outer), (snapshot, ..)] = [(); 2].map(|()| {
+            let mut stage = Stage::new(12);
+            let (owner, store) = (stage.owner(0), stage.server(8, "store"));
+            let relay = stage.styled_server(4, "relay", Style::Stateless);
+            stage.transact(owner, &[store]);
+            let txn = stage.work(owner, &[store], Vote::Volatile);
+            let outer = (host == 4).then(|| {
+                stage.send_call(owner, None, txn, relay);
+                hears!(stage, relay, Invoke).call
+            });
+            (stage, [owner, relay, store], txn, outer)
+        });
+        stage.lose(move |from, _, it| !is_logged && from == 0 && is_about_group(0, it));
+        stage.send_call(if host == 4 { relay } else { owner }, outer, txn, store);
+        let has_stray_work = matches!(stage.next(store), Some(Notice::Invoke(_)));
+        assert_eq!(has_stray_work, is_logged);
+        stage.heal();
+        stage.set_back(host, snapshot);
+        if let Some(outer) = outer {
+            stage.reply(relay, outer);
+            stage.pass_ms(100);
+        }
+        stage.commit(owner, txn);
+        stage.pass_ms(5000);
+        let mut told = std::iter::from_fn(|| stage.next(store));
+        let has_committed = told.any(|it| matches!(it, Notice::End(it) if it.committed));
+        assert!(!has_committed || !has_stray_work, "host {host} has forgotten work that commits");
+        let is_acknowledged =
+            |it| matches!(it, Notice::Finished(it) if it.outcome() == Outcome::Committed);
+        assert_eq!(std::iter::from_fn(|| stage.next(owner)).any(is_acknowledged), has_committed);
+    }
 }
 
 /// Host 4 votes from the memory of hosts 5 and 6, and is set back to before that. One or both of them restart,
