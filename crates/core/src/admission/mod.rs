@@ -134,7 +134,7 @@ impl Admission {
         self.limit.note_call(took);
     }
 
-    /// A host without guardians has no polls to time. So now and then it pings one that has just answered, and
+    /// A host without guardians has no proofs to time. So now and then it pings one that has just answered, and
     /// the nearest that it knows. Only the first answer counts, since a far or slow peer is no sign of a full network.
     pub fn time_round_trip(&mut self, cx: &mut Context, peer: HostId) {
         if !cx.replicas.has_guardians() && peer != cx.config.host && cx.now >= self.ping_at {
@@ -235,13 +235,14 @@ impl Admission {
         None
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
-        if let Some(took) = cx.replicas.take_poll_time() {
+    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+        let (took, awaited_since) = txns.take_round_trip();
+        if let Some(took) = took {
             self.slow_start.note_poll(took);
         }
         let is_wide = cx.config.placement.hosts() >= WIDE_FLEET_HOSTS;
         if is_wide {
-            self.slow_start.start_if_jammed(cx.now, cx.replicas.timed_poll_sent_at());
+            self.slow_start.start_if_jammed(cx.now, awaited_since);
         }
         if self.slow_start.is_due(cx.now) {
             if self.queue.first_key_value().is_some_and(|(&place, _)| is_backlog(cx.now, place)) {

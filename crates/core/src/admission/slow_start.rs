@@ -7,7 +7,7 @@
 //! The *sign* is that many peers answer, but late, round after round. Hosts that are dead or cut off never
 //! answer, and those that return are late only once, so neither holds anybody back. A host with few peers has
 //! a stream of answers from each, and meets no silence however late they are. So it is the sign too when the
-//! polls of the guardians stand in long queues.
+//! *polls* stand in long queues. Those are the round trips to the guardians that prove this host's own entries.
 //!
 //! In a wide fleet two slow polls in a row are enough, and nobody waits for the end of a round, or of the second poll.
 //! What all its hosts begin in one more second would keep the network full for many, and make cycles late.

@@ -196,7 +196,7 @@ impl Host {
             let Self { cx, txns, gap, custodian, admission, contention, streams, detector, .. } =
                 self;
             contention.flush(cx, txns.table(), detector);
-            admission.flush(cx);
+            admission.flush(cx, txns);
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);

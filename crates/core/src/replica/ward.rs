@@ -127,16 +127,6 @@ impl Replicas {
         self.confirmed
     }
 
-    /// How long a majority took to answer a poll, if one has been timed since the last call.
-    pub fn take_poll_time(&mut self) -> Option<Duration> {
-        self.groups[OWN].take_poll_time()
-    }
-
-    /// When the poll that is being timed was sent.
-    pub fn timed_poll_sent_at(&self) -> Option<Time> {
-        self.groups[OWN].timed_poll_sent_at()
-    }
-
     /// Whether its own log has other replicas.
     pub fn has_guardians(&self) -> bool {
         self.groups[OWN].has_guardians()

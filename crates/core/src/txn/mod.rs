@@ -150,6 +150,11 @@ impl Manager {
         self.intake = intake;
     }
 
+    /// What the last of this host's own proofs took, if that is new, and since when the next is being timed.
+    pub fn take_round_trip(&mut self) -> (Option<Duration>, Option<Time>) {
+        (self.shared.proofs.take_round_trip(), self.shared.proofs.timed_since())
+    }
+
     /// Aborts a transaction, or asks its root to, unless it is too late.
     pub fn fail(&mut self, cx: &mut Context, txn: TxnId, abort: Abort) {
         self.step(cx, txn, |branch, cx, shared| branch.fail(cx, shared, abort));

@@ -92,6 +92,10 @@ pub(super) struct Proofs {
     bytes: usize,
     /// A proof has been asked for since [`Self::take_asked`].
     has_asked: bool,
+    /// One of its own proofs is timed at once: its ticket, and when its entry left.
+    timed: Option<(Ticket, Time)>,
+    /// What the last of those took, until somebody asks.
+    took: Option<Duration>,
 }
 
 /// What waits for one entry: the messages that it holds, or a ticket if it is this host's own.
@@ -166,6 +170,7 @@ impl Proofs {
         }
         if self.proposed < self.wanted {
             self.proposed = done;
+            self.timed.get_or_insert((done, cx.now));
             self.wait(cx, cx.config.host, proof).ticket = done;
             self.conclude(cx, (cx.config.host, proof.entry));
         }
@@ -184,7 +189,7 @@ impl Proofs {
                 cx.out.send(asker, Witnessed { host: cx.config.host, entry });
             }
         }
-        self.note_proved(cx.config.host, done);
+        self.note_proved(cx, done);
         self.proposed = self.proposed.max(done);
     }
 
@@ -218,9 +223,22 @@ impl Proofs {
             .or_else(|| self.for_proof.pop_done(self.proved))
     }
 
-    fn note_proved(&mut self, host: HostId, ticket: Ticket) {
+    /// The round trip to the guardians, if one has been timed since the last call. It includes no disk.
+    pub fn take_round_trip(&mut self) -> Option<Duration> {
+        self.took.take()
+    }
+
+    /// When the round trip began that is being timed.
+    pub fn timed_since(&self) -> Option<Time> {
+        self.timed.map(|(_, since)| since)
+    }
+
+    fn note_proved(&mut self, cx: &Context, ticket: Ticket) {
         self.proved = self.proved.max(ticket);
-        self.waits.retain(|&(of, _), wait| of != host || wait.ticket > ticket);
+        self.waits.retain(|&(of, _), wait| of != cx.config.host || wait.ticket > ticket);
+        if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= ticket) {
+            self.took = Some(cx.now.since(since));
+        }
     }
 }
 
@@ -319,7 +337,7 @@ impl Proofs {
         if host == cx.config.host {
             // Only this takes a whole round trip. Another host's return is half of one ahead of its proof.
             self.hedge.note(cx.now.since(wait.since));
-            self.note_proved(host, wait.ticket);
+            self.note_proved(cx, wait.ticket);
         } else {
             self.release(host, wait, true);
         }

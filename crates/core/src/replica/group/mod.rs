@@ -439,7 +439,7 @@ impl Group {
         }
         let round = self.confirmed_round();
         if let Some(leader) = &mut self.leader {
-            leader.answers.note_answered(turn.now, self.node.committed(), round);
+            leader.answers.note_answered(self.node.committed(), round);
         }
         if self.store.applied.index < self.node.committed() {
             self.apply(turn);
