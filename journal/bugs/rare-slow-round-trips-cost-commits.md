@@ -1,6 +1,6 @@
 # Round trips that are long only now and then cost a host of a wide fleet a part of its load
 
-New. Fixed.
+New. Open.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
@@ -11,7 +11,7 @@ Slow polls are the sign of a full network. They [are tolerated](slow-start-under
 
 ## The fix
 Letting the time in between count for less was tried. The test below needs 190 commits of 200 and has 158. It had 158 when that time counted a quarter, and 179 when it did not count at all, so neither was kept.
-The test has passed since the commit was rebuilt, and calls no longer wait for polls. No rule of the slow start was changed for it.
+Left to try: to tolerate such polls sooner as well. Rushes that recur could then make their own queues usual, so that needs the tests of a collapse with such rushes first.
 
 ## Tests
-`a_wide_fleet_gets_used_to_a_round_trip_that_is_long_for_one_second_in_five`.
+`and_to_one_that_is_long_for_one_second_in_five` is expected to fail.

@@ -6,21 +6,12 @@ use amalgam_lab::{
     trace::{Trace, Transaction},
     workload::Workload,
 };
-use amalgam_sim::{
-    Counters,
-    load::{Conditions, Ending, Story, play},
-};
+use amalgam_sim::load::{Conditions, Ending, Story, play};
 use amalgam_wire::Reason;
-
-type Play = fn(&Trace, Conditions, u64) -> (Vec<Story>, Counters);
 
 /// The standard mix, with round trips so long that its hottest keys are at their limit.
 #[test]
 fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
-    mix_at_its_limit(play);
-}
-
-fn mix_at_its_limit(play: Play) {
     let trace = Workload { waits: 1000, ..Workload::new(12, 3, 1200.0, 6.0, 1) }.trace().collect();
     let ms = Duration::from_millis;
     let conditions = Conditions {
@@ -31,7 +22,7 @@ fn mix_at_its_limit(play: Play) {
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
-        machines_are_never_set_back: true,
+        machines_are_never_set_back: false,
         drain: ms(15_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -72,7 +63,7 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
-        machines_are_never_set_back: true,
+        machines_are_never_set_back: false,
         drain: ms(1000),
     };
     let (stories, counters) = play(&trace, conditions, 1);
@@ -80,16 +71,17 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
         Some((at_us, Ending::Done)) => at_us - transaction.at_us,
         _ => panic!("{}: {story:?}", transaction.id),
     };
-    let mut times = Vec::from_iter(trace.transactions.iter().zip(stories).map(time));
+    // The first proof of a host is a force, whatever its guardians do.
+    let mut times = Vec::from_iter(trace.transactions.iter().zip(stories).skip(1).map(time));
     times.sort_unstable();
     (times, counters["sim_packets"] as f64 / COMMITS as f64)
 }
 
 #[test]
-fn a_force_on_six_replicas_costs_two_packets_more_than_on_four() {
+fn a_proof_and_a_force_on_six_replicas_each_cost_two_packets_more_than_on_four() {
     let [four, six] = [4, 6].map(|replicas| forces(replicas, []).1);
     println!("packets: {four:.2} and {six:.2}");
-    assert!(four < 4.3 && six < four + 2.3);
+    assert!(four < 2.0 * 4.3 && six < four + 2.0 * 2.3);
 }
 
 #[test]
@@ -113,25 +105,32 @@ fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() 
     }
 }
 
+// Known issue: journal/bugs/defaults-carry-less-load.md
 #[test]
-fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
-    pause_at_hot_keys(play);
+#[should_panic(expected = "it is still slow")]
+fn hot_keys_at_their_limit_recover_from_a_pause_even_if_no_owner_can_yield() {
+    pause_at_hot_keys(1);
 }
 
-fn pause_at_hot_keys(play: Play) {
+#[test]
+fn hot_keys_on_quicker_machines_recover_from_a_pause_even_if_no_owner_can_yield() {
+    pause_at_hot_keys(3);
+}
+
+fn pause_at_hot_keys(speed: u32) {
     let faults = vec!["pause@2s+500ms:3".parse().unwrap()];
     let trace: Trace =
         Workload { retries: 2, faults, ..Workload::new(16, 6, 2400.0, 6.0, 1) }.trace().collect();
     let ms = Duration::from_millis;
     let conditions = Conditions {
         replicas: 4,
-        round_trip: Duration::from_micros(1500),
-        tail: ms(8),
+        round_trip: Duration::from_micros(1500) / speed,
+        tail: ms(8) / speed,
         packets_per_second: None,
-        fsync: Duration::from_micros(500),
+        fsync: Duration::from_micros(500) / speed,
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
-        machines_are_never_set_back: true,
+        machines_are_never_set_back: false,
         drain: ms(10_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -140,16 +139,12 @@ fn pause_at_hot_keys(play: Play) {
         let Some((at_us, Ending::Done)) = story.end else {
             panic!("{}: {story:?}", transaction.id)
         };
-        assert!(at_us - transaction.at_us < 500_000, "{}: {story:?}", transaction.id);
+        assert!(at_us - transaction.at_us < 500_000, "it is still slow: {story:?}");
     }
 }
 
 #[test]
 fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
-    stalls_at_hot_keys(play);
-}
-
-fn stalls_at_hot_keys(play: Play) {
     for fault in ["pause@1s+500ms:3", "pause@1s+300ms:0-7"] {
         let faults = vec![fault.parse().unwrap()];
         let workload = Workload { retries: 0, faults, ..Workload::new(16, 6, 2400.0, 3.0, 1) };
@@ -162,10 +157,6 @@ fn stalls_at_hot_keys(play: Play) {
 
 #[test]
 fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
-    keys_past_their_limit(play);
-}
-
-fn keys_past_their_limit(play: Play) {
     let workload =
         Workload { retries: 0, hottest_rate: 200.0, ..Workload::new(16, 6, 2400.0, 8.0, 1) };
     let conditions = Conditions { tail: Duration::from_millis(8), ..wide(None) };
@@ -177,10 +168,6 @@ fn keys_past_their_limit(play: Play) {
 /// Two faults fill for a moment a network that carries the usual load with ease.
 #[test]
 fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
-    full_network(play);
-}
-
-fn full_network(play: Play) {
     let usual = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 100.0, 24.0, 1) };
     let cut = Workload { faults: vec!["cut@3s+3s:0-23".parse().unwrap()], ..usual.clone() };
     for workload in [cut, Workload { waits: 1000, ..usual }] {
@@ -201,16 +188,16 @@ fn full_network(play: Play) {
 /// The usual load takes under half of this network.
 #[test]
 fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
-    full_network_of_six(play, 100);
-    full_network_of_six(play, 130);
+    full_network_of_six(100);
+    full_network_of_six(130);
 }
 
-fn full_network_of_six(play: Play, rate: u32) {
-    let (commits, least) = (late_commits_of_six(play, rate), 6 * rate as usize * 9 / 10);
+fn full_network_of_six(rate: u32) {
+    let (commits, least) = (late_commits_of_six(rate), 6 * rate as usize * 9 / 10);
     assert!(commits >= least, "it stays down, with {commits} commits in the last 6 s");
 }
 
-fn late_commits_of_six(play: Play, rate: u32) -> usize {
+fn late_commits_of_six(rate: u32) -> usize {
     let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
     let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, rate.into(), 36.0, 1) };
     let (stories, _) = play(&workload.trace().collect(), wide(Some(7000)), 1);
@@ -221,10 +208,6 @@ fn late_commits_of_six(play: Play, rate: u32) -> usize {
 
 #[test]
 fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
-    full_small_networks(play);
-}
-
-fn full_small_networks(play: Play) {
     let cases = [(3, 4000, 4), (4, 6000, 4), (6, 4000, 4), (6, 3000, 1)];
     for (hosts, packets, replicas) in cases {
         let faults = vec![format!("cut@3s+4s:0-{}", hosts / 2 - 1).parse().unwrap()];
@@ -289,10 +272,6 @@ fn hosts_without_guardians_do_not_take_their_idle_time_for_a_queue() {
 
 #[test]
 fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
-    dead_hosts(play);
-}
-
-fn dead_hosts(play: Play) {
     for fault in ["power_loss@1s+6s:0-9", "pause@1s+3s:0-9", "cut@1s+6s:0-11"] {
         let (hottest_rate, faults) = (5.0, vec![fault.parse().unwrap()]);
         let workload = Workload { hottest_rate, faults, ..Workload::new(48, 2, 100.0, 10.0, 1) };
@@ -320,7 +299,7 @@ fn wide(packets_per_second: Option<u32>) -> Conditions {
         fsync: Duration::from_micros(500),
         cpu: Duration::ZERO,
         slow_cpu: Duration::ZERO,
-        machines_are_never_set_back: true,
+        machines_are_never_set_back: false,
         drain: Duration::from_secs(10),
     }
 }
@@ -386,181 +365,88 @@ fn assert_cycles_are_broken((mut trace, conditions): (Trace, Conditions), slowne
     assert!(late.is_empty(), "a cycle stood with the seeds {late:?}");
 }
 
-/// The same without `machines_are_never_set_back`.
-mod with_the_defaults {
-    use super::*;
-
-    fn as_it_is(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Counters) {
-        play(trace, Conditions { machines_are_never_set_back: false, ..conditions }, seed)
+/// From the first moment, 48 hosts are offered a little more than their network carries.
+#[test]
+fn a_wide_fleet_holds_back_before_its_network_is_jammed() {
+    for seed in 1..=2 {
+        let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 150.0, 6.0, seed) };
+        let conditions = Conditions { drain: Duration::ZERO, ..wide(Some(12_000)) };
+        let (stories, _) = play(&workload.trace().collect(), conditions, seed);
+        let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done))));
+        let commits = commits.count();
+        assert!(commits >= 300, "seed {seed}: {commits} commits in 6 s");
+        assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(2)));
     }
+}
 
-    /// Locks are held for about three times as many round trips and forces. This puts the keys as near their limit.
-    fn quicker(trace: &Trace, it: Conditions, seed: u64) -> (Vec<Story>, Counters) {
-        let (round_trip, tail, fsync) = (it.round_trip / 3, it.tail / 3, it.fsync / 3);
-        as_it_is(trace, Conditions { round_trip, tail, fsync, ..it }, seed)
-    }
+/// The mix for 48 hosts at this rate, on a network that carries about 120 a second.
+fn narrow_rush(rate: f64) -> (Trace, Conditions) {
+    let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, rate, 1.5, 1) };
+    (workload.trace().collect(), wide(Some(12_000)))
+}
 
-    /// A transaction takes a little over twice the packets. This leaves the network no more room.
-    fn wider(trace: &Trace, it: Conditions, seed: u64) -> (Vec<Story>, Counters) {
-        let packets_per_second = it.packets_per_second.map(|rate| rate * it.replicas.min(2));
-        as_it_is(trace, Conditions { packets_per_second, ..it }, seed)
-    }
+#[test]
+fn cycles_are_broken_in_time_when_the_load_outgrows_the_network() {
+    assert_cycles_are_broken(narrow_rush(150.0), 1);
+}
 
-    #[test]
-    fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobody() {
-        mix_at_its_limit(quicker);
-    }
+// Known issue: journal/bugs/herd-jams-a-narrow-network.md
+#[test]
+#[should_panic(expected = "a cycle stood")]
+fn cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once() {
+    assert_cycles_are_broken(narrow_rush(2000.0), 1);
+}
 
-    #[test]
-    fn hot_keys_recover_from_a_pause_even_if_no_owner_can_yield() {
-        pause_at_hot_keys(quicker);
-    }
-
-    #[test]
-    fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
-        stalls_at_hot_keys(quicker);
-    }
-
-    #[test]
-    fn keys_that_stay_far_past_their_limit_keep_serving_owners_that_cannot_yield() {
-        keys_past_their_limit(quicker);
-    }
-
-    #[test]
-    fn a_fleet_whose_network_was_full_gets_back_to_its_load_with_every_decision_in_time() {
-        full_network(as_it_is);
-    }
-
-    #[test]
-    fn a_fleet_of_six_whose_network_was_full_gets_back_to_its_load() {
-        full_network_of_six(wider, 100);
-    }
-
-    #[test]
-    fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
-        full_small_networks(wider);
-    }
-
-    /// From the first moment, 48 hosts are offered a little more than their network carries.
-    #[test]
-    fn a_wide_fleet_holds_back_before_its_network_is_jammed() {
-        for seed in 1..=2 {
-            let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, 150.0, 6.0, seed) };
-            let conditions = Conditions { drain: Duration::ZERO, ..wide(Some(12_000)) };
-            let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
-            let commits = stories.iter().filter(|it| matches!(it.end, Some((_, Ending::Done))));
-            let commits = commits.count();
-            assert!(commits >= 300, "seed {seed}: {commits} commits in 6 s");
-            assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(2)));
+/// The load takes three quarters of this network, so the backlog of the cut lasts to the end.
+#[test]
+fn the_backlog_of_a_jam_does_not_fill_the_network_again() {
+    for seed in 1..=4 {
+        let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
+        let workload = Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, seed) };
+        let conditions = wide(Some(8000));
+        let (stories, _) = play(&workload.trace().collect(), conditions, seed);
+        let mut commits = [0; 18];
+        for (at_us, _) in stories.iter().filter_map(|it| it.end).filter(|it| it.1 == Ending::Done) {
+            commits.get_mut(at_us as usize / 2_000_000).into_iter().for_each(|count| *count += 1);
         }
+        assert!(commits[10..].iter().all(|&count| count >= 100), "seed {seed}: {commits:?}");
     }
+}
 
-    /// The mix for 48 hosts at this rate, on a network that carries about 120 a second.
-    fn narrow_rush(rate: f64) -> (Trace, Conditions) {
-        let workload = Workload { hottest_rate: 5.0, ..Workload::new(48, 2, rate, 1.5, 1) };
-        let conditions = Conditions { machines_are_never_set_back: false, ..wide(Some(12_000)) };
-        (workload.trace().collect(), conditions)
-    }
-
-    #[test]
-    fn cycles_are_broken_in_time_when_the_load_outgrows_the_network() {
-        assert_cycles_are_broken(narrow_rush(150.0), 1);
-    }
-
-    // Known issue: journal/bugs/herd-jams-a-narrow-network.md
-    #[test]
-    #[should_panic(expected = "a cycle stood")]
-    fn and_when_many_times_what_it_carries_comes_at_once() {
-        assert_cycles_are_broken(narrow_rush(2000.0), 1);
-    }
-
-    /// The load takes three quarters of this network, so the backlog of the cut lasts to the end.
-    #[test]
-    fn the_backlog_of_a_jam_does_not_fill_the_network_again() {
-        for seed in 1..=4 {
-            let (hottest_rate, faults) = (5.0, vec!["cut@3s+4s:0-2".parse().unwrap()]);
-            let workload =
-                Workload { hottest_rate, faults, ..Workload::new(6, 2, 100.0, 36.0, seed) };
-            let conditions = wide(Some(8000));
-            let (stories, _) = as_it_is(&workload.trace().collect(), conditions, seed);
-            let mut commits = [0; 18];
-            for (at_us, _) in
-                stories.iter().filter_map(|it| it.end).filter(|it| it.1 == Ending::Done)
-            {
-                commits
-                    .get_mut(at_us as usize / 2_000_000)
-                    .into_iter()
-                    .for_each(|count| *count += 1);
-            }
-            assert!(commits[10..].iter().all(|&count| count >= 100), "seed {seed}: {commits:?}");
+/// For 16 s the hottest keys are wanted about twice as often as they can be had, and then the load falls.
+#[test]
+fn past_the_limit_of_its_keys_a_fleet_refuses_early_commits_the_rest_and_recovers() {
+    for (retries, seed) in [(0, 1), (2, 3)] {
+        let workload = |hottest_rate, seconds| Workload {
+            retries,
+            hottest_rate,
+            ..Workload::new(8, 6, 600.0, seconds, seed)
+        };
+        let mut trace: Trace = workload(50.0, 16.0).trace().collect();
+        let afterwards: Trace = workload(3.0, 3.0).trace().collect();
+        for mut it in afterwards.transactions {
+            (it.id, it.at_us) = (trace.transactions.len() as u64, it.at_us + 16_000_000);
+            trace.transactions.push(it);
         }
-    }
-
-    #[test]
-    fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
-        dead_hosts(as_it_is);
-    }
-
-    /// For 16 s the hottest keys are wanted about twice as often as they can be had, and then the load falls.
-    #[test]
-    fn past_the_limit_of_its_keys_a_fleet_refuses_early_commits_the_rest_and_recovers() {
-        for (retries, seed) in [(0, 1), (2, 3)] {
-            let workload = |hottest_rate, seconds| Workload {
-                retries,
-                hottest_rate,
-                ..Workload::new(8, 6, 600.0, seconds, seed)
+        let ms = Duration::from_millis;
+        let conditions = Conditions { round_trip: ms(4), fsync: ms(2), ..wide(None) };
+        let (stories, _) = play(&trace, conditions, seed);
+        assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5)));
+        // Of those due in these seconds: how many in a hundred have their first answer in a second, and commit.
+        let shares = |from: u64, to: u64| {
+            let all = trace.transactions.iter().zip(&stories);
+            let due =
+                Vec::from_iter(all.filter(|it| (from..to).contains(&(it.0.at_us / 1_000_000))));
+            let is_prompt = |(it, story): &&(&Transaction, &Story)| {
+                let first = story.aborts.first().map(|it| it.0).or(story.end.map(|it| it.0));
+                first.is_some_and(|at_us| at_us - it.at_us < 1_000_000)
             };
-            let mut trace: Trace = workload(50.0, 16.0).trace().collect();
-            let afterwards: Trace = workload(3.0, 3.0).trace().collect();
-            for mut it in afterwards.transactions {
-                (it.id, it.at_us) = (trace.transactions.len() as u64, it.at_us + 16_000_000);
-                trace.transactions.push(it);
-            }
-            let ms = Duration::from_millis;
-            let conditions = Conditions { round_trip: ms(4), fsync: ms(2), ..wide(None) };
-            let (stories, _) = as_it_is(&trace, conditions, seed);
-            assert!(stories.iter().all(|it| it.slowest_decision < Duration::from_secs(5)));
-            // Of those due in these seconds: how many in a hundred have their first answer in a second, and commit.
-            let shares = |from: u64, to: u64| {
-                let all = trace.transactions.iter().zip(&stories);
-                let due =
-                    Vec::from_iter(all.filter(|it| (from..to).contains(&(it.0.at_us / 1_000_000))));
-                let is_prompt = |(it, story): &&(&Transaction, &Story)| {
-                    let first = story.aborts.first().map(|it| it.0).or(story.end.map(|it| it.0));
-                    first.is_some_and(|at_us| at_us - it.at_us < 1_000_000)
-                };
-                let commits = due.iter().filter(|it| matches!(it.1.end, Some((_, Ending::Done))));
-                [due.iter().filter(is_prompt).count(), commits.count()]
-                    .map(|it| 100 * it / due.len())
-            };
-            let ([prompt, commits], after) = (shares(10, 16), shares(17, 19));
-            assert!(prompt >= 90, "{prompt}% were answered in a second, with {retries} retries");
-            assert!(commits >= 70, "{commits}% committed, with {retries} retries");
-            assert!(after.iter().all(|&it| it >= 95), "it has not recovered: {after:?}");
-        }
-    }
-
-    // Known issue: journal/bugs/defaults-carry-less-load.md
-    #[test]
-    #[should_panic(expected = "pause@1s+500ms:3")]
-    fn the_same_machines_carry_the_same_hot_keys() {
-        stalls_at_hot_keys(as_it_is);
-    }
-
-    // Known issue: journal/bugs/defaults-carry-less-load.md
-    #[test]
-    #[should_panic(expected = "it stays down")]
-    fn the_same_network_carries_the_same_load() {
-        // It carries about 93 a second, so the lesser load would pass or fail by chance.
-        full_network_of_six(as_it_is, 130);
-    }
-
-    /// That expected failure would not notice a collapse.
-    #[test]
-    fn but_it_gets_back_to_what_it_can_carry() {
-        for rate in [100, 130] {
-            let commits = late_commits_of_six(as_it_is, rate);
-            assert!(commits >= 480, "{commits} commits in the last 6 s, at {rate} a second");
-        }
+            let commits = due.iter().filter(|it| matches!(it.1.end, Some((_, Ending::Done))));
+            [due.iter().filter(is_prompt).count(), commits.count()].map(|it| 100 * it / due.len())
+        };
+        let ([prompt, commits], after) = (shares(10, 16), shares(17, 19));
+        assert!(prompt >= 90, "{prompt}% were answered in a second, with {retries} retries");
+        assert!(commits >= 70, "{commits}% committed, with {retries} retries");
+        assert!(after.iter().all(|&it| it >= 95), "it has not recovered: {after:?}");
     }
 }

@@ -107,25 +107,25 @@ fn the_recorder_aborts_nothing_for_a_host_that_is_merely_slow() {
 
 #[test]
 fn other_hosts_resolve_a_commit_whose_birth_host_is_gone() {
-    lose_the_birth_host(
-        "--machines-are-never-set-back",
-        0,
-        transaction(1, 500, 0, [add(1, 0, "a", 1)]),
-    );
+    // These have the hosts name their witnesses, so that the call needs no disk.
+    let mut transactions =
+        Vec::from_iter((2..5).map(|id| transaction(id, 0, 0, [add(1, 0, "b", 1)])));
+    transactions.push(transaction(1, 500, 0, [add(1, 0, "a", 1)]));
+    lose_the_birth_host(transactions);
 }
 
-/// Its call takes a force too, so the disks become slow only after that.
+/// The first call takes a force too, so the disks become slow only after that.
 #[test]
-fn and_so_they_do_with_the_default_settings() {
-    lose_the_birth_host("", 450_000, transaction(1, 0, 0, [add(1, 0, "a", 1), sleep_ms(600)]));
+fn other_hosts_resolve_the_first_commit_of_a_birth_host_that_is_gone() {
+    lose_the_birth_host(vec![transaction(1, 0, 0, [add(1, 0, "a", 1), sleep_ms(600)])]);
 }
 
-fn lose_the_birth_host(flags: &str, slow_from_us: u64, transaction: Value) {
+fn lose_the_birth_host(transactions: Vec<Value>) {
     // The participant's slow disk keeps the commit open until the birth host is hit.
     for kind in ["kill", "pause"] {
-        let slow = json!({"fault": "slow_disk", "at_us": slow_from_us, "hosts": [0, 1, 2, 3], "fsync_us": 1_000_000, "for_us": 1_500_000});
+        let slow = json!({"fault": "slow_disk", "at_us": 450_000, "hosts": [0, 1, 2, 3], "fsync_us": 1_000_000, "for_us": 1_500_000});
         let gone = json!({"fault": kind, "at_us": 1_200_000, "hosts": [0]});
-        let history = replay_with(flags, 4, vec![slow, gone, transaction.clone()]);
+        let history = replay_with("", 4, [vec![slow, gone], transactions.clone()].concat());
         let attempt = last_try(&history, 1);
         let gone = history
             .faults
