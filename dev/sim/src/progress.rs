@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use amalgam_core::{Host, Time, replica::Standing};
-use amalgam_wire::{HostId, TxnId};
+use amalgam_wire::{HostId, Outcome, TxnId};
 
 use crate::{
     actors::Role,
@@ -86,8 +86,15 @@ impl World {
         self.hosts().find_map(|host| {
             let replicas = self.machine_of(host).daemon.as_ref()?.host.replicas();
             let holds = |&group: &HostId| {
-                !self.is_removed(group)
-                    && replicas.ledger(group).is_some_and(|ledger| ledger.held().bytes() > 0)
+                let mut ledger =
+                    replicas.ledger(group).into_iter().filter(|_| !self.is_removed(group));
+                // A removed host may run on and ask, so its parts stay for as long as their outcomes do.
+                ledger.any(|ledger| {
+                    ledger.held().iter().any(|part| {
+                        !self.is_removed(part.host)
+                            || ledger.outcome(part.txn) == Outcome::Forgotten
+                    })
+                })
             };
             // A learner whose move was abandoned hears no more, and is dropped whole much later.
             let seated = replicas.reports().into_iter().filter(|report| !report.is_apprentice);
@@ -164,6 +171,7 @@ impl World {
             records
                 + 32 * ledger.decisions().milestones().len() as u64
                 + ledger.watermarks().bytes() as u64
+                + ledger.news().rows().map(|row| 8 + 2 * row.dead.len() as u64).sum::<u64>()
         });
         // So is the roster of every group that has changed.
         let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);

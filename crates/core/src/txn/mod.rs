@@ -312,9 +312,12 @@ impl Manager {
         if self.shared.proofs.take_asked() {
             self.batching.note_record(txn);
         }
-        let orphan = branch.take_orphan();
+        let (orphan, broken_link) = (branch.take_orphan(), branch.take_broken_link());
         if branch.end().is_some() {
             self.retire(txn);
+        }
+        if let Some(previous) = broken_link {
+            self.table.get_mut(previous).into_iter().for_each(Branch::break_chain);
         }
         if let Some((heir, abort)) = orphan {
             self.fail_heir(cx, heir, abort);
@@ -348,9 +351,6 @@ impl Manager {
     fn retire(&mut self, txn: TxnId) {
         let Some(branch) = self.table.remove(txn) else { return };
         let abort = branch.end().flatten().cloned();
-        if let Some(previous) = branch.previous().filter(|_| abort.is_some()) {
-            self.table.get_mut(previous).into_iter().for_each(Branch::break_chain);
-        }
         let (age, owner) = (branch.age(), branch.last_owner());
         self.shared.events.push_back(Event::Ended { txn, age, owner, abort });
     }

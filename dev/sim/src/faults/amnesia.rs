@@ -194,8 +194,10 @@ mod tests {
 
     use super::*;
     use crate::{
+        actors::Interlude,
         dice::{Dice, us},
         mix::{Mix, Speeds, Weather, Workload},
+        world::Event,
     };
 
     fn world_at_rest() -> World {
@@ -223,5 +225,25 @@ mod tests {
         world.expect_rest(ms(3000));
         assert_eq!(world.truth.violation(), None);
         assert_eq!(world.counters().get("set_backs"), None);
+    }
+
+    #[test]
+    fn a_checkpoint_that_commits_late_leaves_no_locks_to_an_heir_that_has_aborted() {
+        let mut world = world_at_rest();
+        let write = |host| Job::plain(host, Service::Stock, 0, true);
+        let mut script = world.jobs.errand([write(0), write(4)]);
+        script.interludes.push((script.stages.len(), Interlude::Checkpoint));
+        world.send_messenger(0, script);
+        world.run_until_event(world.now() + ms(100), |_, event| {
+            matches!(event, Event::Arrive { message: Message::Voted(_), .. })
+        });
+        // The decision reaches the guardians, but their answers do not come back.
+        world.run_until(world.now() + us(400));
+        let healed_at = world.now() + ms(3000);
+        (1..4).for_each(|guardian| world.cut_between(0, guardian, healed_at));
+        world.run_until(healed_at);
+        world.nemesis.struck_at = healed_at;
+        world.expect_rest(ms(5000));
+        assert_eq!(world.truth.violation(), None);
     }
 }

@@ -438,6 +438,7 @@ impl Branch {
         let ending =
             Ending { txn, outcome: Outcome::Aborted, reason: Some(abort.reason()), heir: None };
         self.participants.tell(cx, ending, false);
+        self.note_let_go();
     }
 
     /// Fails whatever still waits for an answer from this branch, as it ends.

@@ -18,6 +18,8 @@ pub(super) struct Chain {
     pub vote_force: Option<Ticket>,
     /// The next one has aborted here, so the locks are not kept for it.
     is_broken: bool,
+    /// This one has aborted for its servers, and the previous one has yet to be told.
+    has_let_go: bool,
     /// The next one must abort, and has yet to be told.
     orphaned: Option<Box<Abort>>,
 }
@@ -79,6 +81,15 @@ impl Branch {
             self.subordinates.clear();
             self.commit(cx, Vec::new(), false);
         }
+    }
+
+    pub(super) fn note_let_go(&mut self) {
+        self.chain.has_let_go = true;
+    }
+
+    /// The previous one of its chain, if that must now leave it no locks. A root may free its locks before it ends.
+    pub fn take_broken_link(&mut self) -> Option<TxnId> {
+        self.chain.previous.filter(|_| std::mem::take(&mut self.chain.has_let_go))
     }
 
     /// The next of its chain has aborted here.
