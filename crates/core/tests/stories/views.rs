@@ -380,3 +380,37 @@ fn a_reader_that_is_set_back_with_its_host_is_not_shown_what_followed_its_own_ab
         assert_eq!(scene.stage.outcome(8, scene.txn), Outcome::Aborted);
     }
 }
+
+/// In the snapshot the call to `y` is proved, and has yet to leave the machine. Host 8 has restarted since, and so
+/// does not know the call for a repeat.
+#[test]
+fn a_reader_that_is_set_back_is_not_shown_a_second_run_of_a_call_that_it_has_cancelled() {
+    for cast in casts() {
+        let [mut scene, snapshot] = [(); 2].map(|()| {
+            let mut scene = Scene::having_read_x(cast);
+            scene.stage.lose(|_, _, message| matches!(message, Message::Call(_)));
+            scene.stage.send_call(scene.reader, None, scene.txn, scene.y);
+            scene
+        });
+        let unsent = scene.stage.lost.clone();
+        scene.stage.deliver_lost();
+        scene.invoked(scene.y, scene.txn).unwrap();
+        // Nor does it learn how far the log of host 0 has come.
+        scene.stage.lose(|_, to, it| to == 8 && matches!(it, Message::Watermarks(_)));
+        scene.cancel();
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Requested)));
+        scene.write();
+        scene.stage.server(8, "new, so that the writer's end is forced");
+        scene.restart(8);
+        scene.stage.set_back(0, snapshot.stage);
+        scene
+            .stage
+            .lose(|from, to, it| [from, to].contains(&0) && matches!(it, Message::Replica(_)));
+        scene.stage.lost = unsent;
+        scene.stage.hop();
+        let call = scene.invoked(scene.y, scene.txn).unwrap();
+        scene.reply(scene.y, scene.txn, call);
+        scene.stage.pass_ms(4000);
+        assert_ne!(scene.returned(scene.reader), Some(Ok(())), "it is shown a mix");
+    }
+}
