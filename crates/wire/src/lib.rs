@@ -3,6 +3,7 @@
 
 mod abort;
 mod bounds;
+mod claim;
 mod decrees;
 pub mod frame;
 mod histogram;

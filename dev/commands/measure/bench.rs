@@ -17,6 +17,9 @@ use super::findings::{FACTS_FIELD, Findings, Outputs};
 pub struct Args {
     #[command(flatten)]
     workload: Workload,
+    /// Make the updates bumps of counters, which do not wait for each other
+    #[arg(long, conflicts_with = "payload_bytes")]
+    counters: bool,
     /// Seconds of load before the timed ones. They are checked, and the times of faults count them
     #[arg(long, default_value_t = 1)]
     warm_up: u32,
@@ -37,6 +40,7 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> Result<ExitCode> {
     args.options.progress = true;
+    args.workload.counters = args.counters;
     args.options.warm_up_us = u64::from(args.warm_up) * 1_000_000;
     args.workload.seconds += f64::from(args.warm_up);
     if let Some(ms) = args.fsync_ms {

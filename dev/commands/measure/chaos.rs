@@ -19,6 +19,9 @@ use anyhow::Result;
 pub struct Args {
     #[command(flatten)]
     workload: Workload,
+    /// Make the updates bumps of counters, which do not wait for each other
+    #[arg(long, conflicts_with = "payload_bytes")]
+    counters: bool,
     /// A failure leaves its trace, history and logs in a new directory inside this one
     /// [default: amalgam-chaos among the temporary files]
     #[arg(long, value_name = "DIR")]
@@ -28,7 +31,8 @@ pub struct Args {
     keep: bool,
 }
 
-pub fn run(Args { mut workload, data, keep }: Args) -> Result<ExitCode> {
+pub fn run(Args { mut workload, counters, data, keep }: Args) -> Result<ExitCode> {
+    workload.counters = counters;
     workload.faults.extend(chaos::schedule(&workload));
     let parent = data.unwrap_or_else(|| std::env::temp_dir().join("amalgam-chaos"));
     let directory = new_directory_in(&parent.join(format!("seed-{}", workload.seed)))?;

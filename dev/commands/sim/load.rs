@@ -75,6 +75,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(path) => Trace::read(BufReader::new(File::open(path)?))?,
         None => args.workload.trace().collect(),
     };
+    let mut all_ops = trace.transactions.iter().flat_map(|it| ops(&it.steps));
+    anyhow::ensure!(!all_ops.any(|op| op.is_bump), "the simulator has no counters: use `replay`");
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
     let conditions = Conditions {
         replicas: args.replicas,

@@ -9,7 +9,13 @@ use amalgam::{
 
 use crate::text::{number, stored, words};
 
+const USAGE: &str =
+    "try: count SKU, add SKU CRATES, take SKU CRATES, load SKU CRATES, unload SKU CRATES";
+
 /// Serves `count SKU`, `add SKU CRATES` and `take SKU CRATES`. Each replies with the new stock.
+///
+/// `load SKU CRATES` and `unload SKU CRATES` take and add without telling the stock. So they need not
+/// wait for each other, however many ships want the same goods.
 pub async fn serve(socket: &Path) -> Result<Infallible> {
     store::serve(socket, "inventory", Durability::Recoverable, handle).await
 }
@@ -19,7 +25,9 @@ async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
         ["count", sku] => stored(txn.get(sku).await?)?,
         ["add", sku, crates] => adjust(&txn, sku, number(crates)?, u64::checked_add).await?,
         ["take", sku, crates] => adjust(&txn, sku, number(crates)?, u64::checked_sub).await?,
-        _ => return Err(Error::rejected("try: count SKU, add SKU CRATES, take SKU CRATES")),
+        ["load", sku, crates] => return shift(&txn, sku, -signed(crates)?).await,
+        ["unload", sku, crates] => return shift(&txn, sku, signed(crates)?).await,
+        _ => return Err(Error::rejected(USAGE)),
     };
     Ok(stock.to_string().into())
 }
@@ -30,4 +38,15 @@ async fn adjust(txn: &Access, sku: &str, by: u64, how: fn(u64, u64) -> Option<u6
         how(old, by).ok_or_else(|| Error::rejected(format!("{old} of {sku} are in stock")))?;
     txn.put(sku, new.to_string()).await?;
     Ok(new)
+}
+
+async fn shift(txn: &Access, sku: &str, crates: i64) -> Result<Bytes> {
+    match txn.add(sku, crates, 0..).await? {
+        true => Ok("done".into()),
+        false => Err(Error::rejected(format!("{} of {sku} are in stock", txn.count(sku).await?))),
+    }
+}
+
+fn signed(crates: &str) -> Result<i64> {
+    number(crates)?.try_into().map_err(|_| Error::rejected("no ship holds that many crates"))
 }

@@ -42,8 +42,8 @@ pub async fn ship(txn: &Caller, directory: &[HostId], order: &Order<'_>) -> Resu
     let bill = format!("{crates} {sku} from {from} to {to} for {customer}");
     try_join!(
         txn.call(origin, "cranes", "borrow"),
-        txn.call(origin, "inventory", format!("take {sku} {crates}")),
-        txn.call(destination, "inventory", format!("add {sku} {crates}")),
+        txn.call(origin, "inventory", format!("load {sku} {crates}")),
+        txn.call(destination, "inventory", format!("unload {sku} {crates}")),
         txn.call(origin, "billing", format!("pay {customer} {dollars} {destination} {CARRIER}")),
         txn.call(destination, "files", format!("append bill-{order_number} {bill}")),
     )?;

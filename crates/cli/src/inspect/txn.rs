@@ -128,7 +128,11 @@ impl Link {
         for Placed { host, lock } in &self.locks {
             for claim in lock.claims.iter().filter(|claim| claim.txn == *txn) {
                 let does = if claim.holds { "holds it" } else { "waits" };
-                let mode = if claim.exclusive { "to write" } else { "to read" };
+                let mode = match (claim.exclusive, claim.adds()) {
+                    (true, _) => "to write",
+                    (false, true) => "to add",
+                    (false, false) => "to read",
+                };
                 let (key, server) = (&lock.key, text::name(&lock.server));
                 writeln!(out, "  \"{key}\"\t{server}\t{host}\t{does} {mode}\t{}", lock.waiters)?;
             }

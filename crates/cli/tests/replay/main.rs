@@ -1,6 +1,7 @@
 //! `replay`, `bench` and `chaos`, through the binary and on real processes.
 
 mod commands;
+mod counters;
 mod faults;
 mod machines;
 mod steps;

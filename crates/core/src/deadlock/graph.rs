@@ -97,6 +97,16 @@ struct Entry<'q> {
     waiter: Option<NodeIndex>,
 }
 
+/// For each mode, the node that stands for all the claims so far that a newcomer in it would wait for.
+#[derive(Default)]
+struct Chains {
+    for_writers: Option<NodeIndex>,
+    for_readers: Option<NodeIndex>,
+    /// Kept only if the queue has any.
+    for_adders: Option<NodeIndex>,
+    has_adders: bool,
+}
+
 impl Builder {
     pub fn new(queues: Queues, active: FxHashMap<TxnId, u32>, look: Look) -> Self {
         let (steps, graph, waiters, components) = Default::default();
@@ -182,12 +192,13 @@ impl Builder {
     fn add_lock(&mut self, holders: &[Entry], waits: &[Entry]) {
         // For an upgrade: the holders before and after its own hold.
         let mut others = FxHashMap::<TxnId, [Option<NodeIndex>; 2]>::default();
-        let (mut all, mut writers, mut later) = (None, None, None);
+        let has_adders = waits.iter().any(|wait| wait.claim.adds());
+        let (mut chains, mut later) = (Chains { has_adders, ..Chains::default() }, None);
         // Only waiters matter, and the others may be made up so as to collide in that table.
         let holders = || holders.iter().filter(|holder| holder.waiter.is_some());
         for holder in holders() {
-            others.entry(holder.claim.txn).or_insert([all, None]);
-            self.extend(holder, &mut all, &mut writers);
+            others.entry(holder.claim.txn).or_insert([chains.for_writers, None]);
+            self.extend(holder, &mut chains);
         }
         if waits.iter().any(|wait| others.contains_key(&wait.claim.txn)) {
             for holder in holders().rev() {
@@ -198,24 +209,26 @@ impl Builder {
         for wait in waits {
             let obstacles = match others.get(&wait.claim.txn) {
                 Some(&around) => around,
-                None => [if wait.claim.exclusive { all } else { writers }, None],
+                None if wait.claim.exclusive => [chains.for_writers, None],
+                None if wait.claim.adds() => [chains.for_adders, None],
+                None => [chains.for_readers, None],
             };
             self.add_wait(Role::Wait, wait, obstacles.into_iter().flatten());
-            self.extend(wait, &mut all, &mut writers);
+            self.extend(wait, &mut chains);
         }
     }
 
-    /// Adds a claim to the chain that writers wait for, and perhaps to the one that readers do.
-    fn extend(
-        &mut self,
-        entry: &Entry,
-        all: &mut Option<NodeIndex>,
-        writers: &mut Option<NodeIndex>,
-    ) {
-        let are_alike = *all == *writers;
-        *all = self.chain(entry, *all);
-        if entry.claim.exclusive {
-            *writers = if are_alike { *all } else { self.chain(entry, *writers) };
+    /// Adds a claim to the chain of each mode that it conflicts with. Chains that are alike share their nodes.
+    fn extend(&mut self, entry: &Entry, chains: &mut Chains) {
+        let (claim, all) = (entry.claim, chains.for_writers);
+        let longer = self.chain(entry, all);
+        chains.for_writers = longer;
+        let mut extend = |rest| if rest == all { longer } else { self.chain(entry, rest) };
+        if claim.exclusive || claim.adds() && !planted!("adder-counts-as-reader") {
+            chains.for_readers = extend(chains.for_readers);
+        }
+        if chains.has_adders && (claim.exclusive || !claim.adds()) {
+            chains.for_adders = extend(chains.for_adders);
         }
     }
 

@@ -95,14 +95,14 @@ impl Search {
         }
         self.claims += excerpt.claims.len();
         // Those ahead matter only if they wait elsewhere too, so they get a small part of the budget.
-        // A reader also needs a writer that links it to the readers who hold the lock.
+        // A reader also needs a writer that links it to the readers who hold the lock, and so does an adder.
         let ahead = post.budget.allows(Purpose::Roam)
             && self.asked.len() < SHORT_QUESTIONS_MAX
             && !self.queues.contains_key(&excerpt.id);
-        let mut needs_writer = excerpt.claims.last().is_some_and(|wait| !wait.exclusive);
+        let mut needs_link = excerpt.claims.last().filter(|wait| !wait.exclusive);
         for claim in &excerpt.claims {
             let holds = claim.standing() == Standing::Holding;
-            let links = claim.exclusive && std::mem::take(&mut needs_writer);
+            let links = needs_link.take_if(|wait| wait.conflicts_with(claim)).is_some();
             let follow = if claim.txn == waiter {
                 holds && excerpt.pool
             } else {

@@ -42,6 +42,8 @@ pub(super) struct Lock {
     /// last, since no other transaction holds beside it.
     holders: VecDeque<Claim>,
     queue: BTreeMap<Place, Waiter>,
+    /// How many of those wait to add.
+    adders: usize,
     /// The latest turn that a newcomer has found at the head. It never falls while anybody is queued. An old
     /// waiter may have been given it, and victims that come back at once would then pass that one for ever.
     least_turn: u64,
@@ -65,16 +67,40 @@ impl Lock {
     }
 
     /// How many turns would come before that of a newcomer, unless it need not wait. Readers near the
-    /// front share one.
+    /// front share one, and so do all adders.
     pub fn turns_before(&self, mode: Mode) -> Option<usize> {
-        let is_written = self.holders.back().is_some_and(|holder| holder.exclusive);
-        let front = || self.queue.values().take(FRONT).map(|waiter| waiter.claim.exclusive);
-        let turns = match front().position(|is_writer| !is_writer) {
-            Some(writers_ahead) if mode == Mode::Shared => writers_ahead,
-            Some(_) => self.queue.len() + 1 - front().filter(|&is_writer| !is_writer).count(),
-            None => self.queue.len(),
+        let is_other = |holder: &Claim| Mode::of(holder) != mode;
+        let must_wait = mode == Mode::Exclusive
+            || !self.queue.is_empty()
+            || self.holders.back().is_some_and(is_other);
+        if !must_wait {
+            return None;
+        }
+        let sharer = self.first_sharer(mode);
+        let of_adders = self.first_sharer(Mode::Add);
+        let of_adders = usize::from(of_adders.is_some_and(|it| sharer.is_none_or(|own| it < own)));
+        let front = self.front().take_while(|(place, _)| sharer.is_none_or(|own| *place < own));
+        let (ahead, readers) = front.fold((0, 0), |(ahead, readers), (_, waiter)| {
+            (ahead + 1, readers + usize::from(!waiter.claim.exclusive))
+        });
+        let ahead = if sharer.is_some() { ahead } else { self.queue.len() - self.adders };
+        Some(ahead - readers.saturating_sub(1) + of_adders)
+    }
+
+    /// The first few readers and writers in the queue.
+    fn front(&self) -> impl Iterator<Item = (&Place, &Waiter)> {
+        let others = self.queue.len() - self.adders;
+        self.queue.iter().filter(|(_, waiter)| !waiter.claim.adds()).take(FRONT.min(others))
+    }
+
+    /// The place of the waiter whose turn a newcomer in this mode would share.
+    fn first_sharer(&self, mode: Mode) -> Option<&Place> {
+        let sharer = match mode {
+            Mode::Shared => self.front().find(|(_, waiter)| !waiter.claim.exclusive),
+            Mode::Add if self.adders > 0 => self.queue.iter().find(|(_, it)| it.claim.adds()),
+            Mode::Add | Mode::Exclusive => None,
         };
-        (mode == Mode::Exclusive || is_written || !self.queue.is_empty()).then_some(turns)
+        sharer.map(|(place, _)| place)
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -82,8 +108,7 @@ impl Lock {
     }
 
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
-        let strongest = self.holds_of(txn).next_back()?;
-        Some(if strongest.exclusive { Mode::Exclusive } else { Mode::Shared })
+        self.holds_of(txn).next_back().map(Mode::of)
     }
 
     fn holds_of(&self, txn: TxnId) -> impl DoubleEndedIterator<Item = &Claim> {
@@ -104,7 +129,7 @@ impl Lock {
         if claim.exclusive {
             self.holders.iter().all(|holder| holder.txn == claim.txn)
         } else {
-            self.holders.back().is_none_or(|holder| !holder.exclusive)
+            self.holders.back().is_none_or(|holder| !holder.conflicts_with(claim))
         }
     }
 
@@ -139,15 +164,18 @@ impl Lock {
     /// time for writers.
     pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
         let after_upgrades = Place { standing: Standing::Queued, turn: 0, claim: 0 };
-        let head = self.queue.range(after_upgrades..).next().map(|(place, _)| place);
-        self.least_turn = head.map_or(0, |head| head.turn.max(self.least_turn));
+        let head = self.queue.range(after_upgrades..).next();
+        self.least_turn = head.map_or(0, |(head, _)| head.turn.max(self.least_turn));
+        // Readers and adders with the same turn would be served one by one, in the order of their arrival.
+        let is_apart = head.is_some_and(|(_, head)| head.claim.adds() != claim.adds());
+        let least_turn = self.least_turn.saturating_add(is_apart.into());
         let own_turn = match marks.contains(Marks::BLOCKER) {
             true => claim.age,
-            false => claim.age.saturating_add(HEAD_START_US).max(self.least_turn),
+            false => claim.age.saturating_add(HEAD_START_US).max(least_turn),
         };
-        let mut front = self.queue.iter().take(FRONT);
-        let reader = front.find(|(_, waiter)| !claim.exclusive && !waiter.claim.exclusive);
-        let turn = reader.map_or(own_turn, |(place, _)| place.turn.min(own_turn));
+        let sharer = self.first_sharer(Mode::of(&claim));
+        let turn = sharer.map_or(own_turn, |place| place.turn.min(own_turn));
+        self.adders += usize::from(claim.adds());
         claim.turn = Some(turn);
         let place = Place { standing: claim.standing(), turn, claim: claim.id };
         if marks.contains(Marks::BACKLOG) {
@@ -158,7 +186,9 @@ impl Lock {
     }
 
     pub fn dequeue(&mut self, place: Place, reports: &mut Reports) {
-        if self.queue.remove(&place).is_some_and(|waiter| waiter.reported) {
+        let Some(waiter) = self.queue.remove(&place) else { return };
+        self.adders -= usize::from(waiter.claim.adds());
+        if waiter.reported {
             self.end_reported_wait(reports);
             if let Some(copy) = &self.copy {
                 reports.change(copy.queue, Remove(place.claim));
@@ -170,6 +200,7 @@ impl Lock {
     pub fn grant_next(&mut self, reports: &mut Reports) -> Option<Waiter> {
         self.queue.values().next().filter(|head| self.fits(&head.claim))?;
         let (_, head) = self.queue.pop_first()?;
+        self.adders -= usize::from(head.claim.adds());
         if head.reported {
             self.end_reported_wait(reports);
         }
@@ -219,6 +250,6 @@ impl Lock {
 
     fn conflicts(&self, place: Place, other: &Claim) -> bool {
         let wait = self.queue.get(&place).map(|waiter| waiter.claim);
-        wait.is_some_and(|wait| wait.txn != other.txn && (wait.exclusive || other.exclusive))
+        wait.is_some_and(|wait| wait.txn != other.txn && wait.conflicts_with(other))
     }
 }

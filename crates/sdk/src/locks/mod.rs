@@ -1,6 +1,6 @@
 //! Locks, and what the deadlock detector must be told about waits.
 //!
-//! [`LockTable`] keeps shared and exclusive locks in the server's own process, so a free lock costs
+//! [`LockTable`] keeps shared, add and exclusive locks in the server's own process, so a free lock costs
 //! no message. [`OwnWaits`] is for a server whose waits are of another kind: a second lock manager,
 //! or a pool. Neither does I/O or reads a clock: `now` is the time since any fixed moment. Their
 //! driver passes on what [`Reporter`] gives it, in both directions.
@@ -18,7 +18,7 @@ use std::time::Duration;
 pub use amalgam_wire::Marks;
 use amalgam_wire::{
     TxnId,
-    deadlock::{FromDetector, ToDetector},
+    deadlock::{Claim, FromDetector, ToDetector},
 };
 use bytes::Bytes;
 pub use own::{Blockers, OwnWaits, WaitId};
@@ -33,8 +33,25 @@ pub const REPORT_AFTER: Duration = Duration::from_millis(2);
 pub enum Mode {
     /// Together with other readers.
     Shared,
+    /// Together with others who add to a counter. Who needs both this and `Shared` gets `Exclusive`.
+    Add,
     /// Alone.
     Exclusive,
+}
+
+impl Mode {
+    /// Whether a lock in this mode allows all that one in `other` does.
+    pub fn covers(self, other: Self) -> bool {
+        self == other || self == Self::Exclusive
+    }
+
+    fn of(claim: &Claim) -> Self {
+        match claim {
+            _ if claim.exclusive => Self::Exclusive,
+            _ if claim.adds() => Self::Add,
+            _ => Self::Shared,
+        }
+    }
 }
 
 /// Where a request goes in a queue. Both come with its call.

@@ -139,6 +139,7 @@ impl OwnWaits {
             txn,
             age,
             exclusive: true,
+            adds: None,
             standing: Standing::Queued.into(),
             turn: None,
             is_busy: None,
@@ -215,7 +216,7 @@ impl OwnWait {
             let (standing, is_busy) = (Standing::Holding.into(), self.is_busy.then_some(true));
             reports.change(
                 queue,
-                Claim { id, txn, age: 0, exclusive: false, standing, turn: None, is_busy },
+                Claim { id, txn, age: 0, exclusive: false, standing, is_busy, ..Claim::default() },
             );
         }
         reports.change(queue, self.claim);

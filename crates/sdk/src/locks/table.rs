@@ -1,4 +1,4 @@
-//! Shared and exclusive locks with fair queues, held until their transaction ends.
+//! Shared, add and exclusive locks with fair queues, held until their transaction ends.
 
 use std::{
     collections::{BTreeMap, VecDeque, hash_map::Entry},
@@ -24,7 +24,7 @@ const TABLE: u32 = 0;
 /// One server's locks, for the life of one connection to its daemon.
 ///
 /// Blockers are served first, and then the oldest. Only a blocker passes the head of a queue, so a
-/// reader waits behind a waiting writer, together with any reader near the front. An upgrade goes to the
+/// reader waits behind a waiting writer, together with any reader near the front. Adders share a turn too. An upgrade goes to the
 /// very front: those in the queue wait for its shared hold anyway.
 #[derive(Debug)]
 pub struct LockTable {
@@ -135,7 +135,12 @@ impl LockTable {
 
     /// Whether the transaction has the lock, in this mode or a stronger one.
     pub fn holds(&self, txn: TxnId, key: &[u8], mode: Mode) -> bool {
-        self.locks.get(key).and_then(|lock| lock.held_by(txn)) >= Some(mode)
+        self.held_by(txn, key).is_some_and(|held| held.covers(mode))
+    }
+
+    /// The strongest mode in which the transaction has the lock.
+    pub fn held_by(&self, txn: TxnId, key: &[u8]) -> Option<Mode> {
+        self.locks.get(key)?.held_by(txn)
     }
 
     /// How many keys the transaction has locked.
@@ -169,16 +174,19 @@ impl LockTable {
             self.leave_queue(wait);
         }
         for key in party.held {
-            if let Entry::Occupied(mut lock) = self.locks.entry(key) {
-                lock.get_mut().let_go(txn, &mut self.reports);
-                if lock.get().is_free() {
-                    lock.remove();
-                } else {
-                    let key = lock.key().clone();
-                    self.grant_waiters(&key);
-                }
-            }
+            self.let_go(txn, key);
         }
+    }
+
+    /// Gives up one lock before the transaction's end, which is safe only if nothing was read or
+    /// changed under it. False, and nothing happens, if the transaction also waits for that key.
+    pub fn give_back(&mut self, txn: TxnId, key: &Bytes) -> bool {
+        let party = self.parties.get_mut(&txn).filter(|party| !party.claims.contains_key(key));
+        let Some(Party { held, .. }) = party else { return false };
+        let Some(at) = held.iter().rposition(|held| held == key) else { return false };
+        let key = held.remove(at);
+        self.let_go(txn, key);
+        true
     }
 
     /// Gives everything that the transaction holds to one that has nothing here yet. Nobody can come
@@ -198,6 +206,11 @@ impl LockTable {
     /// The next request whose wait is over. Poll after [`Self::release`] and [`Self::cancel`].
     pub fn poll_grant(&mut self) -> Option<Grant> {
         self.grants.pop_front()
+    }
+
+    /// Whether [`Self::poll_grant`] has one.
+    pub fn has_grants(&self) -> bool {
+        !self.grants.is_empty()
     }
 
     /// Whether nothing is held or awaited.
@@ -233,13 +246,14 @@ impl LockTable {
     fn take(&mut self, txn: TxnId, key: Bytes, mode: Mode) -> Result<(), Claim> {
         let id = self.next_id();
         let lock = self.locks.entry(key.clone()).or_default();
-        let standing = match lock.held_by(txn) {
-            Some(held) if held >= mode => return Ok(()),
-            Some(_) => Standing::Upgrading,
-            None => Standing::Queued,
+        let (standing, mode) = match lock.held_by(txn) {
+            Some(held) if held.covers(mode) => return Ok(()),
+            Some(_) => (Standing::Upgrading, Mode::Exclusive),
+            None => (Standing::Queued, mode),
         };
-        let exclusive = mode == Mode::Exclusive;
-        let claim = Claim { id, txn, exclusive, standing: standing.into(), ..Claim::default() };
+        let (exclusive, adds) = (mode == Mode::Exclusive, (mode == Mode::Add).then_some(true));
+        let claim =
+            Claim { id, txn, exclusive, adds, standing: standing.into(), ..Claim::default() };
         if !lock.admits(&claim) {
             return Err(claim);
         }
@@ -277,7 +291,7 @@ impl LockTable {
         while let Some((ticket, request)) = followers.pop_first() {
             let (txn, key) = (request.txn, request.key.clone());
             let acquired = self.submit(request);
-            let is_upgrade = self.holds(txn, &key, Mode::Shared);
+            let is_upgrade = self.held_by(txn, &key).is_some();
             let party = self.parties.entry(txn).or_default();
             if acquired == Acquired::Granted {
                 party.keys.remove(&ticket);
@@ -289,6 +303,18 @@ impl LockTable {
                 // The rest would have to wait as well. Behind an upgrade, a reader need not.
                 wait.followers = followers;
                 return;
+            }
+        }
+    }
+
+    fn let_go(&mut self, txn: TxnId, key: Bytes) {
+        if let Entry::Occupied(mut lock) = self.locks.entry(key) {
+            lock.get_mut().let_go(txn, &mut self.reports);
+            if lock.get().is_free() {
+                lock.remove();
+            } else {
+                let key = lock.key().clone();
+                self.grant_waiters(&key);
             }
         }
     }

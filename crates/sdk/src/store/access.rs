@@ -2,14 +2,18 @@
 
 use std::{
     collections::BTreeMap,
-    ops::Deref,
+    ops::{Bound, Deref, RangeBounds},
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use bytes::Bytes;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step};
+use super::{
+    Addition, CounterError, ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step,
+    counters::{COUNTER_BYTES_MAX, count_of},
+};
 use crate::{
     Caller, Error, Result,
     caller::call_is_over,
@@ -93,6 +97,44 @@ impl Access {
         self.write(copy(key), None).await
     }
 
+    /// Adds to a counter, unless the result would be outside of `bounds`: `add("tea", -3, 0..)` takes three
+    /// if there are three. Returns whether it did. A counter is a value that is an `i64` in decimal, and a
+    /// key without a value counts as zero.
+    ///
+    /// Adds do not wait for each other, unless the answer depends on how the others end. Reads and
+    /// writes of the key wait for them. Any other value, or an overflow, is [`Error::Rejected`].
+    pub async fn add(
+        &self,
+        key: impl AsRef<[u8]>,
+        delta: i64,
+        bounds: impl RangeBounds<i64>,
+    ) -> Result<bool> {
+        self.ensure_not_sending()?;
+        let key = copy(key);
+        check_size(key.len() + COUNTER_BYTES_MAX)?;
+        let inclusive = |bound: Bound<&i64>, step, widest| match bound {
+            Bound::Included(&bound) => Some(bound),
+            Bound::Excluded(bound) => bound.checked_add(step),
+            Bound::Unbounded => Some(widest),
+        };
+        let (floor, ceiling) = inclusive(bounds.start_bound(), 1, i64::MIN)
+            .zip(inclusive(bounds.end_bound(), -1, i64::MAX))
+            .filter(|(floor, ceiling)| floor <= ceiling)
+            .ok_or_else(|| Error::rejected("the bounds of an add leave no number between them"))?;
+        let addition = Addition { delta, floor, ceiling };
+        let add = |machine: &mut Machine, now| machine.add(now, self.id(), &key, addition);
+        let answer = self.run(add, |answer| *answer == Ok(true)).await?;
+        answer.map_err(|error| misused("add to", &key, error))
+    }
+
+    /// Reads a counter under a shared lock, which waits for the pending adds. After the transaction's
+    /// own add to it the lock is exclusive, so two that both add and count would deadlock.
+    pub async fn count(&self, key: impl AsRef<[u8]>) -> Result<i64> {
+        let key = copy(key);
+        let value = self.read(key.clone(), Mode::Shared).await?;
+        count_of(value.as_ref()).map_err(|error| misused("count", &key, error))
+    }
+
     /// The handler is over, so what its tasks still wait for is withdrawn, and they wake to a refusal.
     /// Taking the mutex also sees out an operation that passed its check just before.
     pub(super) fn close(&self) {
@@ -117,14 +159,21 @@ impl Access {
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {
-        let bytes = key.len() + value.as_ref().map_or(0, Bytes::len);
-        if bytes > ENTRY_BYTES_MAX {
-            return Err(Error::rejected(format!("{bytes} bytes are over {ENTRY_BYTES_MAX}")));
-        }
+        check_size(key.len() + value.as_ref().map_or(0, Bytes::len))?;
         self.execute(Operation::Write(key, value)).await.map(drop)
     }
 
     async fn execute(&self, operation: Operation) -> Result<Option<Bytes>> {
+        let execute = |machine: &mut Machine, now| machine.execute(now, self.id(), &operation);
+        self.run(execute, |_| matches!(operation, Operation::Write(..))).await
+    }
+
+    /// Takes `step` again after each wait, until it is done.
+    async fn run<T>(
+        &self,
+        step: impl Fn(&mut Machine, Duration) -> Step<T>,
+        is_change: impl Fn(&T) -> bool,
+    ) -> Result<T> {
         loop {
             let (number, cleared) = {
                 // Asked under the mutex, so that no write can follow the redo that goes with the reply.
@@ -133,9 +182,14 @@ impl Access {
                     return Err(call_is_over());
                 }
                 let now = shared.clock.elapsed();
-                let hurdle = match shared.machine.execute(now, self.id(), &operation) {
+                let step = step(&mut shared.machine, now);
+                // An add may have given a lock back, perhaps on another thread than the driver's.
+                if shared.machine.locks().has_grants() {
+                    self.link.wake();
+                }
+                let hurdle = match step {
                     Step::Done(value) => {
-                        if let Operation::Write(..) = operation {
+                        if is_change(&value) {
                             self.note_change();
                         }
                         return Ok(value);
@@ -186,6 +240,17 @@ impl Drop for Waiting<'_> {
             self.handler.caller.link.wake();
         }
     }
+}
+
+fn check_size(bytes: usize) -> Result<()> {
+    match bytes {
+        ..=ENTRY_BYTES_MAX => Ok(()),
+        _ => Err(Error::rejected(format!("{bytes} bytes are over {ENTRY_BYTES_MAX}"))),
+    }
+}
+
+fn misused(verb: &str, key: &[u8], error: CounterError) -> Error {
+    Error::rejected(format!("cannot {verb} {:.100}: {error}", String::from_utf8_lossy(key)))
 }
 
 /// What a handler passes is often a slice of its request, and keeping that would keep all of it.

@@ -9,6 +9,7 @@
 
 mod access;
 mod batch;
+mod counters;
 mod machine;
 mod recovery;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use self::access::Shared;
 pub use self::{
     access::Access,
     batch::ENTRY_BYTES_MAX,
+    counters::{Addition, CounterError},
     machine::{Hurdle, Machine, Operation, Step},
     values::Values,
 };

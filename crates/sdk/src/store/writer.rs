@@ -7,6 +7,9 @@
 //! committed values while they go on changing, and moves the tail to the base. Every change
 //! that a chunk misses thus has its redo above the base, and on replay redo wins.
 //!
+//! An add does not win, since it needs a value to add to. So a chunk says which transactions' adds its
+//! copy of a counter lacks.
+//!
 //! A chunk of an earlier checkpoint promises that only for its own, lower base. If it outlived that
 //! redo it could bring back a deleted key. So a checkpoint waits until its base can be above all
 //! earlier chunks.
@@ -23,7 +26,7 @@ use amalgam_wire::{
 
 use bytes::Bytes;
 
-use super::{Values, batch::Batch, values::Cursor};
+use super::{Values, batch::Batch, counters::Escrow, values::Cursor};
 
 /// The machine has one question open at most, so it needs only one tag.
 pub(super) const TAG: u64 = 1;
@@ -108,6 +111,7 @@ impl Writer {
     }
 
     /// A write has committed. Its redo lies above the base of a checkpoint that is unfinished.
+    /// That does not go for an add, whose counter must still be copied.
     pub fn note_commit(&mut self, key: &Bytes) {
         if let Some(unfinished) = &mut self.unfinished {
             unfinished.missing.remove(key);
@@ -153,12 +157,14 @@ impl Writer {
     }
 
     /// Takes the checkpoint's turn.
-    pub fn write_chunk(&mut self, values: &Values, out: &mut VecDeque<Request>) {
+    pub fn write_chunk(&mut self, values: &Values, escrow: &Escrow, out: &mut VecDeque<Request>) {
         let mut chunk = Batch::default();
         self.checkpoint = match (&self.checkpoint, &mut self.unfinished) {
-            (&Checkpoint::Copying { base, next }, _) => copy(&mut chunk, values, base, next),
+            (&Checkpoint::Copying { base, next }, _) => {
+                copy(&mut chunk, values, escrow, base, next)
+            }
             (Checkpoint::Resuming, Some(unfinished)) => {
-                copy_missing(&mut chunk, values, unfinished)
+                copy_missing(&mut chunk, values, escrow, unfinished)
             }
             _ => return,
         };
@@ -193,25 +199,37 @@ impl Writer {
 }
 
 /// Fills a chunk, and returns what is left to do.
-fn copy(chunk: &mut Batch, values: &Values, base: Lsn, next: Option<Cursor>) -> Checkpoint {
+fn copy(
+    chunk: &mut Batch,
+    values: &Values,
+    escrow: &Escrow,
+    base: Lsn,
+    next: Option<Cursor>,
+) -> Checkpoint {
     if next.is_none() && !values.is_empty() {
-        chunk.push((&base.to_le_bytes(), None));
+        chunk.push(&base.to_le_bytes(), None);
     }
     for (next, key, value) in values.walk(next.unwrap_or(Cursor::START)) {
         if chunk.is_full() {
             return Checkpoint::Copying { base, next: Some(next) };
         }
-        chunk.push((key, Some(value)));
+        chunk.push_copy(key, value, escrow.adders(key));
     }
     Checkpoint::Copied { base }
 }
 
-fn copy_missing(chunk: &mut Batch, values: &Values, unfinished: &mut Unfinished) -> Checkpoint {
+fn copy_missing(
+    chunk: &mut Batch,
+    values: &Values,
+    escrow: &Escrow,
+    unfinished: &mut Unfinished,
+) -> Checkpoint {
     while !chunk.is_full() {
         let Some(key) = unfinished.missing.pop_first() else {
             return Checkpoint::Copied { base: unfinished.base };
         };
-        chunk.push((&key, Some(values.get(&key).expect("a delete would have struck it off"))));
+        let value = values.get(&key).expect("a delete would have struck it off");
+        chunk.push_copy(&key, value, escrow.adders(&key));
     }
     Checkpoint::Resuming
 }

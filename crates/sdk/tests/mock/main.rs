@@ -1,4 +1,5 @@
 //! The SDK against a daemon whose every notice the test chooses.
 
+mod counters;
 mod daemon;
 mod servers;

@@ -4,7 +4,7 @@ mod service;
 
 use std::time::Duration;
 
-use amalgam::{Caller, Error, Result};
+use amalgam::{Abort, Caller, Error, Reason, Result};
 use bytes::{Buf, BufMut, Bytes};
 use compact_str::{CompactString, format_compact};
 use futures::future::{BoxFuture, try_join_all};
@@ -18,6 +18,9 @@ use crate::{
 };
 
 const CELL_BYTES: usize = 20;
+
+/// What a bump answers in place of a cell if it is turned down. Its nested steps are then not run.
+const REFUSAL: Cell = Cell { writer: None, value: -1 };
 
 /// The name of the service with this index. A trace's own names need be neither unique nor valid.
 pub fn service_name(index: u16) -> CompactString {
@@ -58,6 +61,9 @@ struct Access {
     /// Steps as a trace writes them, or nothing.
     #[prost(bytes = "bytes", tag = "6")]
     then: Bytes,
+    /// Makes the delta a bump.
+    #[prost(sint64, optional, tag = "7")]
+    floor: Option<i64>,
 }
 
 #[derive(Message)]
@@ -74,8 +80,16 @@ pub(crate) async fn access(caller: &Caller, attempt: AttemptId, op: &Op) -> Resu
     };
     let AttemptId { id, try_index } = attempt;
     let key = Bytes::copy_from_slice(op.key.as_bytes());
-    let access = Access { id, try_index, key, delta: op.delta, payload_bytes: op.bytes, then };
+    let floor = op.is_bump.then(|| op.min.unwrap_or(i64::MIN));
+    let access =
+        Access { id, try_index, key, delta: op.delta, payload_bytes: op.bytes, then, floor };
     ask(caller, op.host, op.service, Wish::Access(access)).await.map(decode_cells)
+}
+
+/// The abort that ends a transaction, if this answer says that its bump was turned down.
+pub(crate) fn refusal(op: &Op, seen: &[Cell]) -> Option<Error> {
+    let abort = || Abort::new(Reason::Requested, "a counter would fall below its minimum").into();
+    (op.is_bump && seen.first() == Some(&REFUSAL)).then(abort)
 }
 
 /// Reads many cells of one service in one call, under shared locks.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use prost::Message;
 
-use super::{Access, CELL_BYTES, Request, Wish, decode_cell, encode_cell};
+use super::{Access, CELL_BYTES, REFUSAL, Request, Wish, decode_cell, encode_cell};
 use crate::{
     history::{AttemptId, Cell},
     trace::Step,
@@ -30,9 +30,16 @@ async fn answer(store: Store, request: Bytes) -> Result<Bytes> {
     match Request::decode(request).map_err(Error::veto)?.wish {
         Some(Wish::Access(access)) => {
             let attempt = AttemptId { id: access.id, try_index: access.try_index };
-            let saw = match access.delta {
-                Some(delta) => add(&store, &access, attempt, delta).await?,
-                None => cell(store.get(&access.key).await?)?,
+            let saw = match (access.delta, access.floor) {
+                (Some(delta), Some(floor)) => {
+                    if !store.add(&access.key, delta, floor..).await? {
+                        encode_cell(REFUSAL, &mut reply);
+                        return Ok(reply.into());
+                    }
+                    Cell::default()
+                }
+                (Some(delta), None) => add(&store, &access, attempt, delta).await?,
+                (None, _) => cell(store.get(&access.key).await?)?,
             };
             encode_cell(saw, &mut reply);
             for saw in run_nested(&store, attempt, &access.then).await? {
@@ -88,7 +95,11 @@ async fn run_nested(store: &Store, attempt: AttemptId, then: &[u8]) -> Result<Ve
         return Ok(Vec::new());
     }
     let steps: Vec<Step> = serde_json::from_slice(then).map_err(Error::veto)?;
-    let seen = super::run_steps(&steps, &|op| super::access(store, attempt, op)).await;
+    let perform = |op| async move {
+        let seen = super::access(store, attempt, op).await?;
+        super::refusal(op, &seen).map_or(Ok(seen), Err)
+    };
+    let seen = super::run_steps(&steps, &perform).await;
     seen.map_err(|error| match error {
         // Cell services turn nothing down, so the one that was called is not there.
         Error::Rejected(why) => Abort::new(Reason::Failure, why).into(),
@@ -97,7 +108,10 @@ async fn run_nested(store: &Store, attempt: AttemptId, then: &[u8]) -> Result<Ve
 }
 
 fn cell(stored: Option<Bytes>) -> Result<Cell> {
+    // No cell is all digits, since a try's number has zero bytes.
+    let counter =
+        |text: &[u8]| Some(Cell { writer: None, value: str::from_utf8(text).ok()?.parse().ok()? });
     stored
-        .map_or(Some(Cell::default()), |bytes| decode_cell(&bytes))
+        .map_or(Some(Cell::default()), |bytes| counter(&bytes).or_else(|| decode_cell(&bytes)))
         .ok_or_else(|| Error::veto("not a cell"))
 }

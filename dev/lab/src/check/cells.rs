@@ -6,12 +6,13 @@ use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 
 use super::{
-    Verdict,
+    Verdict, counters,
     index::{Index, Place},
     order::Dependency,
     versions,
     visit::Visit,
 };
+use crate::history::OpKind;
 
 /// One mention of a cell. The order of the fields is the order of the sort.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,5 +80,9 @@ fn check_cell(index: &Index, cell: &[Mention], verdict: &mut Verdict, out: &mut 
     let finals: Vec<_> = finals.iter().map(|it| &index.history.finals[it.item as usize]).collect();
     let (host, service, _) = address(index, cell[0]);
     verdict.cells += 1;
-    versions::check(index, &visits, &finals, &index.outages.resets(host, service), verdict, out);
+    let resets = index.outages.resets(host, service);
+    match visits.iter().flat_map(|visit| &visit.ops).any(|op| op.kind == OpKind::Bump) {
+        true => counters::check(index, &visits, &finals, !resets.is_empty(), verdict, out),
+        false => versions::check(index, &visits, &finals, &resets, verdict, out),
+    }
 }

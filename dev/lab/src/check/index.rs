@@ -100,7 +100,7 @@ fn flaw(attempt: &Attempt) -> Option<&'static str> {
         && attempt.resolved.is_some_and(|resolved| resolved != attempt.outcome)
     {
         Some("was told one outcome and resolved as another")
-    } else if attempt.ops.iter().any(|op| op.kind == OpKind::Add && op.delta.is_none()) {
+    } else if attempt.ops.iter().any(|op| op.kind != OpKind::Read && op.delta.is_none()) {
         Some("has an add with no delta")
     } else {
         None

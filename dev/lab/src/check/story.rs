@@ -47,10 +47,13 @@ fn step(op: &Op) -> String {
     let verb = match op.kind {
         OpKind::Read => "read".to_owned(),
         OpKind::Add => format!("add {} to", op.delta.unwrap_or(0)),
+        OpKind::Bump => format!("bump by {}", op.delta.unwrap_or(0)),
     };
     let nested = if op.nested { "nested " } else { "" };
     let answer = match (op.saw, op.done_us) {
         (Some(saw), Some(done_us)) => format!("saw {saw}, at {}", At(done_us)),
+        (None, Some(done_us)) if op.refused => format!("turned down, at {}", At(done_us)),
+        (None, Some(done_us)) if op.kind == OpKind::Bump => format!("done, at {}", At(done_us)),
         _ => "no answer".to_owned(),
     };
     format!("{}  {nested}{verb} {}: {answer}", At(op.sent_us), op.cell())

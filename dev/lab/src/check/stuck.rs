@@ -74,7 +74,9 @@ fn proven_waits<'a>(index: &Index<'a>, suspects: &[Place]) -> Vec<Wait<'a>> {
         for op in &attempt.ops {
             let lock = locks.entry(op.address()).or_default();
             // In a cycle the holder waits too, and that wait counts only while it is undisturbed.
-            if let (Some(done_us), Some(_)) = (op.done_us, op.saw) {
+            if let Some(done_us) =
+                op.done_us.filter(|_| op.saw.is_some() || op.kind == OpKind::Bump)
+            {
                 lock.holders.push(Claim { place, op, span: done_us..=active_until_us });
             }
             if !op.nested

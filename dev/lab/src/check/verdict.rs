@@ -47,6 +47,8 @@ pub enum Rule {
     LostUpdate,
     /// A committed write is missing at the end.
     LostWrite,
+    /// A counter's value is not the sum of the right bumps, or a minimum was not kept to.
+    WrongCount,
     /// A request to commit went undecided for more than 5 s.
     LateDecision,
     /// A lock stayed taken for more than 5 s after its owner or birth host was lost.
@@ -75,6 +77,7 @@ impl Rule {
             | Self::WrongValue
             | Self::OwnWrites
             | Self::LostUpdate
+            | Self::WrongCount
             | Self::LostWrite => Promise::Atomic,
             Self::LateDecision | Self::StrandedLock => Promise::Decided,
             Self::UnbrokenCycle | Self::Mislabelled => Promise::CyclesBroken,

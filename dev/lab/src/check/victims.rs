@@ -13,14 +13,19 @@ use super::{
     outages::{Span, overlap},
     story::tell,
 };
-use crate::history::{Attempt, Op, Outcome, Reason};
+use crate::history::{Attempt, Op, OpKind, Outcome, Reason};
+
+/// The counters that some bump has a minimum for. Near that, any bump may wait for any other.
+type Bounded<'a> = FxHashSet<(u16, u16, &'a str)>;
 
 pub fn check(index: &Index, verdict: &mut Verdict) {
+    let ops = index.history.attempts.iter().flat_map(|attempt| &attempt.ops);
+    let bounded: Bounded = ops.filter(|op| op.min.is_some()).map(Op::address).collect();
     for attempt in &index.history.attempts {
         let name = attempt.name();
         if (attempt.outcome, attempt.reason) == (Outcome::Aborted, Some(Reason::Deadlock)) {
             verdict.victims += 1;
-            if let Err(flaw) = judge(index, attempt) {
+            if let Err(flaw) = judge(index, &bounded, attempt) {
                 let others = attempt.cycle.iter().filter(|&&member| member != name);
                 let others = others.filter_map(|&member| Some(index.at(index.find(member)?)));
                 let names: Vec<_> = attempt.cycle.iter().map(ToString::to_string).collect();
@@ -36,7 +41,7 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
     }
 }
 
-fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
+fn judge(index: &Index, bounded: &Bounded, victim: &Attempt) -> Result<(), String> {
     let names = match victim.cycle.as_slice() {
         [first, .., last] if first == last => &victim.cycle[1..],
         names => names,
@@ -53,7 +58,7 @@ fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
 
     let mut common = vec![0..=u64::MAX];
     for (waiter, blocker) in members.iter().zip(members.iter().cycle().skip(1)) {
-        let waits = possible_waits(index, waiter, blocker);
+        let waits = possible_waits(index, bounded, waiter, blocker);
         let (waiter, blocker) = (waiter.name(), blocker.name());
         if waits.is_empty() {
             return Err(format!("{waiter} never waited for a lock that {blocker} held or wanted"));
@@ -68,7 +73,12 @@ fn judge(index: &Index, victim: &Attempt) -> Result<(), String> {
     Ok(())
 }
 
-fn possible_waits(index: &Index, waiter: &Attempt, blocker: &Attempt) -> Vec<Span> {
+fn possible_waits(
+    index: &Index,
+    bounded: &Bounded,
+    waiter: &Attempt,
+    blocker: &Attempt,
+) -> Vec<Span> {
     let late = |time_us: u64| time_us.saturating_add(index.clock_error_us);
     let (waiter_gone_us, blocker_gone_us) =
         (index.outages.gone_us(waiter), index.outages.gone_us(blocker));
@@ -78,7 +88,12 @@ fn possible_waits(index: &Index, waiter: &Attempt, blocker: &Attempt) -> Vec<Spa
     let mut waits = Vec::new();
     for op in waiter.ops.iter().filter(|op| !got_past(op)) {
         let until_us = late(op.done_us.unwrap_or(waiter_gone_us).min(blocker_gone_us));
-        let conflicts = blocker.ops.iter().filter(|other| op.conflicts_with(other));
+        let is_near_bound = |other: &Op| {
+            [op.kind, other.kind].contains(&OpKind::Bump)
+                && op.address() == other.address()
+                && bounded.contains(&op.address())
+        };
+        let conflicts = blocker.ops.iter().filter(|it| op.conflicts_with(it) || is_near_bound(it));
         waits.extend(conflicts.map(|other| op.sent_us.max(other.sent_us)..=until_us));
     }
     join(waits)

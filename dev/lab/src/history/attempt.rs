@@ -208,10 +208,10 @@ impl fmt::Display for Reason {
     }
 }
 
-/// A read or an add that was sent.
+/// A read, an add or a bump that was sent.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Op {
-    /// Which of the two.
+    /// Which of the three.
     #[serde(rename = "op")]
     pub kind: OpKind,
     /// The cell's host.
@@ -220,15 +220,21 @@ pub struct Op {
     pub service: u16,
     /// The cell's key.
     pub key: Key,
-    /// What an add adds.
+    /// What an add or a bump adds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delta: Option<i64>,
+    /// The least that a bump may leave.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min: Option<i64>,
+    /// Our addition: the bump was turned down for its `min`.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub refused: bool,
     /// When it was sent.
     pub sent_us: u64,
     /// When the answer came, if one did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub done_us: Option<u64>,
-    /// The cell as it was before the operation, if an answer came.
+    /// The cell as it was before the operation, if an answer came. A bump sees nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saw: Option<Cell>,
     /// A service ran it on the owner's behalf, so its times are those of its outermost operation.
@@ -249,7 +255,13 @@ impl Op {
 
     /// Whether it and another attempt's operation cannot hold their locks at once.
     pub fn conflicts_with(&self, other: &Self) -> bool {
-        (self.kind == OpKind::Add || other.kind == OpKind::Add) && self.address() == other.address()
+        // A bump that is turned down only reads.
+        let excludes = |one: &Self, other: &Self| match one.kind {
+            OpKind::Add => true,
+            OpKind::Bump => one.min.is_none() && other.kind == OpKind::Read,
+            OpKind::Read => false,
+        };
+        (excludes(self, other) || excludes(other, self)) && self.address() == other.address()
     }
 }
 
@@ -262,4 +274,6 @@ pub enum OpKind {
     Read,
     /// Returns the cell and then changes it, under an exclusive lock.
     Add,
+    /// Changes a counter and returns nothing, under a lock that bumps share.
+    Bump,
 }

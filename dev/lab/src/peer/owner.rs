@@ -116,7 +116,7 @@ async fn send(session: &Session, op: &trace::Op, name: AttemptId, zero: Instant)
     let trace::Op { host, service, delta, .. } = *op;
     let kind = if delta.is_some() { OpKind::Add } else { OpKind::Read };
     let (key, done_us) = (op.key.clone(), Some(now_us(zero)));
-    Ok(Op { kind, host, service, key, delta, sent_us, done_us, saw, nested: false })
+    Ok(Op { kind, host, service, key, delta, sent_us, done_us, saw, ..Op::default() })
 }
 
 /// Returns when the decision was on disk.

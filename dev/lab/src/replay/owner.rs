@@ -152,10 +152,12 @@ impl Ops {
         };
         let seen = cells::access(caller, self.name, op).await?;
         let done_us = self.clock.now_us();
-        for (op, cell) in self.sent()[noted].iter_mut().zip(seen) {
-            (op.done_us, op.saw) = (Some(done_us), Some(cell));
+        let (refusal, sent) = (cells::refusal(op, &seen), &mut self.sent()[noted]);
+        sent[0].refused = refusal.is_some();
+        for (op, cell) in sent.iter_mut().zip(seen) {
+            (op.done_us, op.saw) = (Some(done_us), Some(cell).filter(|_| op.kind != OpKind::Bump));
         }
-        Ok(Vec::new())
+        refusal.map_or(Ok(Vec::new()), Err)
     }
 
     fn sent(&self) -> MutexGuard<'_, Vec<history::Op>> {
@@ -164,8 +166,7 @@ impl Ops {
 }
 
 fn note(op: &Op, sent_us: u64, nested: bool) -> history::Op {
-    let Op { host, service, delta, .. } = *op;
-    let kind = if delta.is_some() { OpKind::Add } else { OpKind::Read };
-    let key = op.key.clone();
-    history::Op { kind, host, service, key, delta, sent_us, done_us: None, saw: None, nested }
+    let Op { host, service, delta, min, .. } = *op;
+    let (kind, key) = (op.kind(), op.key.clone());
+    history::Op { kind, host, service, key, delta, min, sent_us, nested, ..history::Op::default() }
 }

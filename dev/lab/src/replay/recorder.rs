@@ -162,7 +162,7 @@ pub struct Recorder {
 impl Recorder {
     pub fn record(&mut self, attempt: Attempt, sink: &mut impl Sink) -> Result<()> {
         self.tally.count(&attempt);
-        for op in attempt.ops.iter().filter(|op| op.kind == OpKind::Add) {
+        for op in attempt.ops.iter().filter(|op| op.kind != OpKind::Read) {
             self.written.entry((op.host, op.service)).or_default().insert(op.key.clone());
         }
         self.remember_name(&attempt);

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::{check_host, check_service};
-use crate::history::{Header, Key};
+use crate::history::{Header, Key, OpKind};
 
 const KEY_BYTES_MAX: usize = 64 << 10;
 const PAYLOAD_BYTES_MAX: u32 = 64 << 20;
@@ -14,7 +14,7 @@ const PAYLOAD_BYTES_MAX: u32 = 64 << 20;
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "Fields")]
 pub enum Step {
-    /// A read or an add.
+    /// A read, an add or a bump.
     Op(Op),
     /// These steps at once.
     All(Vec<Step>),
@@ -25,7 +25,7 @@ pub enum Step {
     },
 }
 
-/// A read of one cell, or an add to it.
+/// A read of one cell, or an add to it, or a bump.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Op {
     /// The cell's host.
@@ -36,6 +36,10 @@ pub struct Op {
     pub key: Key,
     /// What to add, under an exclusive lock. Without it this is a read, under a shared one.
     pub delta: Option<i64>,
+    /// The delta goes to a counter, beside those of others, and nothing is returned.
+    pub is_bump: bool,
+    /// A bump is turned down if the counter would end up below this.
+    pub min: Option<i64>,
     /// The payload that an add stores too.
     pub bytes: u32,
     /// What the service runs for the transaction before it replies.
@@ -43,6 +47,15 @@ pub struct Op {
 }
 
 impl Op {
+    /// What a history calls it.
+    pub fn kind(&self) -> OpKind {
+        match self.delta {
+            None => OpKind::Read,
+            Some(_) if self.is_bump => OpKind::Bump,
+            Some(_) => OpKind::Add,
+        }
+    }
+
     pub(super) fn check(&self, header: &Header) -> Result<(), String> {
         if self.key.len() > KEY_BYTES_MAX {
             return Err(format!("a key may have {KEY_BYTES_MAX} bytes at most"));
@@ -84,6 +97,7 @@ enum Verb {
     #[default]
     Read,
     Add,
+    Bump,
     All,
     Sleep,
 }
@@ -103,6 +117,8 @@ struct Fields<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     bytes: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    min: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     then: Option<Cow<'a, [Step]>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     steps: Option<Cow<'a, [Step]>>,
@@ -118,16 +134,22 @@ impl TryFrom<Fields<'_>> for Step {
             Verb::All => return Ok(Self::All(fields.steps.ok_or("`all` needs `steps`")?.into())),
             Verb::Sleep => return Ok(Self::Sleep { us: fields.us.ok_or("`sleep` needs `us`")? }),
             Verb::Read => (None, 0),
+            Verb::Bump => (Some(fields.delta.ok_or("`bump` needs `delta`")?), 0),
             Verb::Add => {
                 (Some(fields.delta.ok_or("`add` needs `delta`")?), fields.bytes.unwrap_or(0))
             }
         };
+        let is_bump = matches!(fields.op, Verb::Bump);
         let (Some(host), Some(service), Some(key)) = (fields.host, fields.service, fields.key)
         else {
-            return Err("`read` and `add` need `host`, `service` and `key`");
+            return Err(match is_bump {
+                true => "`bump` needs `host`, `service` and `key`",
+                false => "`read` and `add` need `host`, `service` and `key`",
+            });
         };
+        let min = fields.min.filter(|_| is_bump);
         let then = fields.then.unwrap_or_default().into();
-        Ok(Self::Op(Op { host, service, key, delta, bytes, then }))
+        Ok(Self::Op(Op { host, service, key, delta, is_bump, min, bytes, then }))
     }
 }
 
@@ -138,7 +160,12 @@ impl Serialize for Step {
             Self::All(steps) => Fields { op: Verb::All, steps: Some(steps.into()), ..none },
             Self::Sleep { us } => Fields { op: Verb::Sleep, us: Some(*us), ..none },
             Self::Op(op) => Fields {
-                op: if op.delta.is_some() { Verb::Add } else { Verb::Read },
+                op: match op.kind() {
+                    OpKind::Read => Verb::Read,
+                    OpKind::Add => Verb::Add,
+                    OpKind::Bump => Verb::Bump,
+                },
+                min: op.min,
                 host: Some(op.host),
                 service: Some(op.service),
                 key: Some(op.key.clone()),

@@ -66,6 +66,9 @@ pub struct Workload {
     /// The payload that each update stores
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1 << 26))]
     pub payload_bytes: u32,
+    /// The updates are bumps of counters. Only the commands that can play those have a flag for it.
+    #[arg(skip)]
+    pub counters: bool,
     /// Further tries after an abort
     #[arg(long, default_value_t = 16)]
     pub retries: u32,
@@ -104,6 +107,7 @@ impl Workload {
             hot_keys_move: None,
             bursts: None,
             payload_bytes: 0,
+            counters: false,
             retries: 16,
             waits: 0,
             cycles: 0,

@@ -114,7 +114,8 @@ fn draw_ops(
         };
         let delta = rng.random_bool(UPDATE_SHARE).then(|| rng.random_range(-9..=9));
         let bytes = if delta.is_some() { workload.payload_bytes } else { 0 };
-        Op { host: shifted(host, moves), service, key, delta, bytes, then: Vec::new() }
+        let is_bump = workload.counters && delta.is_some();
+        Op { host: shifted(host, moves), service, key, delta, is_bump, bytes, ..Op::default() }
     };
     cells.into_iter().map(op).collect()
 }

@@ -41,6 +41,10 @@ impl Txn {
         self.op(key, Some(delta), Some(saw))
     }
 
+    pub fn bump(self, key: &str, delta: i64) -> Self {
+        self.add(key, delta, EMPTY).but(|op| (op.kind, op.saw) = (OpKind::Bump, None))
+    }
+
     pub fn wait_to_read(self, key: &str) -> Self {
         self.op(key, None, None)
     }
@@ -70,7 +74,7 @@ impl Txn {
             sent_us,
             done_us,
             saw,
-            nested: false,
+            ..Op::default()
         });
         self
     }

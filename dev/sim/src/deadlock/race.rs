@@ -50,21 +50,36 @@ impl Races {
 
 /// Runs one cluster. With `forged`, the network answers yes to every question of a confirmation.
 pub fn race(seed: u64, forged: bool) -> Races {
-    run(seed, forged, false, None)
+    run(seed, forged, false, None, request)
 }
 
 /// Runs the same cluster with no links but those that calls use, so that letters take detours.
 pub fn race_beside_cuts(seed: u64) -> Races {
-    run(seed, false, true, None)
+    run(seed, false, true, None, request)
 }
 
 /// The same during a slow start, when sweeps are rarer and repeat less.
 #[cfg(test)]
 pub(super) fn race_beside_cuts_in_a_lull(seed: u64) -> Races {
-    run(seed, false, true, Some(Duration::from_millis(500)))
+    run(seed, false, true, Some(Duration::from_millis(500)), request)
 }
 
-fn run(seed: u64, forged: bool, cut: bool, lull: Option<Duration>) -> Races {
+/// The same as [`race`], with half of the requests for locks being to add to a counter.
+#[cfg(test)]
+pub(super) fn race_with_adders(seed: u64) -> Races {
+    run(seed, false, false, None, |world, key| {
+        let mut request = request(world, key);
+        if let Want::Lock(_, mode) = &mut request.want {
+            *mode = [Mode::Add, Mode::Add, Mode::Shared, *mode][world.random.random_range(0..4)];
+        }
+        request
+    })
+}
+
+/// Draws a request for a key.
+type Draw = fn(&mut World, u64) -> Request;
+
+fn run(seed: u64, forged: bool, cut: bool, lull: Option<Duration>, request: Draw) -> Races {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut one_of = |choices: &[u64]| *choices.choose(&mut random).unwrap_or(&1);
     let weather = Weather {
@@ -89,7 +104,7 @@ fn run(seed: u64, forged: bool, cut: bool, lull: Option<Duration>) -> Races {
         let active = world.txns.active().len();
         if world.now < Time(0) + LOAD {
             for _ in active..CLIENTS {
-                let script = script(&mut world, keys);
+                let script = script(&mut world, keys, request);
                 world.run(script);
             }
         } else if active == 0 || world.now > Time(0) + LOAD + DRAIN {
@@ -110,7 +125,7 @@ fn run(seed: u64, forged: bool, cut: bool, lull: Option<Duration>) -> Races {
     }
 }
 
-fn script(world: &mut World, keys: u64) -> Script {
+fn script(world: &mut World, keys: u64, request: Draw) -> Script {
     let begin = world.after(0..TICK.as_micros() as u64);
     let mut last_key = world.random.random_range(0..keys);
     let mut stages = Vec::new();

@@ -27,6 +27,14 @@ fn racing_the_detector_makes_no_false_victim_and_no_lasting_deadlock() {
 }
 
 #[test]
+fn adders_and_readers_make_no_false_victim_and_no_lasting_deadlock() {
+    let races = (1..=60).map(race::race_with_adders).fold(Races::default(), Races::and);
+    assert!(races.victims > 3_000, "too tame: {races:?}");
+    assert_eq!((races.false_victims, races.stranded), (0, 0), "{races:?}");
+    assert!(races.longest_deadlock < PROMISED, "{races:?}");
+}
+
+#[test]
 fn without_confirmation_there_are_false_victims() {
     let races = races(true);
     assert!(races.false_victims > 30, "too tame: {races:?}");

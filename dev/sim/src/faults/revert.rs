@@ -260,12 +260,12 @@ mod tests {
     }
 
     /// The handler has been called, and has yet to write.
-    fn world_with_a_bearer_at_work() -> World {
+    fn world_with_a_bearer_at_work(seed: u64) -> World {
         let config = Config::new(0, Placement::ring(8, 4));
         let speeds = Speeds { latency: us(500), fsync: ms(1), turn: us(10), ..Speeds::default() };
         let workload = Workload { services: vec![Service::Stock], ..Workload::default() };
         let mix = Mix { config, speeds, workload, weather: Weather::default() };
-        let mut world = World::new(mix, Dice::new(0), None);
+        let mut world = World::new(mix, Dice::new(seed), None);
         world.expect_rest(ms(5000));
         world.truth.spares_tokens = true;
         let write = Job::plain(BEARER as HostId, Service::Stock, 0, true);
@@ -276,9 +276,16 @@ mod tests {
         world
     }
 
+    /// In some seeds the revert breaks the links, and the handler does not run again.
     #[test]
     fn the_response_to_a_token_comes_from_the_run_that_commits() {
-        let [mut world, snapshot] = [(); 2].map(|()| world_with_a_bearer_at_work());
+        let second_runs = (0..12).filter(|&seed| revert_a_bearer_after_its_response(seed));
+        assert_ne!(second_runs.count(), 0);
+    }
+
+    /// Says whether the issuer got the return of a second run.
+    fn revert_a_bearer_after_its_response(seed: u64) -> bool {
+        let [mut world, snapshot] = [(); 2].map(|()| world_with_a_bearer_at_work(seed));
         world.truth.fork(BEARER as HostId);
         run_until_bearer(&mut world, Moment::Replied);
         world.revert(BEARER, snapshot);
@@ -289,6 +296,7 @@ mod tests {
         world.send_messenger(0, script);
         world.expect_rest(ms(5000));
         world.truth.judge_history(audit);
-        assert_eq!(world.truth.violation(), None);
+        assert_eq!(world.truth.violation(), None, "seed {seed}");
+        world.counters().contains_key("sim_responses_of_other_runs")
     }
 }

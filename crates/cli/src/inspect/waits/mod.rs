@@ -95,15 +95,21 @@ pub fn deadlocks(args: DeadlocksArgs) -> Result<bool> {
 fn waits_in(host: HostId, queue: &Lock) -> Vec<Wait> {
     let held = queue.claims.partition_point(|claim| claim.holds);
     let (holders, waiters) = queue.claims.split_at(held);
-    let (mut last, mut last_writer) = (None, None);
+    // The last waiter that a writer, a reader and an adder would each be behind.
+    let (mut last, mut before_reader, mut before_adder) = (None, None, None);
     let wait = |claim: &Claim| {
         let conflicts = |holder: &&Claim| {
-            queue.pool || (holder.txn != claim.txn && (holder.exclusive || claim.exclusive))
+            queue.pool || (holder.txn != claim.txn && holder.conflicts_with(claim))
         };
         let holders: BTreeSet<_> = holders.iter().filter(conflicts).map(|it| it.txn).collect();
-        let ahead = if claim.exclusive { last } else { last_writer };
+        let ahead = match (claim.exclusive, claim.adds()) {
+            (true, _) => last,
+            (false, true) => before_adder,
+            (false, false) => before_reader,
+        };
         last = Some(claim.txn);
-        last_writer = if claim.exclusive { last } else { last_writer };
+        before_reader = if claim.exclusive || claim.adds() { last } else { before_reader };
+        before_adder = if claim.adds() { before_adder } else { last };
         Wait {
             waiter: claim.txn,
             host,

@@ -68,6 +68,7 @@ impl<'a> Busy<'a> {
         let claims = claims.map(|claim| inspect::Claim {
             txn: claim.txn,
             exclusive: claim.exclusive,
+            adds: claim.adds,
             holds: claim.standing() == Standing::Holding,
             for_ms: now.millis_since(self.copy.since(claim)),
         });

@@ -299,7 +299,7 @@ impl Queues {
         let mut ahead = copy.claims.range(FRONT..place);
         let head = ahead.next();
         let nearest = ahead.rev().take(EXCERPT_AHEAD_MAX - 1);
-        let nearest = nearest.filter(|(_, claim)| claim.exclusive || wait.exclusive);
+        let nearest = nearest.filter(|(_, claim)| claim.conflicts_with(wait));
         let buried = origin.and_then(|origin| self.waits_from(origin, queue).next());
         let buried = buried.filter(|it| it.queue == queue && it.place < place);
         let claims = holders.chain(head).chain(nearest).map(|(_, claim)| claim);

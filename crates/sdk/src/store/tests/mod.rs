@@ -1,5 +1,7 @@
 //! The machine against a log in memory, with every step under the test's control.
 
+mod counters;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{

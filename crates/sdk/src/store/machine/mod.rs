@@ -1,6 +1,11 @@
 //! All of the store's logic, with no I/O and no clock.
 
-use std::{collections::VecDeque, time::Duration};
+mod operations;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
     Abort, Lsn, Reason, Style, TxnId, Vote,
@@ -11,21 +16,22 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Durability, Options, Values, Writes,
-    recovery::{InDoubt, Recovery},
+    counters::{Escrow, count_of, plus},
+    recovery::{InDoubt, Recovery, spoiled},
     values::entry_bytes,
     writer::{Redo, TAG, Turn, Writer},
 };
 use crate::{
     Error, Result,
     link::unexpected,
-    locks::{Acquired, LockTable, Mode, Rank, Reporter, Ticket},
+    locks::{LockTable, Mode, Rank, Reporter, Ticket},
     server::Offer,
 };
 
 /// What a handler asks of the store. The store keeps the bytes that it is given.
 #[derive(Clone, Debug)]
 pub enum Operation {
-    /// Reads a key under a lock of this mode.
+    /// Reads a key under a lock of this mode. [`Mode::Add`] allows no read, and counts as exclusive.
     Read(Bytes, Mode),
     /// Gives a key a value or deletes it. Both hold [`super::ENTRY_BYTES_MAX`] at most, together.
     Write(Bytes, Option<Bytes>),
@@ -34,9 +40,9 @@ pub enum Operation {
 /// How far an operation got.
 #[derive(Clone, Debug, PartialEq)]
 #[must_use]
-pub enum Step {
-    /// It is done. A read has its value.
-    Done(Option<Bytes>),
+pub enum Step<T = Option<Bytes>> {
+    /// It is done. A read has its value, and an add its answer.
+    Done(T),
     /// Execute it again when [`Machine::poll_cleared`] gives this hurdle.
     Wait(Hurdle),
     /// The transaction cannot commit.
@@ -63,6 +69,7 @@ pub struct Machine {
     durability: Durability,
     phase: Phase,
     values: Values,
+    escrow: Escrow,
     parts: FxHashMap<TxnId, Part>,
     /// The sum of theirs.
     growth_bytes: u64,
@@ -84,6 +91,12 @@ struct Part {
     /// As of its last call.
     rank: Rank,
     writes: Writes,
+    /// The counters for which it has adds in escrow. They stay there if it then overwrites one, since a
+    /// checkpoint must still name them.
+    counters: BTreeSet<Bytes>,
+    /// The keys that an add is asking for, and of which the transaction has neither seen nor changed
+    /// anything. So their locks may be given back. With each, how often that has been done.
+    unused: BTreeMap<Bytes, u8>,
     /// The most that its commit would add to the values.
     growth_bytes: u64,
     redo: Redo,
@@ -114,6 +127,7 @@ impl Machine {
             durability,
             phase: Phase::Attaching,
             values: Values::default(),
+            escrow: Escrow::default(),
             parts: FxHashMap::default(),
             growth_bytes: 0,
             locks: LockTable::new(),
@@ -145,58 +159,15 @@ impl Machine {
         Ok(())
     }
 
-    /// Takes an operation as far as it goes without waiting.
-    pub fn execute(&mut self, now: Duration, txn: TxnId, operation: &Operation) -> Step {
-        let Some(part) = self.parts.get_mut(&txn) else {
-            return Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"));
-        };
-        let (key, mode) = match operation {
-            Operation::Read(key, mode) => (key, *mode),
-            Operation::Write(..) if part.voted => return part.doom("it wrote after its vote"),
-            Operation::Write(key, _) => (key, Mode::Exclusive),
-        };
-        if !self.locks.holds(txn, key, mode) {
-            if part.late && !planted!("late-locks") {
-                return part.doom("it needed a new lock while votes were collected");
-            }
-            if self.locks.turns_away(now, txn, key, mode, part.rank.marks) {
-                part.doomed = true;
-                return Step::Aborted(Abort::new(Reason::Overload, "a lock's queue is too long"));
-            }
-            if let Acquired::Waiting(ticket) =
-                self.locks.acquire(now, txn, part.rank, key.clone(), mode)
-            {
-                part.has_waited = true;
-                return Step::Wait(Hurdle::Lock(txn, ticket));
-            }
-        }
-        let Operation::Write(_, value) = operation else {
-            let own = part.writes.get(key).cloned();
-            return Step::Done(own.unwrap_or_else(|| self.values.get(key).cloned()));
-        };
-        if part.redo.unwritten.is_full() {
-            self.writer.want_turn(Turn::Transaction(txn));
-            self.give_turn();
-            return Step::Wait(Hurdle::Log(txn));
-        }
-        if self.durability == Durability::Recoverable {
-            part.redo.unwritten.push((key, value.as_deref()));
-        }
-        let old_bytes = entry_bytes(key.len(), self.values.get(key));
-        let growth_bytes = entry_bytes(key.len(), value.as_ref()).saturating_sub(old_bytes);
-        part.growth_bytes += growth_bytes;
-        self.growth_bytes += growth_bytes;
-        part.writes.insert(key.clone(), value.clone());
-        Step::Done(None)
-    }
-
     /// Writes the transaction's redo so far, and returns the vote to offer with a Reply. That must
     /// follow what [`Self::poll_request`] now gives. A large transaction keeps to its pace instead.
     pub fn offer(&mut self, txn: TxnId) -> Option<Offer> {
         let part = self.parts.get_mut(&txn).filter(|part| !part.doomed && part.redo.is_small())?;
         self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
-        let locks_are_logged =
-            self.locks.held(txn) == part.writes.len() || planted!("read-locks-logged");
+        // Recovery gives an adder only the lock that adders share.
+        let only_added = |key: &&Bytes| self.locks.held_by(txn, key) == Some(Mode::Add);
+        let logged = part.writes.len() + part.counters.iter().filter(only_added).count();
+        let locks_are_logged = self.locks.held(txn) == logged || planted!("read-locks-logged");
         let (vote, has_waited) = (part.vote(self.durability), part.has_waited);
         Some(Offer { vote, locks_are_logged, has_waited })
     }
@@ -287,7 +258,7 @@ impl Machine {
         self.replay_backlog()?;
         if let Phase::Recovering(mut recovery) = std::mem::replace(&mut self.phase, Phase::Serving)
         {
-            let unfinished = recovery.finish();
+            let unfinished = recovery.finish()?;
             let undecided = recovery.in_doubt.values().filter_map(|txn| txn.first).collect();
             self.writer = Writer::new(recovery.next, undecided, unfinished);
             self.values = recovery.values;
@@ -301,10 +272,10 @@ impl Machine {
     }
 
     /// Read locks need not come back: a transaction that has voted reads nothing new.
-    fn restore(&mut self, txn: TxnId, InDoubt { writes, first }: InDoubt) -> Result<()> {
-        if !writes.keys().all(|key| {
-            planted!("locks-not-retaken")
-                || self.locks.try_acquire(txn, key.clone(), Mode::Exclusive)
+    fn restore(&mut self, txn: TxnId, InDoubt { writes, adds, first }: InDoubt) -> Result<()> {
+        let written = writes.keys().map(|key| (key, Mode::Exclusive));
+        if !written.chain(adds.keys().map(|key| (key, Mode::Add))).all(|(key, mode)| {
+            planted!("locks-not-retaken") || self.locks.try_acquire(txn, key.clone(), mode)
         }) {
             return Err(Error::Unrecoverable(format!("{txn} shares a key with another in doubt")));
         }
@@ -314,6 +285,10 @@ impl Machine {
         self.growth_bytes += growth_bytes;
         let part = Part { writes, growth_bytes, redo, late: true, voted: true, ..Part::default() };
         self.parts.insert(txn, part);
+        for (key, additions) in adds {
+            count_of(self.values.get(&key)).map_err(spoiled)?;
+            additions.into_iter().for_each(|addition| self.note_add(txn, &key, addition));
+        }
         Ok(())
     }
 
@@ -339,6 +314,14 @@ impl Machine {
     fn end(&mut self, txn: TxnId, committed: bool) {
         let Some(part) = self.parts.remove(&txn) else { return };
         self.growth_bytes -= part.growth_bytes;
+        for key in part.counters {
+            let sum = self.escrow.take(&key, txn).expect("it is in escrow");
+            if committed {
+                let value =
+                    plus(self.values.get(&key), sum).expect("it was a counter, and is locked");
+                self.values.set(key, Some(value));
+            }
+        }
         if committed {
             for (key, value) in part.writes {
                 self.writer.note_commit(&key);
@@ -360,7 +343,9 @@ impl Machine {
     fn give_turn(&mut self) {
         while let Some(turn) = self.writer.poll_turn() {
             match turn {
-                Turn::Checkpoint => self.writer.write_chunk(&self.values, &mut self.requests),
+                Turn::Checkpoint => {
+                    self.writer.write_chunk(&self.values, &self.escrow, &mut self.requests)
+                }
                 Turn::Transaction(txn) => {
                     let Some(part) = self.parts.get_mut(&txn) else { continue };
                     self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
@@ -376,13 +361,18 @@ impl Part {
     fn vote(&self, durability: Durability) -> Vote {
         match durability {
             _ if self.doomed => Vote::Abort,
-            _ if self.writes.is_empty() => Vote::ReadOnly,
+            _ if self.writes.is_empty() && self.counters.is_empty() => Vote::ReadOnly,
             Durability::Volatile => Vote::Volatile,
             Durability::Recoverable => Vote::Recoverable,
         }
     }
 
-    fn doom(&mut self, why: &str) -> Step {
+    fn turn_away<T>(&mut self, why: &str) -> Step<T> {
+        self.doomed = true;
+        Step::Aborted(Abort::new(Reason::Overload, why))
+    }
+
+    fn doom<T>(&mut self, why: &str) -> Step<T> {
         self.doomed = true;
         Step::Aborted(Abort::new(Reason::Vetoed, why))
     }

@@ -1,0 +1,206 @@
+//! A transaction's reads, writes and adds.
+
+use std::time::Duration;
+
+use amalgam_wire::{Abort, Reason, TxnId};
+use bytes::Bytes;
+
+use super::{Hurdle, Machine, Operation, Part, Step};
+use crate::{
+    locks::{Acquired, Mode},
+    store::{
+        Addition, CounterError, Durability,
+        batch::TXN_BYTES,
+        counters::{ADDERS_MAX, COUNTER_BYTES_MAX, count_of, plus, value_of},
+        values::entry_bytes,
+        writer::Turn,
+    },
+};
+
+/// An add near a bound waits now as an adder and now as a reader. After so many changes it takes the
+/// exclusive lock, or other adders could use up the room before it for ever.
+const SWITCHES_MAX: u8 = 4;
+
+impl Machine {
+    /// Takes an operation as far as it goes without waiting.
+    pub fn execute(&mut self, now: Duration, txn: TxnId, operation: &Operation) -> Step {
+        let (key, mode, is_write) = match operation {
+            Operation::Read(key, Mode::Shared) => (key, Mode::Shared, false),
+            Operation::Read(key, _) => (key, Mode::Exclusive, false),
+            Operation::Write(key, _) => (key, Mode::Exclusive, true),
+        };
+        if let Err(step) = self.admit(txn, is_write).and_then(|()| self.lock(now, txn, key, mode)) {
+            return step;
+        }
+        self.part(txn).unused.remove(key);
+        match operation {
+            Operation::Read(..) => Step::Done(self.read(txn, key)),
+            Operation::Write(_, value) => match self.write(txn, key, value.clone()) {
+                Ok(()) => Step::Done(None),
+                Err(step) => step,
+            },
+        }
+    }
+
+    /// Takes an add to a counter as far as it goes without waiting. The answer is false if the result
+    /// would be out of bounds.
+    ///
+    /// One that is safe whatever becomes of the other pending adds takes the lock that adders share.
+    /// Any other waits for them as a reader, and so does one that is refused: a refusal is a read.
+    pub fn add(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        addition: Addition,
+    ) -> Step<Result<bool, CounterError>> {
+        self.try_add(now, txn, key, addition).map_or_else(|step| step, Step::Done)
+    }
+
+    fn try_add<T>(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        addition: Addition,
+    ) -> Result<Result<bool, CounterError>, Step<T>> {
+        self.admit(txn, true)?;
+        // Without the lock this is only a guess at which to ask for. It is made again after a wait.
+        let is_safe = count_of(self.values.get(key))
+            .is_ok_and(|count| self.escrow.admits(key, count, txn, addition));
+        let mode = self.mode_for_add(txn, key, if is_safe { Mode::Add } else { Mode::Shared });
+        self.lock(now, txn, key, mode)?;
+        let answer = if self.locks.held_by(txn, key) == Some(Mode::Add) {
+            self.put_in_escrow(txn, key, addition)?;
+            Ok(true)
+        } else {
+            let sum =
+                count_of(self.read(txn, key).as_ref()).and_then(|count| addition.apply(count));
+            if let Ok(Some(sum)) = sum {
+                debug_assert!(self.locks.holds(txn, key, Mode::Exclusive), "a reader found room");
+                self.write(txn, key, Some(value_of(sum)))?;
+            }
+            sum.map(|sum| sum.is_some())
+        };
+        self.part(txn).unused.remove(key);
+        Ok(answer)
+    }
+
+    /// An add that has waited for one mode may find that it needs the other. To ask for both would
+    /// deadlock with the next add that does the same. So it gives the first back, if that is unused.
+    fn mode_for_add(&mut self, txn: TxnId, key: &Bytes, wanted: Mode) -> Mode {
+        let part = self.parts.get_mut(&txn).expect("it was admitted");
+        match (self.locks.held_by(txn, key), part.unused.get_mut(key)) {
+            (None, None) => _ = part.unused.insert(key.clone(), 0),
+            (Some(held), Some(switches))
+                if !held.covers(wanted) && !part.late && self.locks.give_back(txn, key) =>
+            {
+                *switches += 1;
+            }
+            _ => {}
+        }
+        if part.unused.get(key) >= Some(&SWITCHES_MAX) { Mode::Exclusive } else { wanted }
+    }
+
+    fn admit<T>(&mut self, txn: TxnId, is_write: bool) -> Result<(), Step<T>> {
+        match self.parts.get_mut(&txn) {
+            None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
+            Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
+            Some(_) => Ok(()),
+        }
+    }
+
+    fn part(&mut self, txn: TxnId) -> &mut Part {
+        self.parts.get_mut(&txn).expect("it was admitted")
+    }
+
+    fn lock<T>(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        mode: Mode,
+    ) -> Result<(), Step<T>> {
+        if self.locks.holds(txn, key, mode) {
+            return Ok(());
+        }
+        let part = self.parts.get_mut(&txn).expect("it was admitted");
+        if part.late && !planted!("late-locks") {
+            return Err(part.doom("it needed a new lock while votes were collected"));
+        }
+        if self.locks.turns_away(now, txn, key, mode, part.rank.marks) {
+            return Err(part.turn_away("a lock's queue is too long"));
+        }
+        match self.locks.acquire(now, txn, part.rank, key.clone(), mode) {
+            Acquired::Granted => Ok(()),
+            Acquired::Waiting(ticket) => {
+                part.has_waited = true;
+                Err(Step::Wait(Hurdle::Lock(txn, ticket)))
+            }
+        }
+    }
+
+    /// What the transaction sees, under a lock that keeps adders out.
+    fn read(&self, txn: TxnId, key: &Bytes) -> Option<Bytes> {
+        if let Some(own) = self.parts[&txn].writes.get(key) {
+            return own.clone();
+        }
+        let value = self.values.get(key);
+        match self.escrow.sum(key, txn) {
+            Some(sum) => Some(plus(value, sum).expect("it was a counter, and is locked")),
+            None => value.cloned(),
+        }
+    }
+
+    fn write<T>(&mut self, txn: TxnId, key: &Bytes, value: Option<Bytes>) -> Result<(), Step<T>> {
+        self.wait_for_log(txn)?;
+        let part = self.parts.get_mut(&txn).expect("it was admitted");
+        if self.durability == Durability::Recoverable {
+            part.redo.unwritten.push(key, value.as_deref());
+        }
+        let old_bytes = entry_bytes(key.len(), self.values.get(key));
+        let growth_bytes = entry_bytes(key.len(), value.as_ref()).saturating_sub(old_bytes);
+        part.growth_bytes += growth_bytes;
+        self.growth_bytes += growth_bytes;
+        part.writes.insert(key.clone(), value);
+        Ok(())
+    }
+
+    fn put_in_escrow<T>(
+        &mut self,
+        txn: TxnId,
+        key: &Bytes,
+        addition: Addition,
+    ) -> Result<(), Step<T>> {
+        self.wait_for_log(txn)?;
+        let part = self.parts.get_mut(&txn).expect("it was admitted");
+        if self.escrow.adders(key).len() >= ADDERS_MAX && !part.counters.contains(key) {
+            return Err(part.turn_away("too many transactions are adding to one counter"));
+        }
+        if self.durability == Durability::Recoverable {
+            part.redo.unwritten.push_add(key, addition);
+        }
+        self.note_add(txn, key, addition);
+        Ok(())
+    }
+
+    pub(super) fn note_add(&mut self, txn: TxnId, key: &Bytes, addition: Addition) {
+        self.escrow.add(key, txn, addition);
+        let part = self.parts.get_mut(&txn).expect("it was admitted");
+        if part.counters.insert(key.clone()) {
+            let new_bytes = self.values.get(key).map_or(key.len() + 8, |_| 0);
+            let growth_bytes = (new_bytes + COUNTER_BYTES_MAX + TXN_BYTES) as u64;
+            part.growth_bytes += growth_bytes;
+            self.growth_bytes += growth_bytes;
+        }
+    }
+
+    fn wait_for_log<T>(&mut self, txn: TxnId) -> Result<(), Step<T>> {
+        if !self.parts[&txn].redo.unwritten.is_full() {
+            return Ok(());
+        }
+        self.writer.want_turn(Turn::Transaction(txn));
+        self.give_turn();
+        Err(Step::Wait(Hurdle::Log(txn)))
+    }
+}
