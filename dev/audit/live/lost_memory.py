@@ -1,33 +1,30 @@
 """Several replicas of a busy group lose their memory at once, with replies that only they held."""
 
 import asyncio
-import signal
 from typing import Any
 
 from . import harms
-from .cluster import DAEMON
 from .hazards import hazard
-from .reverts import busy, revert, rounds, soon, works_again
+from .reverts import busy, kill_daemons, revert, rounds, soon, with_a_slow_copyset, works_again
 
 
-def loaded(seed: str, hosts: int = 8) -> Any:
-    trace = busy(seed, hosts)
+def loaded(seed: str) -> Any:
+    trace = with_a_slow_copyset(busy(seed, 8))
     trace.header["needs"] = {"commits": 1000, "commits just before a crash": 10}
     return trace
 
 
-async def kill_daemons(cluster: Any, hosts: list[int]) -> None:
-    """They stop at one instant, and start again one by one."""
-    for host in hosts:
-        cluster.machines[host].processes[DAEMON].send_signal(signal.SIGSTOP)
-    strikes = (cluster.strike("kill_manager", h, cluster.random.uniform(0, 0.3)) for h in hosts)
-    await asyncio.gather(*strikes)
-
-
 @hazard
 def memory_of_two_daemons_is_lost(seed: str) -> Any:
+    """Often the third that has the replies is silent then, and the fourth has lagged."""
+
     async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
-        await kill_daemons(cluster, [host, guardians[0]])
+        draw, (killed, third, fourth) = cluster.random, guardians
+        lag = harms.cut_links(cluster, host, [fourth] if draw.random() < 0.7 else [], 0.15)
+        lagging = asyncio.ensure_future(lag)
+        await asyncio.sleep(0.1)
+        silence = cluster.strike("pause", third, draw.choice([0, 0.5, 1]))
+        await asyncio.gather(kill_daemons(cluster, [host, killed]), silence, lagging)
         await works_again(cluster, host)
 
     return rounds(loaded(seed), each_round)
@@ -107,4 +104,4 @@ def reverts_while_memory_is_recovered(seed: str) -> Any:
         await revert(cluster, reverted, lambda: asyncio.sleep(0))
         await works_again(cluster, host)
 
-    return rounds(busy(seed, 8), each_round)
+    return rounds(with_a_slow_copyset(busy(seed, 8)), each_round)

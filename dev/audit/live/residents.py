@@ -19,13 +19,21 @@ from .snapshots import Revertible
 
 Line = dict[str, Any]
 OWNERS = "owners"
+SLOW_FORCES = "force_pace_us = 60000\n"
 
 
 class Inhabited(Revertible):
+    """A slow host has no residents, since they would keep the hot keys locked."""
+
     def __init__(self, cluster: Any, host: int) -> None:
         super().__init__(cluster, host)
-        self.parts.append(OWNERS)
         self.output = self.directory / f"{OWNERS}.txt"
+        self.output.touch()
+        if host in cluster.header.get("slow_hosts", ()):
+            with open(self.directory / "amalgam.toml", "a") as file:
+                file.write(SLOW_FORCES)
+        else:
+            self.parts.append(OWNERS)
 
     def command(self, part: str | int) -> Any:
         if part != OWNERS:

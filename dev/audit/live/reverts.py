@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import signal
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -44,6 +45,18 @@ def busy(seed: str, hosts: int, services: Any = IN_RUST) -> Any:
             [at_once([add(first, 1), add(second, 1)])],
         ]
         trace.resident_plans.append({"steps": trace.random.choice(shapes), "timeout_ms": 3000})
+    return trace
+
+
+def with_a_slow_copyset(trace: Any) -> Any:
+    """The faults hit hosts 4 to 7, which force seldom. Most work is born on the others.
+
+    So the latest commits on the slow hosts are only in their memory, and in the others' decisions.
+    """
+    trace.header["slow_hosts"] = [4, 5, 6, 7]
+    for plan in trace.events:
+        if trace.random.random() < 0.9:
+            plan["from"] %= 4
     return trace
 
 
@@ -110,7 +123,7 @@ def rounds(trace: Any, each_round: Callable[[Any, int, list[int]], Awaitable[Non
             async with harms.supervised(cluster, after=0.05):
                 while cluster.now() < SECONDS * 1e6:
                     await asyncio.sleep(cluster.random.uniform(0.2, 0.8))
-                    host = cluster.random.choice(trace.hosts)
+                    host = cluster.random.choice(trace.header.get("slow_hosts", trace.hosts))
                     guardians = [each for each in groups[host] if each != host]
                     cluster.random.shuffle(guardians)
                     await each_round(cluster, host, guardians)
@@ -145,6 +158,14 @@ def reverts(
 
 async def soon(cluster: Any) -> None:
     await asyncio.sleep(0.001 * 300 ** cluster.random.random())
+
+
+async def kill_daemons(cluster: Any, hosts: list[int]) -> None:
+    """They stop at one instant, and start again one by one."""
+    for host in hosts:
+        cluster.machines[host].processes[DAEMON].send_signal(signal.SIGSTOP)
+    strikes = (cluster.strike("kill_manager", h, cluster.random.uniform(0, 0.3)) for h in hosts)
+    await asyncio.gather(*strikes)
 
 
 async def a_guardian_lags(cluster: Any, host: int, guardians: list[int]) -> None:
@@ -233,6 +254,19 @@ def reverts_that_go_unnoticed(seed: str) -> Any:
     return reverts(
         busy(seed, 8), before=a_guardian_is_out_of_reach, during=guardians_fall_silent, is_late=True
     )
+
+
+@hazard
+def reverts_on_slow_disks(seed: str) -> Any:
+    """What the machine has said is in no log yet when the guardians that heard it restart."""
+
+    async def witnesses_forget(cluster: Any, host: int, guardians: list[int]) -> None:
+        killed = guardians[1 : cluster.random.randint(2, 3)]
+        silence = harms.cut_links(cluster, host, guardians[2:], cluster.random.uniform(0.1, 1))
+        await asyncio.gather(kill_daemons(cluster, killed), silence)
+
+    trace = with_a_slow_copyset(busy(seed, 8))
+    return reverts(trace, before=a_guardian_is_out_of_reach, during=witnesses_forget, is_late=True)
 
 
 @hazard
