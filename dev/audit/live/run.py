@@ -1,6 +1,7 @@
 """One live scenario, from an empty directory to its history."""
 
 import asyncio
+import gc
 import os
 import shutil
 
@@ -12,9 +13,11 @@ from .scenarios import SCENARIOS
 
 def play(binary, scenario, seed, directory):
     """The trace as far as it ran, and its history."""
+    gc.collect()  # What an earlier scenario has left.
     trace, script = SCENARIOS[scenario](f"{scenario} {seed}")
     trace.header["settings"] = os.environ.get("AUDIT_SETTING", "") + trace.header.get("settings", "")
     trace.header["driver"] = "live"
+    gc.set_threshold(700, 10, 10**9)  # A full collection would stop every owner and the recorder for a second.
     with isolation.own_namespaces(directory):
         return asyncio.run(asyncio.wait_for(run(Cluster(binary, directory, trace), trace, script), 300))
 
