@@ -5,7 +5,7 @@
 
 from fnmatch import fnmatch
 
-COUNT = 92
+COUNT = 98
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -109,6 +109,10 @@ TRIED = {
     88: ("simulations_are_replayed", AS_TOLD),
     89: ("a_machine_* reverts_*", f"{RIGHT} {AS_TOLD}"),
     90: ("postgres_service_moves", AS_TOLD),
+    93: ("reverts_*", f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} {AS_TOLD}"),
+    94: ("reverts_*", "no_handler_sees_a_mix"),
+    95: ("memory_* participants_forget fleet_power_loss", f"{RIGHT} {MENDS}"),
+    96: ("responses_are_cached_or_cut reverts_with_tokens", RIGHT),
 }
 
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.

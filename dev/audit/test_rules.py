@@ -391,3 +391,11 @@ class Rules(unittest.TestCase):
             handler_sees(story, (B, None), (A, "1.0"))
             beside(story, "revert", [reverted], at_s=at_s)
             self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)
+
+    def test_a_view_that_a_handler_has_confirmed_is_current_on_any_machine(self):
+        for sights, confirmed_ms, is_wrong in (([(B, None)], 9, False), ([(B, None)], 11, True), ([(B, None), (A, "1.0")], 9, True)):
+            story = Story()
+            handler_sees(story, *sights)
+            story.history[-1]["confirmed_us"] = confirmed_ms * MS
+            beside(story, "revert", [1], at_s=1)
+            self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)

@@ -15,7 +15,7 @@ PROMISES = {
         ["lost locks"],
         "no_owner_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix",
     ),
-    "   Nor is a handler": (["views of doomed handlers"], "no_handler_sees_a_mix"),
+    "   Nor is a handler": (["views of doomed handlers", "confirmed views"], "no_handler_sees_a_mix"),
     "   A rejection is true": (["rejections"], "rejections_are_true"),
     "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
     "3. Cycles broken in 3 s": (

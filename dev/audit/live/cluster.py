@@ -213,7 +213,8 @@ class Cluster:
                 with contextlib.suppress(ValueError):  # Its process was killed in mid-line.
                     if (line := json.loads(text))["shown_to"] in doomed and line["sights"]:
                         cells = [cell(step) for step in every_step([line["step"]]) if "key" in step]
-                        yield {"shown_to": line["shown_to"], "sights": [*zip(cells, line["sights"])]}
+                        asked = {"confirmed_us": int((line["confirmed"] - self.epoch_by_calendar) * SECOND)} if "confirmed" in line else {}
+                        yield {"shown_to": line["shown_to"], "sights": [*zip(cells, line["sights"])], **asked}
 
     async def close(self):
         if self.rust_owners:

@@ -33,6 +33,8 @@ def busy(seed: str, hosts: int, services: Any = IN_RUST) -> Any:
     bank(trace, 40, banks=20)
     trees(trace, 30, keys=200)
     strangers(trace, 30)
+    for step in calls(trace)[::10]:
+        step["confirms"] = True
     trace.resident_plans = []
     for _ in range(500):
         first, second, third = sorted(trace.random.sample(hot, 3))

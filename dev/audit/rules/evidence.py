@@ -56,6 +56,7 @@ def evidence(record):
         "heirs": sum("heir_of" in attempt and committed(attempt) for attempt in record.attempts),
         "lost locks": lost_locks(record),
         "views of doomed handlers": len(record.shown),
+        "confirmed views": sum("confirmed_us" in line for line in record.shown),
         "rejections": sum("rejected_us" in attempt for attempt in record.attempts),
         "reverts": sum(fault["fault"] == "revert" for fault in record.faults),
         "faults": len(record.faults),

@@ -115,6 +115,7 @@ def no_handler_sees_a_mix(record):
 
     Only the audit's own services say what they were shown. A volatile cell that nobody has written is left out, since
     a handler cannot tell in which life it saw that. One on a stale machine may see old values, but only committed ones.
+    Once a handler has confirmed its view, that is one state on any machine, and stood when it asked.
     """
     if not record.shown:
         return
@@ -135,7 +136,11 @@ def no_handler_sees_a_mix(record):
         old = {other: seen[0] for seen in view for other in successors[seen] - {seen[1]} if line_of(other) != line_of(who)}
         if dirty := [seen for seen in view if seen[1] and seen not in writers]:
             yield f"a handler of {who} saw {dirty}, which never committed there"
-        elif (path := chain(edges, rank, old, new)) and not is_on_a_stale_machine(record, record.by_name[who], view[0][0]):
+        elif stale := [other for other in old if told(record.by_name[other]) + record.skew < line.get("confirmed_us", -inf)]:
+            yield f"a handler of {who} confirmed what {stale[0]} had replaced in {old[stale[0]]}"
+        elif path := chain(edges, rank, old, new):
+            if "confirmed_us" not in line and is_on_a_stale_machine(record, record.by_name[who], view[0][0]):
+                continue
             yield f"a handler of {who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}"
 
 

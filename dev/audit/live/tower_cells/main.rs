@@ -22,7 +22,10 @@ use crate::steps::{Steps, World};
 
 /// What a handler was shown may never reach an owner, so it goes to the history by this output.
 fn tell(writer: &Value, step: &Value, sights: &Value) {
-    let line = json!({"shown_to": writer, "step": step, "sights": sights});
+    print(json!({"shown_to": writer, "step": step, "sights": sights}));
+}
+
+fn print(line: Value) {
     _ = std::io::stdout().write_all(format!("\nshown {line}\n").as_bytes());
 }
 
@@ -43,6 +46,11 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
         None => json!({"writer": null, "value": 0}),
     };
     tell(writer, step, &json!([saw]));
+    if step["confirms"] == true {
+        let asked = owner::now();
+        cells.confirm().await?;
+        print(json!({"shown_to": writer, "step": step, "sights": [saw], "confirmed": asked}));
+    }
     if let Some(delta) = delta {
         let value = saw["value"].as_i64().map(|value| value + delta);
         let padding = " ".repeat(step["bytes"].as_u64().unwrap_or(0) as usize);

@@ -19,7 +19,7 @@ use crate::steps::{Steps, World};
 
 const QUIT: &str = "the work gives up";
 
-fn now() -> f64 {
+pub fn now() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
