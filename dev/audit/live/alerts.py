@@ -216,19 +216,19 @@ def alerts_tell_of_a_doubt(seed):
 
 @needs_prometheus
 def alerts_tell_of_closed_stores(seed):
-    """A birth host and a guardian are lost in mid-transaction. A store that it has read restarts, and later that store's host."""
+    """A birth host and a guardian are lost in mid-transaction. A store that it has read restarts, and later that store's host with a guardian."""
 
     async def script(cluster):
-        down, other = (await members(cluster, 0))[:2], (await members(cluster, 7))[0]
+        down, (other, guardian) = (await members(cluster, 0))[:2], (await members(cluster, 7))[:2]
         for alert in ("ServerKeptClosed", "RestartWaits"):
             host = amalgam.AsyncHost(cluster.socket(0), timeout=100)
             with contextlib.suppress(amalgam.Error):
                 async with host.transaction() as tx:
                     await steps_of(cluster, tx).run([read((other, 1, "read")), add((other, 1, alert), 1)])
-                    outage = await lose_power(cluster, down + [other] * (alert == "RestartWaits"))
+                    outage = await lose_power(cluster, down + [other, guardian] * (alert == "RestartWaits"))
             if alert == "ServerKeptClosed":
                 await cluster.strike("kill_service", other, 0.1, 1)
-            outage.start([other])
+            outage.start([other, guardian])
             await watch(cluster, "after the restart", alert)
             await outage.end()
             await watch(cluster, "once the majority is back", rest=alert)

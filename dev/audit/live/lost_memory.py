@@ -1,6 +1,8 @@
 """Several replicas of a busy group lose their memory at once, with replies that only they held."""
 
 import asyncio
+import os
+from pathlib import Path
 from typing import Any
 
 from . import harms
@@ -105,3 +107,30 @@ def reverts_while_memory_is_recovered(seed: str) -> Any:
         await works_again(cluster, host)
 
     return rounds(with_a_slow_copyset(busy(seed, 8)), each_round)
+
+
+def upgrade_with_lost_memory(seed: str) -> Any:
+    """An earlier build loses power with commits that only their birth groups have logged."""
+    binaries = []
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        await asyncio.sleep(3)
+        outage = await harms.lose_power(cluster, list(cluster.machines))
+        cluster.binary = binaries[0]
+        await outage.end()
+        await works_again(cluster, host)
+
+    trace, script = rounds(loaded(seed), each_round, seconds=8)
+    inhabit = script.prepare
+
+    async def prepare(cluster: Any) -> None:
+        await inhabit(cluster)
+        binaries.append(cluster.binary)
+        cluster.binary = earlier
+
+    earlier, script.prepare = Path(os.environ["AUDIT_EARLIER"]).resolve(), prepare
+    return trace, script
+
+
+if "AUDIT_EARLIER" in os.environ:
+    hazard(upgrade_with_lost_memory)

@@ -17,9 +17,7 @@ from .odd_requests import alone
 from .scenarios import LONG_ENOUGH, calls, long_work, over_http
 from .snapshots import Snapshot
 
-Script = Callable[[Any], Awaitable[None]]
 Beside = Callable[[Any, int, list[int]], Awaitable[object]]  # The host, and its guardians.
-SECONDS = 40
 
 
 def busy(seed: str, hosts: int, services: Any = IN_RUST) -> Any:
@@ -113,7 +111,9 @@ def expect_no_other_exits(cluster: Any) -> None:
         cluster.expect(f"the panics of host {machine.host}", [], re.findall("panicked.*\n.*", text))
 
 
-def rounds(trace: Any, each_round: Callable[[Any, int, list[int]], Awaitable[None]]) -> Any:
+def rounds(
+    trace: Any, each_round: Callable[[Any, int, list[int]], Awaitable[None]], seconds: int = 40
+) -> Any:
     async def prepare(cluster: Any) -> None:
         cluster.new_machine = residents.Inhabited
 
@@ -123,7 +123,7 @@ def rounds(trace: Any, each_round: Callable[[Any, int, list[int]], Awaitable[Non
         groups = {group["ward"]: group["members"] for group in (await cluster.settle())["groups"]}
         try:
             async with harms.supervised(cluster, after=0.05):
-                while cluster.now() < SECONDS * 1e6:
+                while cluster.now() < seconds * 1e6:
                     await asyncio.sleep(cluster.random.uniform(0.2, 0.8))
                     host = cluster.random.choice(trace.header.get("slow_hosts", trace.hosts))
                     guardians = [each for each in groups[host] if each != host]
