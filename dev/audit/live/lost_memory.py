@@ -8,6 +8,7 @@ from typing import Any
 from . import harms
 from .hazards import hazard
 from .reverts import busy, kill_daemons, revert, rounds, soon, with_a_slow_copyset, works_again
+from .scenarios import calls
 
 
 def loaded(seed: str) -> Any:
@@ -111,7 +112,7 @@ def reverts_while_memory_is_recovered(seed: str) -> Any:
 
 def upgrade_with_lost_memory(seed: str) -> Any:
     """An earlier build loses power with commits that only their birth groups have logged."""
-    binaries = []
+    binaries: list[Path] = []
 
     async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
         await asyncio.sleep(3)
@@ -121,6 +122,8 @@ def upgrade_with_lost_memory(seed: str) -> Any:
         await works_again(cluster, host)
 
     trace, script = rounds(loaded(seed), each_round, seconds=8)
+    for step in calls(trace):
+        step.pop("confirms", None)  # An earlier daemon lets only owners confirm.
     inhabit = script.prepare
 
     async def prepare(cluster: Any) -> None:

@@ -46,15 +46,16 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
         None => json!({"writer": null, "value": 0}),
     };
     tell(writer, step, &json!([saw]));
-    if step["confirms"] == true {
-        let asked = owner::now();
-        cells.confirm().await?;
-        print(json!({"shown_to": writer, "step": step, "sights": [saw], "confirmed": asked}));
-    }
     if let Some(delta) = delta {
         let value = saw["value"].as_i64().map(|value| value + delta);
         let padding = " ".repeat(step["bytes"].as_u64().unwrap_or(0) as usize);
         cells.put(key, json!({"writer": writer, "value": value}).to_string() + &padding).await?;
+    }
+    // Not before the write: a lock does not keep out another handler of the same transaction.
+    if step["confirms"] == true {
+        let asked = owner::now();
+        cells.confirm().await?;
+        print(json!({"shown_to": writer, "step": step, "sights": [saw], "confirmed": asked}));
     }
     if let Some(other) = step["leaves_request_for"].as_str().map(str::to_owned) {
         let cells = cells.clone();
