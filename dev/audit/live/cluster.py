@@ -144,7 +144,7 @@ class Cluster:
 
     async def found(self):
         founders = self.header.get("founders", self.header["hosts"])
-        replicas = ["--replicas", self.header["replicas"]] if "replicas" in self.header else []
+        replicas = ["--replicas", self.header.get("replicas", min(4, founders))]
         await self.amalgam("init", "--dir", self.root / "fleet", "--hosts", founders, *replicas)
         if any(service.get("tower") for service in self.services):
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])

@@ -5,14 +5,14 @@ import os
 from pathlib import Path
 from typing import Any
 
-from . import harms
+from . import changes, harms
 from .hazards import hazard
 from .reverts import busy, kill_daemons, revert, rounds, soon, with_a_slow_copyset, works_again
 from .scenarios import calls
 
 
-def loaded(seed: str) -> Any:
-    trace = with_a_slow_copyset(busy(seed, 8))
+def loaded(seed: str, **header: Any) -> Any:
+    trace = with_a_slow_copyset(busy(seed, 8, **header))
     trace.header["needs"] = {"commits": 1000, "commits just before a crash": 10}
     return trace
 
@@ -60,6 +60,51 @@ def memory_is_lost_beside_a_silent_birth_host(seed: str) -> Any:
         await asyncio.sleep(draw.uniform(0, 0.01))
         await kill_daemons(cluster, [host, *guardians[: draw.randint(1, 3)]])
         await silence
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed), each_round)
+
+
+@hazard
+def memory_is_lost_while_guardians_move(seed: str) -> Any:
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        move = asyncio.ensure_future(changes.move(cluster))
+        await asyncio.sleep(cluster.random.uniform(0, 1))
+        await kill_daemons(cluster, [host, *guardians[: cluster.random.randint(1, 3)]])
+        await move
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed, fleet_changes=True), each_round)
+
+
+@hazard
+def memory_is_lost_as_hosts_fall_idle(seed: str) -> Any:
+    """An idle host gives up its witnesses. The daemons die about then, or as work comes back."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        draw, plans = cluster.random, cluster.root / "residents.json"
+        cluster.resting, hidden = True, plans.rename(cluster.root / "hidden.json")
+        await asyncio.sleep(draw.uniform(1, 1.6))
+        cluster.resting = False
+        hidden.rename(plans)
+        await soon(cluster)
+        await kill_daemons(cluster, [host, *guardians[: draw.randint(1, 3)]])
+        await works_again(cluster, host)
+
+    return rounds(loaded(seed, settings="trust_idle_s = 1\n"), each_round)
+
+
+@hazard
+def memory_is_lost_with_stores(seed: str) -> Any:
+    """Stores die with votes out, just before their daemons or while those recover."""
+
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        draw = cluster.random
+        await cluster.strike("kill_service", host, 0, draw.randrange(2))
+        await soon(cluster)
+        await kill_daemons(cluster, [host, *guardians[: draw.randint(1, 3)]])
+        await soon(cluster)
+        await cluster.strike("kill_service", host, 0, draw.randrange(2))
         await works_again(cluster, host)
 
     return rounds(loaded(seed), each_round)

@@ -5,25 +5,26 @@ import json
 import re
 import signal
 from collections.abc import Awaitable, Callable
+from types import SimpleNamespace
 from typing import Any
 
 from record import ends
 from traffic import SERVICES, VOLATILE, Trace, add, at_once, bank, read, sleep, strangers, trees
 
-from . import harms, residents
+from . import changes, harms, residents
 from .cluster import DAEMON
 from .hazards import IN_RUST, hazard
 from .odd_requests import alone
-from .scenarios import LONG_ENOUGH, calls, long_work, over_http
+from .scenarios import LONG_ENOUGH, SQL, calls, long_work, over_http, without_calls_from_sql
 from .snapshots import Snapshot
 
 Beside = Callable[[Any, int, list[int]], Awaitable[object]]  # The host, and its guardians.
 
 
-def busy(seed: str, hosts: int, services: Any = IN_RUST) -> Any:
+def busy(seed: str, hosts: int, services: Any = IN_RUST, **header: Any) -> Any:
     """Three banks are far busier than the rest."""
     needs = {"commits": 1000, "reverts": 5}
-    trace: Any = Trace(seed, hosts, LONG_ENOUGH, services=services, needs=needs)
+    trace: Any = Trace(seed, hosts, LONG_ENOUGH, services=services, needs=needs, **header)
     bank(trace, 40, banks=3)
     hot = sorted({(step["host"], step["service"], step["key"]) for step in calls(trace)})
     for plan in trace.events:
@@ -120,13 +121,14 @@ def rounds(
     async def script(cluster: Any) -> None:
         (plans := cluster.root / "plans.json").write_text(json.dumps(trace.resident_plans))
         plans = plans.rename(cluster.root / "residents.json")
-        groups = {group["ward"]: group["members"] for group in (await cluster.settle())["groups"]}
         try:
             async with harms.supervised(cluster, after=0.05):
                 while cluster.now() < seconds * 1e6:
                     await asyncio.sleep(cluster.random.uniform(0.2, 0.8))
                     host = cluster.random.choice(trace.header.get("slow_hosts", trace.hosts))
-                    guardians = [each for each in groups[host] if each != host]
+                    guardians = [
+                        each for each in await harms.members(cluster, host) if each != host
+                    ]
                     cluster.random.shuffle(guardians)
                     await each_round(cluster, host, guardians)
                 plans.unlink()
@@ -299,6 +301,42 @@ def reverts_with_volatile_stores_and_checkpoints(seed: str) -> Any:
     trees(trace, 30, keys=60, services=VOLATILE)
     long_work(trace, 10, keys=60)
     return reverts(trace, before=a_guardian_lags)
+
+
+@hazard
+def reverts_beside_postgres(seed: str) -> Any:
+    services = [{**each, "sql": True} if at == SQL else each for at, each in enumerate(IN_RUST)]
+    trace = busy(seed, 4, services)
+    without_calls_from_sql(trace)
+    without_calls_from_sql(SimpleNamespace(events=trace.resident_plans))
+    return reverts(trace, during=a_guardian_restarts)
+
+
+@hazard
+def reverts_with_six_replicas(seed: str) -> Any:
+    trace = with_a_slow_copyset(busy(seed, 8, replicas=6))
+    return reverts(trace, before=a_guardian_lags, during=two_guardians_restart)
+
+
+@hazard
+def reverts_while_guardians_move(seed: str) -> Any:
+    async def move(cluster: Any, host: int, guardians: list[int]) -> None:
+        await changes.move(cluster)
+
+    return reverts(with_a_slow_copyset(busy(seed, 8, fleet_changes=True)), before=move)
+
+
+@hazard
+def reverts_to_before_an_orderly_stop(seed: str) -> Any:
+    """A daemon that stops records that no memory holds anything of it. The revert undoes that."""
+
+    async def stop(cluster: Any, host: int, guardians: list[int]) -> None:
+        fault = cluster.note("kill_manager", host)
+        cluster.machines[host].processes[DAEMON].terminate()
+        await a_guardian_restarts(cluster, host, guardians)
+        cluster.end(fault)
+
+    return reverts(with_a_slow_copyset(busy(seed, 8)), before=a_guardian_lags, during=stop)
 
 
 @hazard

@@ -23,6 +23,7 @@ from .descriptors import Descriptors, libc
 SNAPSHOT_SIGNAL = 50
 INSTALL, WATCH, GO_ON = range(3)
 PIECE = 1 << 16
+LEFT_AS_IT_IS = "backup-", "postgres"  # The database counts as being on another machine.
 
 
 class Files:
@@ -36,7 +37,7 @@ class Files:
             os.link(path, links / str(index))
 
     def paths(self) -> list[Path]:
-        tops = (top for top in self.directory.iterdir() if not top.name.startswith("backup-"))
+        tops = (top for top in self.directory.iterdir() if not top.name.startswith(LEFT_AS_IT_IS))
         paths = (path for top in tops for path in ([*top.rglob("*")] if top.is_dir() else [top]))
         return [path for path in paths if path.is_file() and path.suffix != ".txt"]
 
