@@ -41,6 +41,11 @@ class Player:
     def start_now(self, steps, birth, **fields):
         self.start({"id": next(self.extra_ids), "at_us": self.now(), "from": birth, "steps": steps, **fields})
 
+    async def commits_now(self, steps, birth, **fields):
+        plan = {"id": next(self.extra_ids), "at_us": self.now(), "from": birth, "steps": steps, **fields}
+        self.plans.append(plan)
+        return committed(await self.transact(plan))
+
     async def transact(self, plan):
         for number in range(plan.get("retries", 0) + 1):
             async with self.room:
@@ -55,6 +60,7 @@ class Player:
             # The narrowest race: one plain read on the cell's own host, straight after the acknowledgement.
             for each in written:
                 self.start_now([read(each) | {"unlocked": True}], each[0])
+        return attempt
 
     async def reject(self, plan):
         socket = self.cluster.socket(plan["from"])

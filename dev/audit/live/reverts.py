@@ -14,7 +14,6 @@ from traffic import SERVICES, VOLATILE, Trace, add, at_once, bank, read, sleep, 
 from . import changes, harms, residents
 from .cluster import DAEMON
 from .hazards import IN_RUST, hazard
-from .odd_requests import alone
 from .scenarios import LONG_ENOUGH, SQL, calls, long_work, over_http, without_calls_from_sql
 from .snapshots import Snapshot
 
@@ -64,7 +63,7 @@ def with_a_slow_copyset(trace: Any) -> Any:
 async def works_again(cluster: Any, host: int) -> None:
     """A host that commits has either lost nothing, or has noticed."""
     for _ in range(100):
-        if await alone(cluster, host, add((host, 0, "works"), 1), timeout=1) is not None:
+        if await cluster.player.commits_now([add((host, 0, "works"), 1)], host, timeout_ms=1000):
             await cluster.settle()
             return
         await asyncio.sleep(0.2)

@@ -27,7 +27,7 @@ async def run(cluster, trace, script):
         if prepare := getattr(script, "prepare", None):
             await prepare(cluster)
         await cluster.found()
-        player = Player(cluster, trace.lines())
+        player = cluster.player = Player(cluster, trace.lines())
         load = asyncio.create_task(player.load())
         try:
             await script(cluster)
