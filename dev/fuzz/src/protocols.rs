@@ -166,6 +166,13 @@ fn long_fields() {
     fuzz(round_of_long_fields);
 }
 
+#[test]
+fn the_seeds_of_long_fields_that_once_failed_pass() {
+    for seed in [3000, 3535, 4192] {
+        round_of_long_fields(&mut rand::SeedableRng::seed_from_u64(seed));
+    }
+}
+
 /// Each host of the transaction copies an abort many times, in turns whose own inputs are small.
 #[test]
 fn no_turn_after_a_long_field_takes_memory_out_of_proportion() {

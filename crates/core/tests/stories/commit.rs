@@ -75,6 +75,13 @@ fn a_plain_vote_takes_a_force_only_if_it_has_changed_something() {
     assert_eq!(forces_of("s", Vote::Recoverable), [1, 1]);
 }
 
+// Known issue: journal/bugs/readers-force-by-default.md
+#[test]
+#[should_panic(expected = "a volatile voter forced the log")]
+fn a_plain_volatile_vote_takes_no_force_on_its_own_host() {
+    assert_eq!(forces_of("s", Vote::Volatile), [1, 0], "a volatile voter forced the log");
+}
+
 #[test]
 fn a_stores_vote_takes_no_force() {
     assert_eq!(forces_of("store", Vote::ReadOnly), [0, 0]);

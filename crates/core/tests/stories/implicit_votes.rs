@@ -271,6 +271,19 @@ fn a_transaction_that_only_read_forces_nothing_unless_its_hosts_were_long_idle()
     }
 }
 
+// Known issue: journal/bugs/readers-force-by-default.md
+#[test]
+#[should_panic(expected = "a reader forced the log")]
+fn a_transaction_that_only_read_forces_nothing_after_a_pause() {
+    let (mut stage, owner, stores) = two_stores();
+    stage.transact(owner, &stores);
+    stage.pass_ms(20_000);
+    let forces = |stage: &Stage| [0, 4, 8].map(|host| stage.counter(host, "forces"));
+    let before = forces(&stage);
+    stage.warm_up(owner, &stores);
+    assert_eq!(forces(&stage), before, "a reader forced the log");
+}
+
 #[test]
 fn the_birth_host_drops_redo_once_its_own_host_has_logged_it() {
     let (mut stage, owner, [busy, quiet]) = two_stores();

@@ -140,7 +140,8 @@ impl Truth {
     pub fn redeem(&mut self, token: &str, host: HostId) {
         let is_new = self.redeemed.insert(token.into(), host).is_none();
         // An issuer that is reverted forgets that its token was used. Only one bearer's work can commit.
-        let may_be_forgotten = Token::parse(token).is_some_and(|it| self.meets_fork(it.txn));
+        let may_be_forgotten = Token::parse(token)
+            .is_some_and(|it| self.was_reverted(it.issuer) && self.meets_fork(it.txn));
         require!(self, is_new || may_be_forgotten, Conduct, "the token {token} was good twice");
     }
 

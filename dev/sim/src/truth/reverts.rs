@@ -24,6 +24,7 @@ pub struct Fork {
     host: HostId,
     /// The last term in which the first history has issued an id. None until the revert.
     last_term: Option<u64>,
+    reverted_at: Option<Instant>,
     /// The host's transactions whose end was known at the snapshot.
     ended: BTreeSet<TxnId>,
     /// Transactions that begin later do not meet the fork.
@@ -83,6 +84,7 @@ impl Truth {
         }
         self.handlers.rename(rename);
         let fork = self.fork.as_mut().expect("a snapshot was taken");
+        fork.reverted_at = Some(self.instant);
         fork.last_term = Some(ids.iter().map(|txn| txn.term).max().unwrap_or(0));
         self.redeemed
             .retain(|token, host| *host != fork.host || snapshot.redeemed.contains_key(token));
@@ -114,10 +116,22 @@ impl Truth {
         self.fork.as_ref().is_some_and(is_near) && self.began_before_close(txn)
     }
 
-    /// A handler that runs on the reverted machine, or is called from it, may be shown stale values or a mix.
-    pub(super) fn passes_reverted_machine(&self, txn: TxnId, path: &[HostId]) -> bool {
-        self.fork.as_ref().is_some_and(|fork| path.contains(&fork.host))
-            && self.began_before_close(txn)
+    /// Whether a host of this path was reverted before `until`. A handler that runs there, or is called from there,
+    /// may then be shown stale values or a mix.
+    pub(super) fn passes_reverted_machine(
+        &self,
+        txn: TxnId,
+        path: &[HostId],
+        until: Instant,
+    ) -> bool {
+        let is_passed = |fork: &Fork| {
+            path.contains(&fork.host) && fork.reverted_at.is_some_and(|at| at < until)
+        };
+        self.fork.as_ref().is_some_and(is_passed) && self.began_before_close(txn)
+    }
+
+    pub(super) fn was_reverted(&self, host: HostId) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.host == host && fork.reverted_at.is_some())
     }
 
     pub(super) fn fork_met_by(&mut self, txn: TxnId) -> Option<&mut Fork> {

@@ -123,12 +123,10 @@ impl Truth {
 
     /// The owner hears that what it was shown is confirmed.
     pub fn confirm(&self, txn: TxnId) {
-        let shown = self.attempts[&txn].shown.iter().copied();
-        let is_replaced =
-            |id| matches!(self.cells[id].copy, Currency::Displaced | Currency::Superseded);
-        let is_stale = shown.clone().any(is_replaced);
+        let shown = &self.attempts[&txn].shown;
+        let is_stale = self.has_read_old_copy(shown);
         require!(self, !is_stale, Views, "{txn} had confirmed what a replaced copy showed it");
-        self.judge_freshness(txn, shown);
+        self.judge_freshness(txn, shown.iter().copied());
     }
 
     pub(super) fn judge_views(&self, order: &Order, overwriters: &Overwriters) {
@@ -139,18 +137,25 @@ impl Truth {
         }
         for View { txn, job, path, known } in &self.handlers.views {
             if !self.attempts[txn].is_committed()
-                && !self.passes_reverted_machine(*txn, path)
-                && !self.passes_old_copy(
-                    *txn,
-                    path,
-                    known.iter().map(|&id| self.cells[id].at).max().unwrap_or(0),
-                )
+                && !self.may_see_a_mix(*txn, path, known)
                 && let Some(both) = self.find_mix(*txn, known, order, overwriters)
             {
                 let who = format!("the handler of job {job} in {txn}");
                 require!(self, false, Views, "{who} knew a state before and after {both:?}");
             }
         }
+    }
+
+    /// The promise's one exception. A handler on an old copy's successor has none, nor one that was done before a revert.
+    fn may_see_a_mix(&self, txn: TxnId, path: &[HostId], known: &[AccessId]) -> bool {
+        let until = known.iter().map(|&id| self.cells[id].at).max().unwrap_or(0);
+        self.passes_reverted_machine(txn, path, until)
+            || self.passes_old_copy(txn, path, until) && self.has_read_old_copy(known)
+    }
+
+    fn has_read_old_copy(&self, accesses: &[AccessId]) -> bool {
+        let mut copies = accesses.iter().map(|&id| self.cells[id].copy);
+        copies.any(|it| matches!(it, Currency::Displaced | Currency::Superseded))
     }
 
     /// An heir that did not commit is judged as one with its forebears, which did.
