@@ -315,7 +315,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that could not store a change to the map never took it](full-disk-missed-a-change.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
 |  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | fixed |
-|  | [A transaction that only reads forces the log, unless machines are never set back](readers-force-by-default.md) | fixed |
+|  | [A reader after a pause, and a volatile voter that is not a store, force the log](readers-force-by-default.md) | **open** |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |
 |  | [A transaction that a server had aborted could end as `failure` without a fault](refusal-overtakes-its-reason.md) | fixed |

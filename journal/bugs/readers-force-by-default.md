@@ -1,6 +1,6 @@
-# A transaction that only reads forces the log, unless machines are never set back
+# A reader after a pause, and a volatile voter that is not a store, force the log
 
-New. Fixed.
+New. Open.
 Found by an independent check.
 
 ## How it showed
@@ -22,7 +22,11 @@ A story gave just that mix when guardian 5 came back with its log from before th
 
 Without a write, those three cannot tell this from a run with no read and no set-back. So any such scheme must have a healthy host give up all its locks and its term whenever it cannot reach two guardians that have kept their memory.
 A reboot of one guardian beside a dead one would then cost the ward what a crash does. That was built later, with the commit whose returns are proved from memory: a guardian that restarts is masked until the others have forced an entry, and if they cannot, the host begins a new term.
-A reader now forces nothing, except on a host that has had no call for 10 s or has just begun a term.
+A reader now forces nothing, except on a host that has had no call for 10 s or has just begun a term, or that has news which is not yet forced.
+
+## What is left
+After such a pause each host of a reader forces once. A server that is not a store and votes volatile also costs its host a force. Both were free under `machines_are_never_set_back`, which no longer spares them.
 
 ## Tests
 `a_stores_vote_takes_no_force`, `a_plain_vote_takes_a_force_only_if_it_has_changed_something`, `a_return_and_a_reader_wait_for_no_disk` and `a_transaction_that_only_read_forces_nothing_unless_its_hosts_were_long_idle`.
+`a_transaction_that_only_read_forces_nothing_after_a_pause` and `a_plain_volatile_vote_takes_no_force_on_its_own_host` are expected to fail.
