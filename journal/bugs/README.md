@@ -314,7 +314,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that first meets a user's quota while it catches up can stay full](quota-met-in-a-rush.md) | **open** |
 |  | [A host that could not store a change to the map never took it](full-disk-missed-a-change.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
-|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | fixed |
+|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | **open** |
 |  | [A reader after a pause, and a volatile voter that is not a store, force the log](readers-force-by-default.md) | **open** |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |
@@ -438,6 +438,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A reverted ward could stay closed for good, although every host ran](reverted-ward-never-opens.md) | fixed |
 |  | [`amalgam shell` changed the white space in a request, and misread scripts with CR line ends](shell-changes-the-request.md) | fixed |
 |  | [A vote waited for ever for an id that its birth host had forgotten](vote-for-a-forgotten-id.md) | fixed |
+|  | [Five faults in the first version of the commit with one force](faults-of-the-one-force-commit.md) | fixed |
+|  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
