@@ -216,9 +216,10 @@ impl World {
     fn has_fenced_in_vain(&self, host: HostId, since: Time) -> bool {
         let mut fences = self.health.fenced_at.range((host, 0)..=(host, HostId::MAX));
         fences.any(|(&(_, birth), &at)| {
-            // A takeover takes its time, which the judge of decisions bounds.
-            let answers_from =
-                self.in_reach_of_majority_since(host, birth).max(self.health.of(birth).ill_until);
+            // A birth host that is closed cannot answer, and a takeover takes its time.
+            let answers_from = self
+                .in_reach_of_majority_since(host, birth)
+                .max(self.health.of(birth).closed_until);
             since <= at + GRUDGE && (self.is_excused(birth) || since <= answers_from + GRUDGE)
         })
     }

@@ -47,8 +47,8 @@ pub(crate) struct Server {
     ends: Vec<End>,
     /// When it must hear them at the latest.
     ends_due: Time,
-    /// For how many reasons it is told nothing, and what it is to be told afterwards.
-    pauses: usize,
+    /// The transactions whose aborts it must not hear of yet, and what it is to be told afterwards.
+    pauses: Vec<TxnId>,
     unheard: Vec<Notice>,
 }
 
@@ -116,9 +116,28 @@ impl Server {
         }
     }
 
+    /// Other transactions may still end during a pause, in their own order. Their locks must not wait for it.
+    fn must_wait(&self, notice: &Notice) -> bool {
+        let txn = match notice {
+            _ if self.pauses.is_empty() => return false,
+            Notice::End(it) => it.txn,
+            Notice::Interrupt(it) => it.txn,
+            _ => return true,
+        };
+        let is_about_it = |earlier: &Notice| match earlier {
+            Notice::End(it) => it.txn == txn,
+            Notice::Interrupt(it) => it.txn == txn,
+            Notice::Invoke(it) => it.txn == txn,
+            Notice::Prepare(it) => it.txn == txn,
+            Notice::Bequeath(it) => it.txn == txn || it.heir == txn,
+            _ => false,
+        };
+        self.pauses.contains(&txn) || self.unheard.iter().any(is_about_it)
+    }
+
     fn hear(&mut self, notice: Notice, out: &mut Outbox) {
         match self.ready() {
-            Some(_) if self.pauses > 0 => self.unheard.push(notice),
+            Some(_) if self.must_wait(&notice) => self.unheard.push(notice),
             Some(session) => out.notify(session, notice),
             None => {}
         }
@@ -220,7 +239,8 @@ impl Servers {
         let id = self.by_session.remove(&session)?;
         let server = &mut self.servers[id.0];
         let (name, closures) = (std::mem::take(&mut server.name), server.closures);
-        *server = Server { name, closures, pauses: server.pauses, ..Server::default() };
+        let pauses = std::mem::take(&mut server.pauses);
+        *server = Server { name, closures, pauses, ..Server::default() };
         self.vacant.extend(server.name.is_empty().then_some(id));
         Some(id)
     }
@@ -265,26 +285,15 @@ impl Servers {
         self.servers[id.0].hear(notice.into(), out);
     }
 
-    /// The server hears nothing of transactions until as many calls of [`Self::resume`] have followed.
-    pub fn pause(&mut self, id: ServerId) {
-        self.servers[id.0].pauses += 1;
+    /// Until [`Self::resume`], the server hears nothing of this transaction, and of others only how they end.
+    pub fn pause(&mut self, id: ServerId, txn: TxnId) {
+        self.servers[id.0].pauses.push(txn);
     }
 
-    /// The end of this transaction waits for no other pause, since the two may wait for each other's locks.
     pub fn resume(&mut self, id: ServerId, txn: TxnId, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
-        server.pauses -= 1;
-        let is_about_it = |notice: &Notice| match notice {
-            Notice::End(it) => it.txn == txn,
-            Notice::Invoke(it) => it.txn == txn,
-            Notice::Prepare(it) => it.txn == txn,
-            _ => false,
-        };
-        if let Some(session) = server.ready().filter(|_| server.pauses > 0)
-            && let Some(at) = server.unheard.iter().position(is_about_it)
-            && matches!(server.unheard[at], Notice::End(_))
-        {
-            out.notify(session, server.unheard.remove(at));
+        if let Some(at) = server.pauses.iter().position(|&it| it == txn) {
+            server.pauses.swap_remove(at);
         }
         std::mem::take(&mut server.unheard).into_iter().for_each(|it| server.hear(it, out));
     }

@@ -27,9 +27,9 @@ struct Waiting {
 }
 
 impl Untold {
-    /// Holds back all that is said to the server from now on.
+    /// Holds back the abort, and all new work for the server.
     pub fn hold(&mut self, cx: &mut Context, txn: TxnId, server: ServerId) {
-        cx.servers.pause(server);
+        cx.servers.pause(server, txn);
         cx.replicas.write(Pledge { checksum: super::digest_of("abort", txn) }.into());
         self.aborts.push(Waiting { txn, server, force: cx.replicas.force(), since: cx.now });
     }

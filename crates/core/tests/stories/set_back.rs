@@ -896,6 +896,25 @@ fn no_call_overtakes_an_abort_that_waits_for_its_pledge() {
     assert_eq!(hears!(stage, server, Invoke).txn, next);
 }
 
+#[test]
+fn an_abort_that_waits_for_its_pledge_holds_up_the_end_of_no_other_transaction() {
+    let mut stage = Stage::new(12);
+    let (server, [far, other]) = (stage.server(0, DATABASE), [4, 8].map(|it| stage.owner(it)));
+    let (first, second) = (stage.begin(far), stage.begin(other));
+    stage.call(first, &[far, server]);
+    stage.call(second, &[other, server]);
+    stage.crash(3);
+    stage.lose(|_, _, it| is_objection(it));
+    stage.hang_disk(0, |stage| {
+        abort_alone(stage, 0, 4);
+        stage.ask(other, Cancel { txn: second });
+        stage.pass_ms(100);
+        assert_eq!(hears!(stage, server, End).txn, second);
+        assert_eq!(stage.next(server), None);
+    });
+    assert_eq!(hears!(stage, server, End).txn, first);
+}
+
 /// The host has lost a guardian and its disk hangs, so it can poll and cannot force.
 #[test]
 fn a_call_that_waits_for_such_an_abort_holds_up_none_to_other_servers() {
