@@ -93,6 +93,11 @@ pub fn has_issued(authority: &[u8], certificate: &[u8]) -> bool {
     })
 }
 
+pub fn common_name(certificate: &[u8]) -> Option<String> {
+    let (_, parsed) = parse_x509_certificate(certificate).ok()?;
+    Some(parsed.subject().iter_common_name().next()?.as_str().ok()?.into())
+}
+
 fn public_key(certificate: &[u8]) -> Option<Vec<u8>> {
     let (_, parsed) = parse_x509_certificate(certificate).ok()?;
     Some(parsed.public_key().subject_public_key.data.to_vec())

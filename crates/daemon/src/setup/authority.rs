@@ -52,10 +52,15 @@ impl Authority {
         let generation = trusted.last().context("no authority is trusted")?.0;
         let mut key = None;
         for (_, certificate) in trusted.iter().filter(|(other, _)| *other == generation) {
-            key = key.or(certificate::read_key(key_file, certificate)?);
+            key = key.or(certificate::read_key(key_file, certificate)?.zip(Some(certificate)));
         }
         let outdated = || format!("{} is not the key of the latest authority", key_file.display());
-        let issuer = Issuer::new(params(generation), key.with_context(outdated)?);
+        let (key, own) = key.with_context(outdated)?;
+        // The first release named its authority otherwise, and an issuer must be named as in its certificate.
+        let mut params = params(generation);
+        let name = certificate::common_name(own).context("the authority has no name")?;
+        params.distinguished_name.push(DnType::CommonName, name);
+        let issuer = Issuer::new(params, key);
         let later = cluster.decrees().rev().filter_map(|decree| match decree {
             Decree::Trust(trust) => Some(pem::Pem::new("CERTIFICATE", trust.certificate.to_vec())),
             _ => None,
