@@ -41,7 +41,11 @@ None was kept. With short turns fewer searches even began, so the members' own c
 Left to try: a daemon that serves its input by the age of the transaction, so that what began before a rush is not behind it.
 
 ## Tests
-`cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` and `cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast` are expected to fail. `without_the_rush_those_processors_are_quick_enough` is their control.
+`cycles_are_broken_in_time_during_a_rush_that_swamps_the_processors` and `cycles_are_broken_in_time_during_a_rush_on_processors_twice_as_fast` are expected to fail. `cycles_are_broken_in_time_on_the_faster_processors_without_a_rush` is the control, at 6 ms.
+
+**At 12 ms the control has failed since the commit was rebuilt,** so `cycles_are_broken_in_time_on_the_slower_processors_without_a_rush` is expected to fail too. Of 80 cycles in eight seeds, `a3d0c0d2` broke all in time, with or without
+`machines_are_never_set_back`, and the new commit broke 71. The late ones that were looked at had members in copysets with two busy hosts. A likely cause, which is not proved: these hosts were idle, and a first call now also logs witnesses and news, so guardians were brought up to date over 200 times instead of 62.
+Starting the delay before a late proof from the first round trip that was timed changed nothing, and was not kept.
 
 The second once seemed to pass. Since [a first start takes the census](first-disks-revive-an-ended-epoch.md), hosts this slow were not yet open when the trace began, and the test took the `failure` of a member for a broken cycle.
 `sim-load` now slows the processors only once the cluster is open, and both tests demand a deadlock. The 240 real hosts were not run again.

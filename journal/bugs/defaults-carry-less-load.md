@@ -30,3 +30,15 @@ Left to try: no pledges on a fleet whose every hypervisor shows a generation. A 
 ## An independent check
 By reading, the eight bodies are unchanged, and as strict as before under the setting. The six scaled twins are easier tests and replace nothing: they show recovery on better machines, with factors that were chosen to fit.
 Only two of the six have an unscaled twin that is expected to fail.
+
+## Since the commit was rebuilt
+Calls take no force any more, and the setting no longer changes the commit. The tests now run once, with the defaults and on the unscaled machines, and the two expected failures above pass.
+One of the six still fails. After a pause of 500 ms at hot keys, 16 hosts at 2,400 transactions a second need 3 s or more to work off the backlog. Over six seeds, the p99 of what was due 3 s after the pause was:
+
+| | p99 |
+| --- | --- |
+| `a3d0c0d2` with the setting | 47 to 186 ms |
+| `a3d0c0d2` with the defaults, one seed | it collapsed: 941 transactions never committed, and the p99 of the run was 11.5 s |
+| the new commit | 122 to 2,564 ms, and all committed in the seed whose totals were read |
+
+`hot_keys_at_their_limit_recover_from_a_pause_even_if_no_owner_can_yield` is expected to fail, and its twin on machines with a third of the delays passes.

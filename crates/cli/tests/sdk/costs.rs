@@ -95,14 +95,15 @@ async fn servers_that_do_not_vote_cost_no_force() {
         costs.push(cost(&fleet, &[(1, name, "")]).await);
     }
     // The root logs the call and the end. The other logs its return, and the end if the server must hear that.
+    // An immediate server hears with a Prepare, which the root logs too, as the other does its answer.
     let told = [(2, 0), (2, 0)];
-    assert_eq!(costs, [[(2, 0), (1, 0)], told, told, told]);
+    assert_eq!(costs, [[(2, 0), (1, 0)], [(3, 0), (2, 0)], told, told]);
 }
 
 #[tokio::test]
 async fn with_two_phase_commit_only_changes_cost_forces() {
     let costs = costs_of_stores(Durability::with_two_phase_commit).await;
-    assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (3, 1)], [(3, 1), (0, 0)], [(3, 1), (4, 1)]]);
+    assert_eq!(costs, [[(5, 0), (3, 0)], [(3, 1), (3, 1)], [(3, 1), (0, 0)], [(3, 1), (4, 1)]]);
 }
 
 #[tokio::test]
