@@ -193,7 +193,7 @@ pub struct Config {
     /// A guardian that has been silent for this long, or up to twice as long, is replaced.
     pub grace: Duration,
     /// Whether stores may vote with their returns, and leave their redo to the birth host's decision. If not,
-    /// every commit is plain two-phase commit, which takes three round trips and two forces instead of one
+    /// every commit is plain two-phase commit, which takes four round trips and two forces instead of one
     /// of each, and no restart waits for another group.
     ///
     /// The daemon leaves it off with one replica, where it gains nothing. See `journal/one-force.md`.
