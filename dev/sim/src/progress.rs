@@ -167,11 +167,14 @@ impl World {
         let live = ledgers.map(|ledger| {
             let streams = ledger.streams().values();
             let records: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
+            // The news of a large fleet is saved in many small frames, which add up to a quarter.
+            let news_bytes: u64 =
+                ledger.news().rows().map(|row| 8 + 2 * row.dead.len() as u64).sum();
             // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
             records
                 + 32 * ledger.decisions().milestones().len() as u64
                 + ledger.watermarks().bytes() as u64
-                + ledger.news().rows().map(|row| 8 + 2 * row.dead.len() as u64).sum::<u64>()
+                + news_bytes * 5 / 4
         });
         // So is the roster of every group that has changed.
         let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);
