@@ -35,6 +35,6 @@ With the majority required, a fleet that has lost most of its hosts had no way o
 - Records that one disk lacks are read from another whose ledger is a prefix or an extension of it. A shorter complete log wins over a longer one with gaps, since a gap can cost a service all its state.
 - Terms skip 100,000, since a lost disk may have known later ones. Undecided transactions then count as aborted, and no id is used twice.
 - Hosts keep their ids, also the removed. Services are addressed by them, and logs name birth hosts by them.
-- What hosts have seen of each other's logs is forgotten. The operator has accepted the loss, and the new cluster would otherwise refuse to serve.
+- What hosts have seen of each other's logs is forgotten. The operator has accepted the loss, and the new cluster would otherwise refuse to serve. At first that also hid [a loss of which nobody had been told](bugs/rescue-shows-a-mix.md), so those are now carried over.
 
 It holds one host's live records in memory while it writes that host's log. In two runs on a crowded machine, 200 MB from two disks of format 7 took 9 and 17 s, and 783 and 872 MB of memory for four new hosts. Streaming was not built.

@@ -87,16 +87,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn describe(host: HostId, log: Option<&Rescued>) -> String {
-    let Some(Rescued { from, index, is_whole, incomplete_servers, passed_over }) = log else {
+    let Some(Rescued { from, index, is_whole, incomplete_servers, passed_over, witness }) = log
+    else {
         return format!(
             "The log of host {host} is LOST: no disk has it. Its services begin empty."
         );
     };
     let mut line =
         format!("The log of host {host} is taken from host {from}, up to entry {index}. ");
-    line += match is_whole {
-        true => "It has every commit, unless a disk is older than its host's last run.",
-        false => "It MAY LACK COMMITS.",
+    line += &match witness {
+        Some(witness) => format!(
+            "It LACKS COMMITS that host {witness} has seen, so these disks are copies of different \
+             times. Both hosts will refuse to serve until `amalgam fleet accept-loss`."
+        ),
+        None if *is_whole => {
+            "It has every commit, unless a disk is older than its host's last run.".into()
+        }
+        None => "It MAY LACK COMMITS.".into(),
     };
     if !passed_over.is_empty() {
         let hosts = text::hosts(passed_over.iter().copied());

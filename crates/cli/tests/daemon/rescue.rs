@@ -179,6 +179,44 @@ fn the_logs_of_an_old_cluster_need_not_agree_for_the_new_one_to_serve() {
 }
 
 #[test]
+fn a_rescue_from_copies_of_different_times_serves_no_mix_until_the_operator_accepts_the_loss() {
+    let old = Fixture::plain(8);
+    old.deposit(0, &[1, 6]);
+    fleet(old.directory(), "show --wait");
+    let early = old.snapshot(&[0, 1, 2, 3], std::time::Instant::now()).unwrap();
+    (0..10).for_each(|_| _ = old.deposit(0, &[1, 6]));
+    let _stopped = [4, 5, 6, 7].map(|host| old.terminate(host).unwrap());
+    let _restored = old.apply(Fault::Rollback(early), &[0, 1, 2, 3]).unwrap();
+
+    // The new cluster's start ends only once all its hosts serve.
+    let directory = old.directory().join("new");
+    let (new, said) = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for host in [0, 6] {
+                eventually(|| {
+                    let log =
+                        fs::read_to_string(directory.join(format!("host-{host}/daemon.out")))?;
+                    anyhow::ensure!(log.contains("refuses to serve: the log of host 0"), "{log}");
+                    Ok(())
+                });
+            }
+            // A host that is still starting has not read its loss yet.
+            eventually(|| {
+                fleet(&directory, "accept-loss --accept-data-loss");
+                let (is_well, status) = amalgam(&directory, &["status", "--dir", "."]);
+                anyhow::ensure!(is_well, "{status}");
+                Ok(())
+            });
+        });
+        rescue(&old, &old.hosts(), "")
+    });
+    assert_says(said, "LACKS COMMITS that host 6 has seen");
+    new.during(Fault::Kill, &new.hosts(), || ());
+    new.deposit(0, &[1, 6]);
+    assert_eq!([1, 6].map(|host| new.balance(host)), [2, 12]);
+}
+
+#[test]
 fn records_that_are_damaged_on_one_disk_are_taken_from_another() {
     let old = Fixture::start(4, |spec| spec.service("files", ["freight", "files"]));
     let piece = |number: u8| ((b'A' + number) as char).to_string().repeat(256 << 10);

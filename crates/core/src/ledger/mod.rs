@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
-    record::{Data, Decided, Prepared, Record, Tail, Trust, Voided, Witnesses},
+    record::{Data, Decided, Loss, Prepared, Record, Tail, Trust, Voided, Witnesses},
 };
 
 pub use self::{
@@ -230,9 +230,10 @@ impl Ledger {
         &self.watermarks
     }
 
-    /// For a log that goes into a new cluster, whose operator has accepted whatever it lacks.
-    pub fn forget_watermarks(&mut self) {
+    /// For a log that goes into a new cluster, whose operator has accepted all but these losses.
+    pub fn reset_watermarks(&mut self, losses: impl Iterator<Item = Loss>) {
         self.watermarks = Watermarks::default();
+        losses.for_each(|loss| self.watermarks.note_loss(loss));
     }
 
     /// For a log that goes into a new cluster of so many hosts. Nobody would answer a fence for the others.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
     HostId, Lsn,
-    record::Data,
+    record::{Data, Loss},
     replica::{Content, Copies, Promises, Snapshot},
 };
 use prost::Message;
@@ -57,6 +57,9 @@ pub struct Rescued {
     pub incomplete_servers: Vec<String>,
     /// The hosts whose replicas are longer, but lack records that no other disk has.
     pub passed_over: Vec<HostId>,
+    /// A host that has seen commits which it lacks although enough replicas were found. So the disks
+    /// are copies of different times, and both hosts refuse to serve in the new cluster too.
+    pub witness: Option<HostId>,
 }
 
 /// One replica: which disk it is on, and its store.
@@ -95,6 +98,39 @@ impl<S: Storage> Rescue<S> {
 
     /// None if no disk has an entry of this host's log.
     pub fn plan(&self, group: HostId) -> Option<Rescued> {
+        let mut plan = self.plan_from_replicas(group)?;
+        plan.witness = self.losses().find(|it| it.lacking.host == group).map(|it| it.witness);
+        plan.is_whole &= plan.witness.is_none();
+        Some(plan)
+    }
+
+    /// What other logs have seen of a log that looks whole, and that it lacks. Of any other log the
+    /// operator is told that it may lack commits, and accepts that.
+    fn losses(&self) -> impl Iterator<Item = Loss> {
+        let groups = BTreeSet::from_iter(self.disks.iter().flat_map(|it| it.stores.keys()));
+        let best = BTreeMap::from_iter(groups.into_iter().filter_map(|&group| {
+            let replicas = self.replicas(group);
+            Some((group, replicas[self.choose(&replicas)?].1))
+        }));
+        let mut claims = Vec::new();
+        for (&witness, store) in &best {
+            let marks = store.ledger.watermarks();
+            claims.extend(marks.seen().iter().map(|lacking| Loss { lacking, witness }));
+            claims.extend(marks.losses().values());
+        }
+        claims.into_iter().filter(move |Loss { lacking, .. }| {
+            best.get(&lacking.host).is_some_and(|store| {
+                let roster = &store.promises.roster;
+                let is_given_up =
+                    roster.survivors.is_empty() && lacking.generation < roster.founded;
+                !is_given_up
+                    && store.ledger.watermarks().lacks(lacking)
+                    && self.plan_from_replicas(lacking.host).is_some_and(|it| it.is_whole)
+            })
+        })
+    }
+
+    fn plan_from_replicas(&self, group: HostId) -> Option<Rescued> {
         let replicas = self.replicas(group);
         let place = self.choose(&replicas)?;
         let store = replicas[place].1;
@@ -121,6 +157,7 @@ impl<S: Storage> Rescue<S> {
             is_whole: has_enough && passed_over.is_empty() && incomplete_servers.is_empty(),
             incomplete_servers,
             passed_over,
+            witness: None,
         })
     }
 
@@ -210,7 +247,8 @@ impl<S: Storage> Rescue<S> {
         let (home, store) = replicas[place];
         let sources = Vec::from_iter(self.sources(store).into_iter().map(|(at, _)| at));
         let mut ledger = store.ledger.clone();
-        ledger.forget_watermarks();
+        let is_concerned = |it: &Loss| it.lacking.host == group || it.witness == group;
+        ledger.reset_watermarks(self.losses().filter(is_concerned));
         ledger.forget_hosts_from(hosts);
         // A server can recover from a prefix of its log, but not from one with holes.
         self.first_gaps(store).iter().for_each(|(server, lsn)| ledger.abort_from(server, *lsn));
