@@ -5,7 +5,7 @@ Figures are from the code of their day. [The manual](../README.md#the-manual) sa
 
 ## The ten decisions that matter most
 1. [How the decision outlives its host](coordinator-survival.md): each host's log is a Raft group, so one election settles all that a dead host had begun.
-2. [One force](one-force.md): every return is proved by the memory of three replicas, and the decision holds the redo. That survives a rollback at close to the price of ignoring one.
+2. [One force](one-force.md): every return is proved by the memory of three replicas, and the decision holds the redo. That survives a rollback with one force in place of five.
 3. [The shared log](shared-log.md): one log and one fsync for all of a host's services, which can tell a torn tail from damage.
 4. [The gate](gate.md): every start is treated as a restore from backup.
 5. [The ledger and cleaning](ledger-and-cleaning.md): Raft replicates a small ledger, and the records stay where they are.
