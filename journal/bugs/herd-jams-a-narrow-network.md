@@ -17,4 +17,4 @@ In the simulator, the wide fleets' limit of 50 ms kept the six hosts' decisions 
 Left to try: let the retries that have waited for a lost host begin no faster than first tries came before the outage.
 
 ## Tests
-`cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once` and `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` are expected to fail.
+`cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once` is expected to fail. `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` has passed, in all 40 seeds, since the commit was rebuilt.

@@ -10,7 +10,7 @@ import amalgam
 from amalgam import AsyncHost, Host, TxnId
 from amalgam.server import Call, Server, Start, Style, Visit, Vote, door
 
-# A host's first votes are forced, until its log names the replicas whose memory proves the later ones.
+# A host's first votes are forced, until its log names the witnesses of the later ones.
 ROUNDS = 3
 
 

@@ -223,9 +223,7 @@ fn small_fleets_and_those_without_guardians_recover_from_a_full_network() {
     }
 }
 
-// Known issue: journal/bugs/herd-jams-a-narrow-network.md
 #[test]
-#[should_panic(expected = "a decision was late")]
 fn decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network() {
     for seed in 1..=40 {
         let (hottest_rate, faults) = (5.0, vec!["cut@3s+10s:0-2".parse().unwrap()]);

@@ -1,8 +1,7 @@
 //! The directories of earlier releases, whose daemons were all killed under load. `record` made the archives.
 //!
 //! Formats 1 to 7 are from 15b23f77, ad7c76d, 1cd2b922, 7223469, 2c3ab8c7, ac921191 and a3d0c0d2, the last with
-//! `machines_are_never_set_back`. These clusters voted from memory, so some of their commits are only in the logs of
-//! the birth hosts.
+//! `machines_are_never_set_back`. From format 3 on, some of their commits are only in the logs of the birth hosts.
 
 use std::{fs, ops::RangeInclusive, path::Path, process::Command};
 
@@ -75,7 +74,8 @@ fn the_logs_of_a_killed_cluster_of_an_earlier_release_open_with_every_commit() {
         let cluster = start(old.path());
         let balances = assert_whole(&cluster, old.path());
         let collected = |host| cluster.status(host).unwrap().counters.remove("records_collected");
-        println!("{} records collected", ALL.into_iter().filter_map(collected).sum::<u64>());
+        let collected: u64 = ALL.into_iter().filter_map(collected).sum();
+        assert!(format < 3 || collected > 0, "no commit was only in its birth host's log");
 
         // The fence after this crash finds old parts beside new ones.
         cluster.deposit(0, &ALL);
