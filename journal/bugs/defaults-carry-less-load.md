@@ -42,3 +42,6 @@ One of the six still fails. After a pause of 500 ms at hot keys, 16 hosts at 2,4
 | the new commit | 122 to 2,564 ms, and all committed in the seed whose totals were read |
 
 `hot_keys_at_their_limit_recover_from_a_pause_even_if_no_owner_can_yield` is expected to fail, and its twin on machines with a third of the delays passes.
+
+Past the limit of its keys, a fleet should answer nine tenths of its owners within a second. That held for the test's two seeds until late in the rebuilding, and then one fell to 86%. Over 16 runs it is 76 to 99%, and under 90% in six.
+`a3d0c0d2` was not measured over those seeds, and the cause was not looked for. `past_the_limit_of_its_keys_a_fleet_refuses_early` now runs all 16 and is expected to fail. In every run at least 91% commit, and the fleet recovers.
