@@ -5,7 +5,7 @@
 
 from fnmatch import fnmatch
 
-COUNT = 98
+COUNT = 99
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -113,6 +113,7 @@ TRIED = {
     94: ("reverts_*", "no_handler_sees_a_mix"),
     95: ("memory_* participants_forget fleet_power_loss", f"{RIGHT} {MENDS}"),
     96: ("responses_are_cached_or_cut reverts_with_tokens", RIGHT),
+    99: ("*_with_counters", AS_TOLD),
 }
 
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.

@@ -5,7 +5,7 @@ import gc
 import os
 import shutil
 
-from . import alerts, bad_moments, by_the_book, gone_back, hazards, isolation, lost_memory, odd_requests, own_servers, packaging, reverts  # noqa: F401 (they add their scenarios)
+from . import alerts, bad_moments, by_the_book, counters, gone_back, hazards, isolation, lost_memory, odd_requests, own_servers, packaging, reverts  # noqa: F401 (they add their scenarios)
 from .cluster import Cluster
 from .player import Player
 from .scenarios import SCENARIOS

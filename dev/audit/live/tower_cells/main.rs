@@ -33,6 +33,13 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
     let request: Value = serde_json::from_slice(&request).map_err(Error::rejected)?;
     let (writer, step) = (&request["writer"], &request["step"]);
     let (key, delta) = (step["key"].as_str().unwrap_or_default(), step["delta"].as_i64());
+    if step["op"] == "count" {
+        return Ok(json!([cells.count(key).await?]).to_string().into());
+    }
+    if let Some(by) = step["by"].as_i64() {
+        let is_added = cells.add(key, by, step["min"].as_i64().unwrap_or(i64::MIN)..).await?;
+        return if is_added { Ok("[]".into()) } else { Err(Error::rejected("too few are left")) };
+    }
     if let Some(us) = step["dawdles_us"].as_u64() {
         tokio::time::sleep(Duration::from_micros(us)).await;
         tell(writer, step, &json!([]));
