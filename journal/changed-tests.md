@@ -155,7 +155,7 @@ Somebody who did not write them read these, and ran the first.
 | The planted bugs `short-log-resumes` and `no-reminder` | Their patterns follow the code | No | Yes, they plant the same faults. Whether they are still caught was not tried |
 
 ## The commit with one force, and the other changes since `a3d0c0d2`
-An independent check read the diffs of the judges, the stories, the log's tests and most tests on real processes. Of PostgreSQL's tests of moves and keys, and of the tests of streams, it read little but their authors' lists. It ran only what it changed itself.
+An independent check read the diffs of the judges, the stories, the log's tests and most tests on real processes. It only skimmed the audit's new scenarios, and did not check the planted bugs. It ran only what it changed itself.
 One promise was narrowed on purpose: a handler on an old copy or a rolled-back machine, or one called from there, may see stale values. Every other promise must be tested as strictly as before.
 
 ### Not justified
@@ -166,6 +166,7 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | `a_transaction_that_only_read_forces_nothing`, `each_vote_costs_only_what_it_must` | A reader may force after a pause, and a plain volatile vote forces on its own host | The new commit does so | **Weaker than "reads force nothing".** The former demands are back as expected failures, and [the bug](bugs/readers-force-by-default.md) is open again |
 | `no_turn_after_a_long_field_…` | A direct test of the cause replaced seed 3535 | The bug was fixed | The new test is good, but **no seed need go**. All three that once failed now run too, and pass |
 | `dev/sim/tests/costs.rs`, after a pause | All limits on fsyncs and packets rose: for one host, from 8 and 18 to 24 and 36, and from one force to two | Hosts name their witnesses, and drop them again | **A limit was raised to meet the result.** The test is new, and no promise sets these figures, so they stand as the record of a loss |
+| `without_the_rush_those_processors_are_quick_enough`, and the first answers in `past_the_limit_of_its_keys…` | Both passed, and are now expected failures | 71 of 80 cycles are broken in time, and 86% of owners are answered in a second, of 90% | **Regressions: the system was not fixed.** The first breaks the promise of 3 s. Workloads and limits stand, and the [late cycles](bugs/cycles-in-a-rush.md) and [late answers](bugs/defaults-carry-less-load.md) are known issues |
 
 ### The system does less, and says so
 | test | change | why | verdict |
@@ -174,6 +175,7 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | `the_birth_host_answers_alone…`, `survivors_that_have_run_all_along…`, `survivors_that_may_have_been_set_back…` | Only a lone restart is played; the hosts are idle first; more groups are reopened | A fence needs a majority of every group | As strict for data. Weaker for time, by the same wait |
 | `hot_keys_recover_from_a_pause…` | At its first speed it is now an expected failure, and passes only on machines three times as quick | It ran under a setting that no longer spares any work | Honest: the workload and limit stand, as [a known issue](bugs/defaults-carry-less-load.md) |
 | `hosts_that_must_force_first…`, `sdk/costs.rs`, the packets of a force in `load.rs` | Plain two-phase commit takes four round trips for three, calls cost records, and a commit twice the packets | Proofs | Justified. Exact counts stay exact, and the former defaults cost at least as much |
+| The simulator's judge of reasons, again | A fence is excused while its birth host is closed, not only while that is ill | A seed failed | **Wider after a failure.** A host that rebuilds its log answers no fence until it opens, which the fault model now states |
 | Three rows of `nobody_can_change_what_a_statement_has_read…` | A session that bypasses the adapter may insert a key that was found absent | Absent keys are locked by name | Justified, since the reader then aborts. It is an upgrade step |
 | `a_survivor_that_is_cut_off_with_the_operator…`, `a_ward_that_is_set_back_to_before_a_reopening…` | Two expected failures have gone | The operator must now say that silent machines are off | Justified by that rule alone. A false word still lets the old epoch commit, which the second asserts |
 
@@ -182,7 +184,7 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | --- | --- | --- | --- |
 | The simulator's judge that no old copy serves a call | Deleted. Every reply to an owner is judged for freshness instead | The narrower promise | Yes. It has no excuse for clocks, which the former had |
 | Its judges of reasons and of closed sessions | They excuse a failure during a fence at a group in trouble, and the restart of a store with stray work | New, documented behaviour | Yes. Each needs its cause to be present |
-| Its judge of disks | Watermarks and news count as live bytes | Seeds failed once ledgers held them | Yes, since it adds only their size. Nobody has shown that the new trim had no share in those failures |
+| Its judge of disks | Watermarks and news count as live bytes, the news with a quarter more for its frames | Seeds failed once ledgers held them, and one still did without that quarter | Yes, with doubt. It adds only the size of new state, but the limit was raised three times after failures, and nobody has shown that the new trim had no share in them |
 | Its judge of held redo | A removed host's parts may stay until their outcomes are forgotten | Such a host may run on and ask. Seeds failed once that was fixed | Yes. No other part is excused, and these must still go |
 | `RARE_PATHS`, and the fuzzers' lists | The counters of deleted mechanisms gave way to new ones | | Yes. Every kind of seed must now reach all |
 | The audit's `no_handler_sees_a_mix` | It excuses handlers on the path of a revert or an old copy, while that lasts | The narrower promise | Yes, though it cannot tell a successor from its old copy. Uncommitted values are never excused |
@@ -191,5 +193,6 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | `learners.rs`, `implicit_votes.rs`, `restarts.rs` | Tests of learners and trust became tests of proofs, with the same faults and outcomes | Those mechanisms are gone | Yes |
 | The gate's `an_old_copy_does_not_pass_the_gate_again…` | 40 seeds for one. After a second, the successor gets all messages until it opens | Its setup passed by luck | Yes. That seed and the assertion are kept, and messages go to either copy again before the part that is judged |
 | `many_rosters_on_a_small_disk…` | One trim is allowed with a planned save, and then none for 15 s in place of 5 | It failed with larger ledgers | Yes. A cleaner that never rests still fails it |
+| `commits_do_not_wait_for_guardians…`, `sdk/costs.rs` | The first leaves out a run's first commit. The second measures again if a proof was late | A first proof is a force, and so is a late one | Yes. The other 4,999 commits have the same limits, and the counts are exact |
 | The mirror's tests | Two expected failures, and a test that asserted the bug, now demand a wait for room | The log never forces without its mirror | Yes, stricter |
 | Tests of briefs, `pledge_lock`, streams and late marks | They demand a refusal, or are gone | Those features were removed | Yes |
