@@ -20,6 +20,14 @@ pub fn gate_quorum(replicas: usize) -> usize {
     replicas.div_ceil(2)
 }
 
+/// What the news in a host's ledgers takes when saved. It is cut into many small frames, which add up to a quarter.
+fn news_bytes(daemon: &Host) -> u64 {
+    let groups = daemon.replicas().reports().into_iter().map(|report| report.roster.group);
+    let ledgers = groups.filter_map(|group| daemon.replicas().ledger(group));
+    let rows = ledgers.flat_map(|ledger| ledger.news().rows());
+    rows.map(|row| 8 + 2 * row.dead.len() as u64).sum::<u64>() * 5 / 4
+}
+
 impl World {
     /// Runs until nobody has anything left to do or to hold.
     pub fn expect_rest(&mut self, within: Duration) {
@@ -42,7 +50,12 @@ impl World {
             }
             let cleans =
                 (self.cleanings() != cleanings).then(|| "a log is still being cleaned".into());
-            let Some(unrest) = self.unrest().or(cleans) else { return };
+            let (unrest, limit) = match (self.unrest(), cleans) {
+                (Some(unrest), _) => (unrest, limit),
+                // A trim comes between two saves.
+                (None, Some(cleans)) => (cleans, limit + 2 * self.longest_pause_for_news()),
+                (None, None) => return,
+            };
             if self.now() >= limit || self.truth.violation().is_some() {
                 let unrest =
                     if self.is_any_excused() { self.unrest_beside_ruins() } else { Some(unrest) };
@@ -57,6 +70,13 @@ impl World {
     fn makes_up_for_slow_readbacks(&self) -> bool {
         let mut daemons = self.machines.iter().filter_map(|machine| machine.daemon.as_ref());
         !self.mix.weather.fetch_delay.is_zero() && daemons.any(|it| it.awaits_readback())
+    }
+
+    /// A save waits a quarter of a second for each segment that it fills, and a large fleet's news fills some.
+    fn longest_pause_for_news(&self) -> Duration {
+        let daemons = self.machines.iter().filter_map(|machine| machine.daemon.as_ref());
+        let bytes = daemons.map(|daemon| news_bytes(&daemon.host)).max().unwrap_or(0);
+        ms(250) * (bytes / u64::from(self.mix.config.segment_bytes)) as u32
     }
 
     /// What a disk may take to read the longest log once. A read takes four forces' time at most.
@@ -167,14 +187,10 @@ impl World {
         let live = ledgers.map(|ledger| {
             let streams = ledger.streams().values();
             let records: u64 = streams.map(|it| it.bytes + 64 * (it.next - it.tail)).sum();
-            // The news of a large fleet is saved in many small frames, which add up to a quarter.
-            let news_bytes: u64 =
-                ledger.news().rows().map(|row| 8 + 2 * row.dead.len() as u64).sum();
             // Saved ledgers are live too, and a host that is away lets milestones pile up in them.
             records
                 + 32 * ledger.decisions().milestones().len() as u64
                 + ledger.watermarks().bytes() as u64
-                + news_bytes * 5 / 4
         });
         // So is the roster of every group that has changed.
         let changed = (0..self.mix.hosts()).filter(|&group| daemon.replicas().epoch(group) > 0);
@@ -182,7 +198,8 @@ impl World {
         let more_replicas = daemon.replicas().reports().len().saturating_sub(8);
         // A copy that was set aside stays until an operator discards it.
         let aside: u64 = daemon.replicas().copies_aside().iter().map(|copy| copy.bytes).sum();
-        3 * (live.sum::<u64>() + aside + 128 * changed.count() as u64 + 256 * more_replicas as u64)
+        let live = live.sum::<u64>() + news_bytes(daemon);
+        3 * (live + aside + 128 * changed.count() as u64 + 256 * more_replicas as u64)
             + 16 * u64::from(self.mix.config.segment_bytes)
     }
 

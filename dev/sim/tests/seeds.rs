@@ -60,7 +60,16 @@ fn run_two_thousand_seeds(first: u64) {
 
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for seed in ONCE_FAILED.iter().flat_map(|&seed| [seed, seed | TWIN]) {
+    assert_once_failed_pass(0);
+}
+
+#[test]
+fn the_twin_of_each_seed_that_once_failed_passes() {
+    assert_once_failed_pass(TWIN);
+}
+
+fn assert_once_failed_pass(twin: u64) {
+    for seed in ONCE_FAILED.iter().map(|&seed| seed | twin) {
         assert_eq!(run(seed, None, None).violation, None, "seed {seed}");
     }
 }
