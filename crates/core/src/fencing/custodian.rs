@@ -4,7 +4,10 @@
 //! [news](crate::news), and any replica whose ledger has that can answer. So can a guardian that leads in the birth
 //! host's place, if a majority confirms that after the fence came: every transaction that was born there has ended.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId, Outcome, Stamp, TxnId,
@@ -23,6 +26,9 @@ use crate::{
 /// A host says what it has settled with each of its ballots. It is asked if it has had no occasion to for this long.
 const ASK_INTERVAL: Duration = Duration::from_secs(4);
 
+/// A host with many open votes leaves that out of its ballots. So all are asked when the parts have grown by this much.
+const ASK_BYTES: usize = 1 << 20;
+
 #[derive(Default)]
 pub(crate) struct Custodian {
     has_opened: bool,
@@ -33,6 +39,8 @@ pub(crate) struct Custodian {
     /// The transaction of each host's first part, at the last look.
     oldest: BTreeMap<HostId, TxnId>,
     look_at: Option<Time>,
+    /// The least size of all parts since their hosts were last asked because of it.
+    least_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -120,8 +128,18 @@ impl Custodian {
         if self.look_at.take_if(|at| *at <= cx.now).is_some() {
             self.ask_the_quiet(cx);
         }
-        if self.has_opened && cx.replicas.own_ledger().held().bytes() > 0 {
+        let held = cx.replicas.own_ledger().held();
+        self.least_bytes = self.least_bytes.min(held.bytes());
+        if self.has_opened && held.bytes() > 0 {
             self.look_at.get_or_insert(cx.now + ASK_INTERVAL.min(cx.config.trust_idle));
+        }
+        if self.has_opened && held.bytes() >= self.least_bytes + ASK_BYTES {
+            self.least_bytes = held.bytes();
+            for host in BTreeSet::from_iter(held.iter().map(|part| part.host)) {
+                if cx.config.placement.state(host).is_some_and(|it| it != State::Removed) {
+                    cx.send(host, AskSettled {});
+                }
+            }
         }
     }
 

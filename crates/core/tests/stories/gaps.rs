@@ -354,3 +354,19 @@ fn a_birth_host_keeps_the_part_of_a_host_that_is_long_in_doubt() {
     stage.pass_ms(1000);
     assert!(stage.ended(store));
 }
+
+/// So many open votes are too many exceptions to ride a ballot. No time passes, so no timer helps.
+#[test]
+fn a_birth_host_drops_settled_parts_while_many_votes_are_open() {
+    let (mut stage, owner, store) = one_store();
+    (0..70).for_each(|_| _ = stage.work(owner, &[store], Vote::Recoverable));
+    stage.redo_bytes = 3000;
+    for _ in 0..2000 {
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        while stage.next(store).is_some() {}
+        let held = stage.host(0).replicas().own_ledger().held().bytes();
+        assert!(held < 2 << 20, "it holds {held} bytes");
+    }
+}
