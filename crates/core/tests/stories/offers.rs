@@ -52,3 +52,23 @@ fn an_offer_dies_with_its_server() {
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Err(Reason::Failure));
 }
+
+/// The decision is already in the log, ahead of the record, so nothing would ever give that record a fate.
+#[test]
+fn a_record_that_a_reader_writes_while_its_root_decides_is_void() {
+    let mut stage = Stage::new(4);
+    let (owner, reader, writer) =
+        (stage.owner(0), stage.server(0, "reader"), stage.server(0, "store"));
+    let txn = stage.work(owner, &[reader], Vote::ReadOnly);
+    stage.offer(writer, txn, Vote::Recoverable);
+    stage.call(txn, &[owner, writer]);
+    stage.hang_disks(0..4);
+    stage.commit(owner, txn);
+    stage.ask(reader, amalgam_wire::local::Write { lsn: 0, txn: Some(txn), data: "late".into() });
+    stage.resume_disks();
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.pass_ms(2000);
+    let is_open = stage.host(0).replicas().own_ledger().open().contains_key(&txn);
+    assert_eq!((stage.ended(reader), is_open), (false, false));
+    assert_eq!(stage.scan(reader), [true]);
+}

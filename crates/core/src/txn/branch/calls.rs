@@ -322,7 +322,9 @@ impl Branch {
         server: ServerId,
         record: &Data,
     ) -> bool {
-        let is_bound = self.is_bound && !planted!("record-after-vote");
+        // A root's decision rests on the offers, as a vote does.
+        let has_decided = matches!(self.state, State::Deciding(_) | State::Confirming(_));
+        let is_bound = (self.is_bound || has_decided) && !planted!("record-after-vote");
         match self.participants.note_record(server, record.lsn, is_bound) {
             Some(false) => {
                 self.records.push(&cx.config, record, !self.is_root());
