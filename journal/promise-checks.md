@@ -7,10 +7,88 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 ```
 
 All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
-A scenario runs with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before 094eee6 only the second way existed.
+From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
+
+## At bedf036b, with the commit of one force
+This is the latest check, by somebody who wrote none of the product. It followed [the new commit](../docs/commit.md) from its first build to bedf036b, with debug builds, on 6 to 26 cores at a load average of 40 to 190.
+Most runs kept their disks in memory, since the shared disk was swamped. Those at f255c65a, the first six at e5be03a7, and the long batches at 0c038a13 and bedf036b had the real disk.
+
+**No history had a lost, mixed or stale value or a false victim,** in about 280 runs with 1.2 million commits, 10,800 faults and 1,260 reverts. The three scenarios that lose a commit beyond the bound on bad disks still do.
+Every scenario ran at least once, but not all on the last build. That build had 31 runs of reverts, lost memory and upgrades, which all passed. 24 runs of older scenarios had the same source, at 499f73c3.
+
+A run broke P1, P5, P7, P8 and P89, all in those three scenarios. Runs also broke P2, P3, P4, P17, P19, P20, P39, P42, P44, P49 and P76 by their rules about time and overload; P4 is there only for late timeouts. The fleet commands that gave up on the first builds broke P52, P53, P54 and P56.
+P10, P63, P64, P73, P91, P92, P97 and P98 have no scenario, and P96 has none with a streamed body. Nothing was seen against the others.
+
+**The check is no proof.** Five ways to a lost commit, a mix or a stale veto were found by scripted tests and closed in 70cbd36f. The 140 or so runs before that had met none of them.
+
+### How a real machine is reverted
+The earlier scenarios put back a disk and a marker, but started new processes. A machine that keeps its memory does not know that it has restarted, and that is the fault which the commit must bear.
+
+A preloaded library halts every thread of a process and forks a copy. The audit notes the machine's files and the unread bytes of its sockets. To revert, it kills the processes, mends the files in place, and lets the copies go on.
+The daemon, three services and three owners go back together. Random numbers repeat, and in half of the reverts the daemon's clocks go back too. A TCP connection on which anything has moved gives its old bytes once more, and then breaks.
+
+A revert goes back by 2 to 400 ms, plus the pause of the snapshot. The daemon forces by threads, since a fork does not copy an io_uring. PostgreSQL and the driver's own owners are not reverted.
+An owner that goes on twice leaves two records of one transaction. If both asked to commit and were answered, the answers must agree.
+
+| a3d0c0d2, with the audit of 32c84885 or just before | runs | reverts | what they gave |
+| --- | --- | --- | --- |
+| with `machines_are_never_set_back` | 4 | 123 | **every run** lost updates, read stale values and showed owners a mix |
+| with the defaults | 10 | 187 | no lost, mixed or stale value. The first run broke three rules through the rig's mistakes, which are below. Two more heard of timeouts 2 to 3 s late, at a load of 130 |
+
+### The new scenarios can fail
+Each bug was switched on in real daemons, for one run.
+
+| planted bug | caught by | missed by |
+| --- | --- | --- |
+| `return-unproved` | `reverts_of_busy_machines`, and the counts of `reverts_with_counters` | |
+| `one-witness-proves` | `reverts_on_slow_disks` | `reverts_that_go_unnoticed` |
+| `no-fence` | `memory_of_two_daemons_is_lost`, `memory_is_lost_again_in_recovery`, `participants_forget`, `upgrade_with_lost_memory`, and the bound of `memory_is_lost_with_counters` | the first form of `memory_of_two_daemons_is_lost` |
+
+We had guessed that killing two daemons of a busy copyset would be enough to need the fence. It is not: on quick disks the replies are soon logged, and the third witness usually has the rest.
+So the copyset that is hit now forces only every 60 ms, most work is born elsewhere, and the third witness is often silent. The runs at f255c65a and e5be03a7 had the weaker forms.
+
+The rule for a handler's `confirm` has rejected only doctored histories. In 133 reverts just one handler saw the kind of mix that is now allowed, so real runs say little about `confirm`.
+
+### What it found
+| at | scenario | finding |
+| --- | --- | --- |
+| 0c038a13 | `long_logs_restart` | **Open.** Three hosts lose power and the fourth its disk, with 300 MB each. The three intact hosts serve again after 5.4 to 6.3 s, in three timed runs, and after 0.7 to 1.0 s on a3d0c0d2, in two that alternated with them. The comparison of logs waits 2 s for the host that rebuilds, and the fence then waits until that has opened |
+| cc8b937f | `stopped_hosts_that_are_never_restored_wait_for_nobody` | **Open,** and now stated in the fault model. All hosts got SIGTERM under load. A birth host's guardians left first, a participant stopped in doubt, and its store stayed closed until that group was back |
+| f255c65a, e5be03a7 | `fleet_grows_and_shrinks`, `guardians_move_in_a_storm` | A move under load took over 30 s. It was fixed in 705795f4 before it was reported, and both passed after that |
+| a3d0c0d2 and later | `reverts_*` | A reverted machine gives out the ids of transactions again. No owner who was shown a reply or asked to commit was misled by that |
+
+### The other failures
+None of them is cleared by a later pass.
+
+| scenario | what failed |
+| --- | --- |
+| `blackout_leaves_one_down_by_default`, `stopped_hosts_wait_for_nobody`, `five_replicas_lose_two_hosts`, `last_pages_are_lost_with_no_operator` | as their known issues say |
+| `healthy`, `gridlocks`, `healthy_contention` | On crowded cores: 61% `overload`, too few waits, and 7 `overload`s. On six cores of their own all three passed, while a3d0c0d2 failed the first and the last there |
+| `larger_gridlock` | a late cycle and 466 false alarms, on crowded cores. It failed in earlier checks too |
+| `forgotten_locks`, `no_majority` | Decisions and locks took 5.2 to 6.6 s, at a load of 160 to 190. In the first, daemons took seconds to start. Both passed twice at loads under 90 |
+| `learners_outlive_replicas` | All three runs: one fault landed late, and then 18 and 76 waiters were left in doubt where it needs 100. **It has not passed on this protocol** |
+| `news_is_held_up` | 31 and 52 lost locks where it needs 100, in two runs of three |
+| `reverts_beside_a_restart`, `reverts_in_two_copysets`, `memory_of_two_daemons_is_lost`, `memory_is_lost_again_in_recovery`, `harms_with_three_replicas`, `fleet_grows_and_shrinks` | One run each had timeouts, a cycle or decisions that were late. Where we looked, the driver itself had stood still for up to 2.5 s. It no longer collects old garbage while it records, and no run has failed so since |
+| `machines_are_replaced` | `fleet rotate` failed five times among kills, at a load of 160. It passed once at 66 |
+| `tower_hears_late` | A daemon was killed from outside the audit while it was paused, in the second in which the shell that had started the batch ended. Its other runs passed |
+
+**The rig had mistakes,** and what met them ran again once it was mended:
+- The first run on a3d0c0d2 took two transactions with one id for one, and took a reverted owner's last word for its end.
+- `reverts_beside_postgres` once heard "committed" of an aborted attempt that had been shown nothing. Most likely the probe that follows a revert had got its id, but probes were not recorded then. They are now.
+- Handlers first confirmed between their read and their write, so two handlers of one transaction overwrote each other. That broke eight runs, which are left out of the totals.
+- `a_machine_of_three_goes_back` did not give `init` the `--replicas` that it now needs.
+
+### Changed tests
+Nobody else has checked these.
+- The `+log` twins are gone. Each scenario keeps the demands and floors of that twin, which were the stricter ones. The twin with five replicas is now `five_replicas_that_are_never_set_back_lose_two_hosts`.
+- `a_restart_waits_for_nobody` now sets `coordinator_log = false`. **With the defaults that restart waits,** as `a_restart_waits_and_says_why` demands. On a3d0c0d2 it did not.
+- `no_handler_sees_a_mix` allows stale values on a reverted machine or an old copy, and below one, unless the handler has confirmed them. Uncommitted values are never allowed.
+- `outcomes_are_remembered` skips an attempt that was shown nothing and never asked to commit, if its host was reverted and a recorded commit has its id. `victims_were_in_a_cycle` counts the waits of every attempt with a member's id.
+- `alerts_tell_of_closed_stores` failed, since one reboot no longer makes a restart wait. It now takes the power of a guardian too.
+- `forces_are_counted` is no longer expected to fail.
 
 ## At fdd8b2ee
-This is the latest check. An author of the fixes ran the last checker's scripts, unchanged, on a release build with seed 370134. Only one change to the product came after it: [the undoing of a fix](bugs/python-middleware-hides-an-error.md) in Python's `Join`.
+An author of the fixes ran the last checker's scripts, unchanged, on a release build with seed 370134. Only one change to the product came after it: [the undoing of a fix](bugs/python-middleware-hides-an-error.md) in Python's `Join`.
 It had 26 cores at a load average of 50 to 145, beside the project's tests. Of 363 runs 326 passed, 12 failed as their known issues say, 12 as they did at 4923c7d4, and 13 otherwise.
 The judged histories had 4,105,565 attempts, 1,156,399 commits and 3,726 faults, with no lost, mixed or stale value and no false victim. The three scenarios that lose a commit outside their history still do.
 
