@@ -9,17 +9,17 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
-## At bedf036b, with the commit of one force
-This is the latest check, by somebody who wrote none of the product. It followed [the new commit](../docs/commit.md) from its first build to bedf036b, with debug builds, on 6 to 26 cores at a load average of 40 to 190.
+## At 88fc2ed3, with the commit of one force
+This is the latest check, by somebody who wrote none of the product. It followed [the new commit](../docs/commit.md) from its first build to 88fc2ed3, with debug builds, on 6 to 26 cores at a load average of 20 to 190.
 Most runs kept their disks in memory, since the shared disk was swamped. Those at f255c65a, the first six at e5be03a7, and the long batches at 0c038a13 and bedf036b had the real disk.
 
-**No history had a lost, mixed or stale value or a false victim,** in about 280 runs with 1.2 million commits, 10,800 faults and 1,260 reverts. The three scenarios that lose a commit beyond the bound on bad disks still do.
-Every scenario ran at least once, but not all on the last build. That build had 31 runs of reverts, lost memory and upgrades, which all passed. 24 runs of older scenarios had the same source, at 499f73c3.
+**No history had a lost, mixed or stale value or a false victim,** in about 300 runs with 1.5 million commits, 12,000 faults and 1,360 reverts. The three scenarios that lose a commit beyond the bound on bad disks still do.
+Every scenario ran at least once, but not all on the last build. At bedf036b all 31 scenarios of reverts, lost memory and upgrades passed. After two more changes to the core, 14 scenarios ran at 88fc2ed3, and only `long_logs_restart` failed.
 
 A run broke P1, P5, P7, P8 and P89, all in those three scenarios. Runs also broke P2, P3, P4, P17, P19, P20, P39, P42, P44, P49 and P76 by their rules about time and overload; P4 is there only for late timeouts. The fleet commands that gave up on the first builds broke P52, P53, P54 and P56.
 P10, P63, P64, P73, P91, P92, P97 and P98 have no scenario, and P96 has none with a streamed body. Nothing was seen against the others.
 
-**The check is no proof.** Five ways to a lost commit, a mix or a stale veto were found by scripted tests and closed in 70cbd36f. The 140 or so runs before that had met none of them.
+**The check is no proof.** Five ways to a lost commit, a mix or a stale veto were found by scripted tests and closed in 70cbd36f. The 140 or so runs before that had met none of them, and no run met the fault that 88fc2ed3 fixed.
 
 ### How a real machine is reverted
 The earlier scenarios put back a disk and a marker, but started new processes. A machine that keeps its memory does not know that it has restarted, and that is the fault which the commit must bear.
@@ -53,7 +53,7 @@ The rule for a handler's `confirm` has rejected only doctored histories. In 133 
 | at | scenario | finding |
 | --- | --- | --- |
 | 0c038a13 | `long_logs_restart` | **Open.** Three hosts lose power and the fourth its disk, with 300 MB each. The three intact hosts serve again after 5.4 to 6.3 s, in three timed runs, and after 0.7 to 1.0 s on a3d0c0d2, in two that alternated with them. The comparison of logs waits 2 s for the host that rebuilds, and the fence then waits until that has opened |
-| cc8b937f | `stopped_hosts_that_are_never_restored_wait_for_nobody` | **Open,** and now stated in the fault model. All hosts got SIGTERM under load. A birth host's guardians left first, a participant stopped in doubt, and its store stayed closed until that group was back |
+| cc8b937f | `stopped_hosts_that_are_never_restored_wait_for_nobody` | **Open,** and now stated in the fault model. All hosts got SIGTERM under load. A birth host's guardians left first, a participant stopped in doubt, and its store stayed closed until that group was back. It failed in both of its runs |
 | f255c65a, e5be03a7 | `fleet_grows_and_shrinks`, `guardians_move_in_a_storm` | A move under load took over 30 s. It was fixed in 705795f4 before it was reported, and both passed after that |
 | a3d0c0d2 and later | `reverts_*` | A reverted machine gives out the ids of transactions again. No owner who was shown a reply or asked to commit was misled by that |
 
@@ -64,12 +64,12 @@ None of them is cleared by a later pass.
 | --- | --- |
 | `blackout_leaves_one_down_by_default`, `stopped_hosts_wait_for_nobody`, `five_replicas_lose_two_hosts`, `last_pages_are_lost_with_no_operator` | as their known issues say |
 | `healthy`, `gridlocks`, `healthy_contention` | On crowded cores: 61% `overload`, too few waits, and 7 `overload`s. On six cores of their own all three passed, while a3d0c0d2 failed the first and the last there |
-| `larger_gridlock` | a late cycle and 466 false alarms, on crowded cores. It failed in earlier checks too |
+| `larger_gridlock` | a late cycle and 466 false alarms, on crowded cores. At a load of 29 it had a late cycle too, and met the limit of 8,192 requests on a connection, as in earlier checks |
 | `forgotten_locks`, `no_majority` | Decisions and locks took 5.2 to 6.6 s, at a load of 160 to 190. In the first, daemons took seconds to start. Both passed twice at loads under 90 |
-| `learners_outlive_replicas` | All three runs: one fault landed late, and then 18 and 76 waiters were left in doubt where it needs 100. **It has not passed on this protocol** |
-| `news_is_held_up` | 31 and 52 lost locks where it needs 100, in two runs of three |
+| `learners_outlive_replicas` | Three runs at loads of 57 to 156: one fault landed late, and then 18 and 76 waiters were left in doubt where it needs 100. It passed at a load of 23 |
+| `news_is_held_up` | 31 and 52 lost locks where it needs 100, in two runs of four |
 | `reverts_beside_a_restart`, `reverts_in_two_copysets`, `memory_of_two_daemons_is_lost`, `memory_is_lost_again_in_recovery`, `harms_with_three_replicas`, `fleet_grows_and_shrinks` | One run each had timeouts, a cycle or decisions that were late. Where we looked, the driver itself had stood still for up to 2.5 s. It no longer collects old garbage while it records, and no run has failed so since |
-| `machines_are_replaced` | `fleet rotate` failed five times among kills, at a load of 160. It passed once at 66 |
+| `machines_are_replaced` | `fleet rotate` failed five times among kills, at a load of 160. It passed at 66 and at 30 |
 | `tower_hears_late` | A daemon was killed from outside the audit while it was paused, in the second in which the shell that had started the batch ended. Its other runs passed |
 
 **The rig had mistakes,** and what met them ran again once it was mended:
@@ -77,6 +77,8 @@ None of them is cleared by a later pass.
 - `reverts_beside_postgres` once heard "committed" of an aborted attempt that had been shown nothing. Most likely the probe that follows a revert had got its id, but probes were not recorded then. They are now.
 - Handlers first confirmed between their read and their write, so two handlers of one transaction overwrote each other. That broke eight runs, which are left out of the totals.
 - `a_machine_of_three_goes_back` did not give `init` the `--replicas` that it now needs.
+
+The goals that fail no run were often missed. At a load of 30 `birth_hosts_lost` freed a killed host's locks in 65 ms, and a silent one's in 185 to 621 ms. Its callers waited up to 2.4 s for an answer, where the goal is 1 s.
 
 ### Changed tests
 Nobody else has checked these.
