@@ -185,7 +185,7 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | The simulator's judge that no old copy serves a call | Deleted. Every reply to an owner is judged for freshness instead | The narrower promise | Yes. It has no excuse for clocks, which the former had |
 | Its judges of reasons and of closed sessions | They excuse a failure during a fence at a group in trouble, and the restart of a store with stray work | New, documented behaviour | Yes. Each needs its cause to be present |
 | Its judge of disks | Watermarks and news count as live bytes, the news with a quarter more for its frames | Seeds failed once ledgers held them, and one still did without that quarter | Yes, with doubt. It adds only the size of new state, but the limit was raised three times after failures, and nobody has shown that the new trim had no share in them |
-| Its judge of rest | If only cleaning is left, it waits for two more of the pauses that the news adds to a save. Below one segment of news that is nothing | At 700 hosts with segments of 2 kB, the news makes each save wait nearly 3 s | Not yet checked |
+| Its judge of rest | If only cleaning is left, it waits for two more of the pauses that the news adds to a save. Below one segment of news that is nothing | At 700 hosts with segments of 2 kB, the news makes each save wait nearly 3 s | Yes, with doubt: it is looser, though no promise rests on the old limit. The check asked for a whole pause of quiet in return, which seed 1099521673000 fails. Its cleaning resumes after 3 s, and that run was too slow to follow to its end |
 | Its judge of held redo | A removed host's parts may stay until their outcomes are forgotten | Such a host may run on and ask. Seeds failed once that was fixed | Yes. No other part is excused, and these must still go |
 | `RARE_PATHS`, and the fuzzers' lists | The counters of deleted mechanisms gave way to new ones | | Yes. Every kind of seed must now reach all |
 | The audit's `no_handler_sees_a_mix` | It excuses handlers on the path of a revert or an old copy, while that lasts | The narrower promise | Yes, though it cannot tell a successor from its old copy. Uncommitted values are never excused |

@@ -26,6 +26,13 @@ fn await_status(cluster: &Fixture, part: &str) -> String {
     })
 }
 
+/// The command counts a daemon that is still starting as silent.
+fn await_daemons(cluster: &Fixture, hosts: &[HostId]) {
+    for &host in hosts {
+        eventually(|| cluster.status(host));
+    }
+}
+
 /// Returns once the host has logged that all its votes are on disk.
 fn await_idle(cluster: &Fixture, host: HostId) {
     let dump = format!("log dump --group {host} --dir host-{host}");
@@ -68,6 +75,7 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
     let stay_down = cluster.apply(Fault::PowerLoss, &[2, 3]).unwrap();
     cluster.heal(cluster.apply(Fault::PowerLoss, &[1, 4, 5, 6, 7]).unwrap()).unwrap();
     cluster.heal(dead).unwrap();
+    await_daemons(&cluster, &[0, 1, 4, 5, 6, 7]);
 
     let said = await_status(&cluster, "`amalgam fleet reopen` gives the groups of hosts 0");
     assert_says(said, "--no-disk-was-restored).");
@@ -187,6 +195,7 @@ fn the_other_half_is_never_reopened_once_one_half_has_begun() {
 
     let others = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
     cluster.heal(dead).unwrap();
+    await_daemons(&cluster, &[2, 3]);
     await_status(&cluster, "`amalgam fleet reopen`");
     refused(
         directory,
