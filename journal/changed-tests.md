@@ -195,5 +195,7 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | The gate's `an_old_copy_does_not_pass_the_gate_again…` | 40 seeds for one. After a second, the successor gets all messages until it opens | Its setup passed by luck | Yes. That seed and the assertion are kept, and messages go to either copy again before the part that is judged |
 | `many_rosters_on_a_small_disk…` | One trim is allowed with a planned save, and then none for 15 s in place of 5 | It failed with larger ledgers | Yes. A cleaner that never rests still fails it |
 | `commits_do_not_wait_for_guardians…`, `sdk/costs.rs` | The first leaves out a run's first commit. The second measures again if a proof was late | A first proof is a force, and so is a late one | Yes. The other 4,999 commits have the same limits, and the counts are exact |
+| Two tests of `fleet reopen` | They wait until restarted daemons listen | One failed in 1 run of 48, when the command rightly counted two starting daemons as silent | Yes. Faults and assertions are the same |
+| The audit's `alerts_tell_of_closed_stores` | A guardian reboots too | One reboot no longer closes a store | Yes. Both alerts must still fire and clear |
 | The mirror's tests | Two expected failures, and a test that asserted the bug, now demand a wait for room | The log never forces without its mirror | Yes, stricter |
 | Tests of briefs, `pledge_lock`, streams and late marks | They demand a refusal, or are gone | Those features were removed | Yes |
