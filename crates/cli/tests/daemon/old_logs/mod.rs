@@ -1,7 +1,8 @@
 //! The directories of earlier releases, whose daemons were all killed under load. `record` made the archives.
 //!
-//! Formats 1 to 7 are from 15b23f77, ad7c76d, 1cd2b922, 7223469, 2c3ab8c7, ac921191 and a3d0c0d2, the last with
-//! `machines_are_never_set_back`. From format 3 on, some of their commits are only in the logs of the birth hosts.
+//! Formats 1 to 8 are from 15b23f77, ad7c76d, 1cd2b922, 7223469, 2c3ab8c7, ac921191, a3d0c0d2 and 867efd1f. Format 7 ran with
+//! `machines_are_never_set_back`. In formats 3 to 7, some commits are only in the logs of the birth hosts. From
+//! format 8 on that takes more than four hosts, since a guardian's fsync covers the entries of all its groups.
 
 use std::{fs, ops::RangeInclusive, path::Path, process::Command};
 
@@ -15,7 +16,7 @@ use tempfile::TempDir;
 
 use crate::{fixture::*, fleet::fleet};
 
-const FORMATS: RangeInclusive<u32> = 1..=7;
+const FORMATS: RangeInclusive<u32> = 1..=8;
 const ALL: [HostId; 4] = [0, 1, 2, 3];
 
 /// Gives the hosts free addresses too.
@@ -73,9 +74,15 @@ fn the_logs_of_a_killed_cluster_of_an_earlier_release_open_with_every_commit() {
         let old = unpack(format);
         let cluster = start(old.path());
         let balances = assert_whole(&cluster, old.path());
-        let collected = |host| cluster.status(host).unwrap().counters.remove("records_collected");
-        let collected: u64 = ALL.into_iter().filter_map(collected).sum();
-        assert!(format < 3 || collected > 0, "no commit was only in its birth host's log");
+        let total = |counter| -> u64 {
+            let at = |host| cluster.status(host).unwrap().counters.remove(counter);
+            ALL.into_iter().filter_map(at).sum()
+        };
+        match format {
+            ..3 => {}
+            3..8 => assert!(total("records_collected") > 0, "no commit was only at its birth host"),
+            8.. => assert!(total("gaps_closed_by_fence") > 0, "no host had voted from memory"),
+        }
 
         // The fence after this crash finds old parts beside new ones.
         cluster.deposit(0, &ALL);
