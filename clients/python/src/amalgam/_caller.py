@@ -23,6 +23,7 @@ from ._id import TxnId, id_to_wire
 from ._link import Link, answer, within_limit
 from ._runtime import ensure_own, running_loop
 from ._token import Response, Token, digest_of, receipt_of, with_token
+from ._unawaited import Operations, must_start
 from ._wire import local_pb2 as local
 
 P = ParamSpec("P")
@@ -81,6 +82,7 @@ class AsyncCaller:
         self._within = within
         self._deadline = deadline
         self._outstanding: set[asyncio.Future[Any]] = set()
+        self._operations = Operations()
         self._is_over = False
         #: It, or a server that it has called, may have changed something.
         self._has_changed = False
@@ -90,6 +92,7 @@ class AsyncCaller:
     def __reduce__(self) -> NoReturn:
         raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
 
+    @must_start
     async def call(self, host: int, service: str, request: bytes | str) -> bytes:
         """Calls a server, which thereby joins the transaction. Calls may run in parallel.
 
@@ -107,6 +110,7 @@ class AsyncCaller:
         self._ensure_open()
         return await self._result(self._track(self._link.ask(call)))
 
+    @must_start
     async def confirm(self) -> None:
         """Makes sure, as a commit would, that the locks stand and that no reply so far was stale.
 
@@ -120,6 +124,7 @@ class AsyncCaller:
         returned.add_done_callback(self._outstanding.discard)
         await self._result(returned)
 
+    @must_start
     async def request(
         self, send: Callable[P, Awaitable[R]], /, *args: P.args, **kwargs: P.kwargs
     ) -> R:
@@ -135,6 +140,7 @@ class AsyncCaller:
             lambda it: send(*positional, **with_token(named, it)), receipt_of, digest_of
         )
 
+    @must_start
     async def carry(
         self,
         send: Callable[[str], Awaitable[T]],
@@ -222,6 +228,11 @@ class AsyncCaller:
         """Aborts the transaction even if the exception is swallowed."""
         self._abort = self._abort or abort
         return abort
+
+    def _veto_unawaited(self) -> None:
+        """Its work has returned. It must not commit without an operation that it asked for."""
+        if veto := self._operations.veto():
+            self._doom(veto)
 
     def _track(self, returned: asyncio.Future[Any]) -> asyncio.Future[Any]:
         self._outstanding.add(returned)

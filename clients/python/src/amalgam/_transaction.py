@@ -22,6 +22,7 @@ from ._errors import (
 from ._id import id_from_wire, id_to_wire
 from ._link import Link, answer
 from ._runtime import running_loop
+from ._unawaited import must_start
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
 
@@ -47,6 +48,7 @@ class AsyncTransaction(AsyncCaller):
         self._is_handed_over = False
         self._can_rerun = True
 
+    @must_start
     async def checkpoint(self) -> None:
         """Commits the work so far, and goes on with all its locks, a new `id` and a new deadline.
 
@@ -62,12 +64,14 @@ class AsyncTransaction(AsyncCaller):
         self.id, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
         self._is_over, self._ending = False, None
 
+    @must_start
     async def hand_over(self) -> str:
         """Gives it up, for a token that another process of this host passes to `take_over`.
 
         The block then ends without a commit. If nobody takes it over, it aborts at its deadline.
         """
         self._can_rerun = False
+        self._veto_unawaited()
         issued = await self._give_up(local.HandOver(secret=secrets.token_bytes(16)))
         if not isinstance(issued, local.Issued):
             self._ending = Failure("the daemon gave no token for it")
@@ -92,6 +96,7 @@ class AsyncTransaction(AsyncCaller):
 
     async def _finish(self) -> None:
         if not self._is_handed_over:
+            self._veto_unawaited()
             await self._commit(local.Commit())
 
     async def _commit(self, request: local.Commit | local.Checkpoint) -> object:

@@ -199,6 +199,7 @@ class Session:
                 calls[call] = asyncio.current_task()
                 await self._await_endings()
                 outcome = await work()
+                call._veto_unawaited()
         except (Exception, asyncio.CancelledError) as error:
             if not call._has_ended:
                 outcome = _blame(error)

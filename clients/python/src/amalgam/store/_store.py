@@ -8,6 +8,7 @@ from .._callbacks import awaited
 from .._errors import Rejected, Unrecoverable
 from .._id import TxnId
 from .._link import Link, Path
+from .._unawaited import must_finish, must_start
 from ..server import Call, Door, Server, Start, Style, Vote
 from ..server._serve import attach
 from ..server._session import Session
@@ -87,20 +88,24 @@ class Access:
     def __init__(self, store: "_Store", call: Call) -> None:
         #: For calls to other servers, and the transaction's `id`.
         self.tx = call
-        self._store = store
+        self._store, self._operations = store, call._operations
 
+    @must_start
     async def get(self, key: bytes | str) -> bytes | None:
         """Reads under a shared lock."""
         return await self._read(_bytes(key), exclusive=False)
 
+    @must_start
     async def get_for_update(self, key: bytes | str) -> bytes | None:
         """Reads under an exclusive lock. Two that `get` a key and then write it would deadlock."""
         return await self._read(_bytes(key), exclusive=True)
 
+    @must_finish
     async def put(self, key: bytes | str, value: bytes | str) -> None:
         """Gives a key a value. Together they may hold 512 KiB."""
         await self._write(_bytes(key), _bytes(value))
 
+    @must_finish
     async def delete(self, key: bytes | str) -> None:
         """Removes a key, if it is there."""
         await self._write(_bytes(key), None)
