@@ -64,10 +64,7 @@ To try next: send an entry to two guardians, and to the third only with the forc
 Two faults, each with a story that failed before its fix. A birth host's held redo had no limit in bytes once a voter had over 64 open votes, so it now asks what is settled after each MiB.
 And a record that a reader at the root wrote during the decision got no outcome, so it is now void.
 
-Three suspicions come from reading alone, and have no test yet:
-- While a dead birth group keeps a gap open, plain servers still commit. Each commit then leaves tens of bytes that nothing frees until the gap closes.
-- A branch that a fence aborts frees its locks without news. If it took some in the new term, a handler elsewhere might see a mix.
-- A removed host's parts are kept by what the ledger says, so a decision that is still in flight might lose its part.
+Three more were suspected from reading alone. A story confirmed each, and [all are fixed](bugs/faults-around-the-fence.md).
 
 ## Not built
 - The fence is not batched: each host with a gap sends its own.

@@ -440,6 +440,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`amalgam shell` changed the white space in a request, and misread scripts with CR line ends](shell-changes-the-request.md) | fixed |
 |  | [A vote waited for ever for an id that its birth host had forgotten](vote-for-a-forgotten-id.md) | fixed |
 |  | [Five faults in the first version of the commit with one force](faults-of-the-one-force-commit.md) | fixed |
+|  | [Three faults around the fence](faults-around-the-fence.md) | fixed |
 |  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | **open** |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
 |  | [`rescue` served copies of different times as one state](rescue-shows-a-mix.md) | fixed |

@@ -171,6 +171,7 @@ fn ledger_images() {
                     host,
                     position,
                     except: Vec::from_iter(rng.random::<bool>().then_some(txn)),
+                    after_term: rng.random::<bool>().then_some(txn.term),
                 }
                 .into(),
                 NewsRow { host, term: txn.term, dead: vec![3, rng.random_range(0..8)] }.into(),

@@ -156,8 +156,13 @@ impl Heckler {
             }
             15 => {
                 let position = self.ballots.any(rng).position;
-                peer::Settled { birth: txn.birth, position, except: vec![self.txns.any(rng)] }
-                    .into()
+                peer::Settled {
+                    birth: txn.birth,
+                    position,
+                    except: vec![self.txns.any(rng)],
+                    after_term: None,
+                }
+                .into()
             }
             16 => peer::Fence { birth: txn.birth, ..self.fences.any(rng) }.into(),
             _ => {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Outcome, Stamp, TxnId,
+    HostId, Stamp, TxnId,
     peer::{AskSettled, Fence, Fenced, Settled},
     record::{NewsRow, Released},
 };
@@ -90,14 +90,14 @@ impl Custodian {
     }
 
     pub fn handle_settled(&mut self, cx: &mut Context, host: HostId, settled: &Settled) {
-        let Settled { birth, position, ref except } = *settled;
+        let Settled { birth, position, ref except, after_term } = *settled;
         if birth != cx.config.host
             || !self.has_opened
             || self.released.get(&host) >= Some(&position)
         {
             return;
         }
-        let released = Released { host, position, except: except.clone() };
+        let released = Released { host, position, except: except.clone(), after_term };
         if cx.replicas.own_ledger().held().released_by(&released).next().is_some()
             && !planted!("never-released")
         {
@@ -136,9 +136,7 @@ impl Custodian {
         if self.has_opened && held.bytes() >= self.least_bytes + ASK_BYTES {
             self.least_bytes = held.bytes();
             for host in BTreeSet::from_iter(held.iter().map(|part| part.host)) {
-                if cx.config.placement.state(host).is_some_and(|it| it != State::Removed) {
-                    cx.send(host, AskSettled {});
-                }
+                ask_settled(cx, host);
             }
         }
     }
@@ -154,25 +152,17 @@ impl Custodian {
         }
         // A release may have missed a part that was applied after it, or was an exception.
         self.released.clear();
-        for (host, txn) in self.oldest.clone() {
-            match cx.config.placement.state(host) {
-                Some(State::Removed) => {
-                    // It may run on, and would take a commit that lacks its part for an abort of that.
-                    let ledger = cx.replicas.own_ledger();
-                    let txns = ledger.held().of_host(host, None).map(|part| part.txn);
-                    let except =
-                        txns.filter(|&it| ledger.outcome(it) != Outcome::Forgotten).collect();
-                    let position = Stamp { term: u64::MAX, sequence: u64::MAX };
-                    self.handle_settled(
-                        cx,
-                        host,
-                        &Settled { birth: cx.config.host, position, except },
-                    );
-                }
-                Some(_) if before.get(&host) == Some(&txn) => cx.send(host, AskSettled {}),
-                _ => {}
-            }
+        for (&host, _) in self.oldest.iter().filter(|&(host, txn)| before.get(host) == Some(txn)) {
+            ask_settled(cx, host);
         }
+    }
+}
+
+/// A removed host may run on, and would take a commit that lacks its part for an abort of that part. So its parts
+/// stay until their transactions are forgotten.
+fn ask_settled(cx: &mut Context, host: HostId) {
+    if cx.config.placement.state(host).is_some_and(|it| it != State::Removed) {
+        cx.send(host, AskSettled {});
     }
 }
 

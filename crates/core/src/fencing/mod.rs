@@ -35,7 +35,8 @@ pub(crate) fn would_collect(cx: &Context, birth: HostId) -> bool {
     is_known && cx.replicas.backlog_bytes() <= UNLOGGED_BYTES_MAX
 }
 
-/// Which of this host's parts that birth host need no longer hold. Only a ledger without a gap can tell.
+/// Which of this host's parts that birth host need no longer hold. A gap leaves that unknown for
+/// the terms that it covers.
 pub(crate) fn settled(cx: &Context, birth: HostId) -> Option<Settled> {
     let ledger = cx.replicas.own_ledger();
     let born_there =
@@ -45,7 +46,7 @@ pub(crate) fn settled(cx: &Context, birth: HostId) -> Option<Settled> {
         birth,
         position: ledger.ballots().last(),
         except: in_doubt.map(|(&txn, _)| txn).collect(),
+        after_term: ledger.gap_term().filter(|_| !planted!("release-in-a-gap")),
     };
-    (birth != cx.config.host && (!ledger.has_gap() || planted!("release-in-a-gap")))
-        .then_some(settled)
+    (birth != cx.config.host).then_some(settled)
 }

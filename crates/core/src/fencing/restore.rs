@@ -16,8 +16,8 @@ const HOLE_MAX: Lsn = UNLOGGED_BYTES_MAX as Lsn / 8;
 
 /// In the order of their ballots, which for any one key is the order of its locks.
 pub(super) fn missing(cx: &Context, parts: &[Part]) -> Vec<Part> {
-    let ballots = cx.replicas.own_ledger().ballots();
-    let is_missing = |part: &&Part| part.name().is_some_and(|name| !ballots.contains(name));
+    let ledger = cx.replicas.own_ledger();
+    let is_missing = |part: &&Part| part.name().is_some_and(|name| !ledger.has_ballot(name));
     let mut missing = Vec::from_iter(parts.iter().filter(is_missing).cloned());
     if !planted!("restore-out-of-order") {
         missing.sort_unstable_by_key(|part| part.position);

@@ -19,8 +19,7 @@ pub struct Ballots {
 }
 
 impl Ballots {
-    /// Whether the log holds a ballot that some other host has used.
-    pub fn contains(&self, name: BallotName) -> bool {
+    pub(super) fn contains(&self, name: BallotName) -> bool {
         name.position <= self.complete_through
             || self.later.contains_key(&(name.position, name.digest)) && !planted!("names-unlisted")
     }
@@ -34,6 +33,13 @@ impl Ballots {
         if self.complete_through < name.position {
             self.later.insert((name.position, name.digest), name);
         }
+    }
+
+    /// Drops the names of the terms after this one, except for the last.
+    pub(super) fn keep_last_after(&mut self, term: u64) {
+        let first = (Stamp { term: term.saturating_add(1), sequence: 0 }, 0);
+        let last = self.later.split_off(&first).pop_last();
+        self.later.extend(last);
     }
 
     pub(super) fn complete(&mut self, through: Stamp) {

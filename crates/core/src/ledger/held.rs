@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use amalgam_wire::{
-    HostId, TxnId,
+    HostId, Stamp, TxnId,
     record::{Part, Released},
 };
 use bytes::Bytes;
@@ -39,8 +39,11 @@ impl Held {
 
     /// The transactions whose parts this record would release.
     pub fn released_by(&self, it: &Released) -> impl Iterator<Item = TxnId> {
-        let is_settled =
-            |part: &&Part| part.position <= it.position && !it.except.contains(&part.txn);
+        let is_settled = |part: &&Part| {
+            it.after_term < Some(part.position.term)
+                && part.position <= it.position
+                && !it.except.contains(&part.txn)
+        };
         self.of_host(it.host, None).filter(is_settled).map(|part| part.txn)
     }
 
@@ -57,6 +60,12 @@ impl Held {
         self.bytes += part.encoded_len();
         let old = self.parts.insert((part.host, part.txn), part);
         self.bytes -= old.map_or(0, |old| old.encoded_len());
+    }
+
+    /// Every host has settled the transactions that are forgotten, or has been removed.
+    pub(super) fn forget(&mut self, below: Stamp) {
+        let forgotten = self.parts.extract_if(.., |(_, txn), _| txn.stamp() < below);
+        self.bytes -= forgotten.map(|(_, part)| part.encoded_len()).sum::<usize>();
     }
 
     pub(super) fn release(&mut self, released: &Released) {

@@ -83,6 +83,7 @@ impl Ledger {
             });
         let mut held = Held::default();
         image.held.into_iter().for_each(|part| held.insert(part));
+        held.forget(image.forgotten_below);
         let mut news = News::default();
         image.news.iter().for_each(|row| _ = news.merge(row));
         let committed = image.committed.into_iter().map(decode_term);

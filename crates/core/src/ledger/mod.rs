@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
-    record::{Data, Decided, Loss, Prepared, Record, Tail, Trust, Voided, Witnesses},
+    record::{BallotName, Data, Decided, Loss, Prepared, Record, Tail, Trust, Voided, Witnesses},
 };
 
 pub use self::{
@@ -89,7 +89,10 @@ impl Ledger {
                 Record::Ended(ended) => self.end(ended.txn, ended.committed),
                 Record::Decided(decided) => self.decide(decided),
                 Record::Milestone(milestone) => self.decisions.mark(*milestone),
-                Record::Forget(forget) => self.decisions.forget(forget.below),
+                Record::Forget(forget) => {
+                    self.decisions.forget(forget.below);
+                    self.held.forget(forget.below);
+                }
                 Record::Enrolled(enrolled) => {
                     let stream = self.streams.entry(enrolled.server.clone()).or_default();
                     stream.coordinator_log = enrolled.coordinator_log;
@@ -181,7 +184,19 @@ impl Ledger {
 
     /// Whether the log may lack entries of an earlier term that were proved. See [`crate::fencing`].
     pub fn has_gap(&self) -> bool {
-        self.witnesses.as_ref().is_some_and(|it| it.term < self.term) || !self.trusted.is_empty()
+        self.gap_term().is_some()
+    }
+
+    /// The last term of which the log may lack such entries. All later votes were forced.
+    pub fn gap_term(&self) -> Option<u64> {
+        let witnessed = self.witnesses.as_ref().map(|it| it.term).filter(|&it| it < self.term);
+        // Formats before 8 do not say.
+        if self.trusted.is_empty() { witnessed } else { Some(u64::MAX) }
+    }
+
+    /// Whether the log holds a ballot that some other host has used.
+    pub fn has_ballot(&self, name: BallotName) -> bool {
+        self.ballots.contains(name) || self.gap_term().is_some_and(|it| it < name.position.term)
     }
 
     /// Every server that ever attached, by name.
@@ -272,6 +287,9 @@ impl Ledger {
             open.branch = Some(name.branch);
             self.ballots.insert(name);
         }
+        if let Some(term) = self.gap_term() {
+            self.ballots.keep_last_after(term);
+        }
         self.ballots.complete(prepared.complete_through.unwrap_or_default());
     }
 
@@ -286,6 +304,9 @@ impl Ledger {
     /// One that was proposed again in a later term knows nothing of the gap before that term.
     fn set_witnesses(&mut self, witnesses: &Witnesses) {
         if witnesses.term == self.term || planted!("witnesses-of-an-old-term") {
+            if self.has_gap() {
+                self.ballots.complete(self.ballots.last());
+            }
             self.witnesses = Some(witnesses.clone()).filter(|it| !it.incarnations.is_empty());
             self.trusted.clear();
             self.ballots.complete(Stamp { term: self.term, sequence: 0 });

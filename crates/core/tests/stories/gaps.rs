@@ -7,6 +7,7 @@ use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message};
 
 use crate::{
     restarts::{committed, end_doubts, one_store, one_store_on, start_store},
+    scene::{Cast, Scene, Servers},
     stage::{Process, Stage},
 };
 
@@ -368,5 +369,96 @@ fn a_birth_host_drops_settled_parts_while_many_votes_are_open() {
         while stage.next(store).is_some() {}
         let held = stage.host(0).replicas().own_ledger().held().bytes();
         assert!(held < 2 << 20, "it holds {held} bytes");
+    }
+}
+
+/// The branch on host 4 has a vote from the old term, and a lock from the new one. No cancel arrives.
+#[test]
+fn a_handler_is_stopped_in_time_when_a_fence_frees_a_lock_of_the_new_term() {
+    let cast = Cast { servers: Servers::Plain, is_warm: true, writes_y_first: false };
+    let mut scene = Scene::new(cast);
+    let (relay, voter) = (scene.stateless(2, "relay"), scene.stateless(4, "voter"));
+    let call = scene.leave_call_in_hand(relay);
+    scene.read(voter);
+    scene.stage.lose(|_, _, it| matches!(it, Message::Fence(_)));
+    scene.stage.lose_power(5..8);
+    scene.wait_for("a fence", |it| it.stage.lost.first().map(drop));
+    scene.call(scene.txn, relay, Some(call), scene.x);
+    scene.start_call(scene.txn, relay, Some(call), scene.y);
+
+    scene.stage.lose(|_, _, it| matches!(it, Message::Cancel(_)));
+    scene.stage.hop();
+    assert_eq!(scene.ended(scene.x, scene.txn), Some(false));
+    scene.write();
+    scene.assert_stopped_in_time();
+}
+
+/// The removed host may run on, and would take a commit that lacks its part for an abort of that part.
+#[test]
+fn a_decision_in_flight_keeps_the_part_of_a_host_that_has_been_removed() {
+    let stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+    let (mut stage, owner, store) = one_store_on(stage);
+    stage.lose(|_, _, it| matches!(it, Message::Settled(_)));
+    let forgotten = stage.transact(owner, &[store]);
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.pass_ms(3950);
+    assert_eq!(stage.host(0).replicas().own_ledger().outcome(forgotten), Outcome::Forgotten);
+
+    stage.hang_disks(0..4);
+    stage.commit(owner, txn);
+    stage.crash(4);
+    stage.change_map(|sites| sites[4].state = State::Removed, |_, _| {});
+    stage.pass_ms(100);
+    stage.resume_disks();
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.pass_ms(500);
+    assert_eq!(stage.host(0).replicas().own_ledger().held().of_txn(txn).count(), 1);
+    stage.pass_ms(30_000);
+    assert_eq!(stage.host(0).replicas().own_ledger().held().bytes(), 0);
+}
+
+#[test]
+fn ledgers_do_not_grow_with_the_commits_of_other_servers_during_a_gap() {
+    let (mut stage, [owner, _], commits) = commit_in_memory();
+    stage.lose(|_, _, it| matches!(it, Message::Fence(_)));
+    stage.lose_power(4..8);
+    stage.pass_ms(100);
+    let plain = stage.server(4, "plain");
+    (0..1000).for_each(|_| _ = stage.transact(owner, &[plain]));
+    for host in [0, 4] {
+        let bytes = stage.host(host).replicas().own_ledger().encode().len();
+        assert!(bytes < 2000, "the ledger of host {host} has {bytes} bytes");
+    }
+    stage.heal();
+    assert_finds(&mut stage, &commits, "");
+}
+
+/// The ledger does not list such a vote by its name.
+#[test]
+fn a_vote_from_during_a_gap_commits_after_a_restart_in_that_gap_or_after_it() {
+    for closes_gap in [false, true] {
+        let (mut stage, [owner, _], _) = commit_in_memory();
+        stage.lose(|_, _, it| matches!(it, Message::Fence(_)));
+        stage.lose_power(4..8);
+        stage.pass_ms(100);
+        let plain = stage.server(4, "plain");
+        let is_outcome = |it: &Message| matches!(it, Message::Commit(_) | Message::Verdicts(_));
+        stage.lose(move |_, _, it| is_outcome(it) || matches!(it, Message::Fenced(_)));
+        stage.hop();
+        let answers = std::mem::take(&mut stage.lost);
+        for _ in 0..2 {
+            let txn = stage.work(owner, &[plain], Vote::Recoverable);
+            stage.commit(owner, txn);
+            assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        }
+        stage.lost = if closes_gap { answers } else { Vec::new() };
+        stage.hop();
+        assert_eq!(stage.host(4).replicas().own_ledger().has_gap(), !closes_gap);
+
+        stage.restart(4);
+        stage.heal();
+        stage.pass_ms(2000);
+        let plain = stage.server(4, "plain");
+        assert_eq!(stage.scan(plain), [false, false]);
     }
 }

@@ -143,7 +143,7 @@ impl Branch {
     fn has_cast(&self, cx: &Context, part: &Part) -> bool {
         part.name().is_some_and(|name| match self.role {
             Role::Recovered => {
-                name.branch == self.stamp && cx.replicas.own_ledger().ballots().contains(name)
+                name.branch == self.stamp && cx.replicas.own_ledger().has_ballot(name)
             }
             _ => self.records.find_vote(&[name.digest]) == Some(name.position),
         })

@@ -78,10 +78,16 @@ impl Branch {
 
     /// Its birth group has committed this part, if any, and will commit no other ballot of this branch.
     pub fn obey_fence(&mut self, cx: &mut Context, shared: &mut Shared, part: Option<&Part>) {
+        if self.is_root() || self.is_committed() {
+            return;
+        }
+        // The news of the term does not cover locks that it has taken since.
+        if self.is_relied_on && !planted!("fence-makes-no-news") {
+            self.declare_dead(cx);
+        }
         // Its subordinates may be in doubt about parts that the answer leaves out, so they must ask.
         self.subordinates.clear();
         match part {
-            _ if self.is_root() || self.is_committed() => {}
             Some(part) => self.obey_commit(cx, shared, std::slice::from_ref(part)),
             None => self.abort(cx, shared, lost_its_part(cx.config.host), Word::None),
         }
