@@ -9,6 +9,12 @@ const ENUMS_AS_WORDS: [(&str, &str); 4] = [
     ("Member.polling", "Polling"),
     ("Subordinate.polling", "Polling"),
 ];
+/// Their variants have names, with these prefixes, by which sent messages are counted.
+const COUNTED: [(&str, &str); 3] = [
+    ("MessageFrame.message", "sent_"),
+    ("GroupMessage.body", "sent_replica_"),
+    ("Letter.kind", "sent_detector_"),
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
@@ -21,6 +27,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     for (field, kind) in ENUMS_AS_WORDS {
         let attribute = format!("#[serde(serialize_with = \"{kind}::serialize\")]");
         config.field_attribute(format!(".amalgam.inspect.{field}"), attribute);
+    }
+    for (oneof, prefix) in COUNTED {
+        let names = format!("#[strum(serialize_all = \"snake_case\", prefix = \"{prefix}\")]");
+        config.type_attribute(oneof, format!("#[derive(strum::IntoStaticStr)] {names}"));
     }
     config
         .bytes(["."])

@@ -8,7 +8,7 @@ use amalgam_lab::{
     trace::{Trace, Transaction, ops},
     workload::Workload,
 };
-use amalgam_sim::load::{Conditions, Ending, Story, play};
+use amalgam_sim::load::{Conditions, Ending, Overheads, Story, play};
 use amalgam_wire::Reason;
 
 const REASONS: [Reason; 5] =
@@ -41,8 +41,12 @@ pub struct Args {
     /// The same on the last four hosts, which stand for one slow machine
     #[arg(long, default_value_t = 0.0)]
     slow_cpu_us: f64,
-    // It is off so that a run measures the defaults. Turn it on to measure a site that has the
-    // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
+    /// All hosts share so many cores [default: each has its own]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    cores: Option<u32>,
+    /// Charge nothing for wake-ups, acknowledgements and handshakes
+    #[arg(long, conflicts_with = "cores")]
+    no_overheads: bool,
     // It is off so that a run measures the defaults. Turn it on to measure a site that has the
     // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
     /// Commit with the coordinator log, as the setting of this name does
@@ -83,6 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         fsync: ms(args.fsync_ms)?,
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
+        overheads: (!args.no_overheads).then(|| Overheads::measured(args.cores)),
         machines_are_never_set_back: args.machines_are_never_set_back,
         drain: Duration::from_secs(args.drain),
     };

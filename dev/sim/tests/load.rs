@@ -22,6 +22,7 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
+        overheads: None,
         machines_are_never_set_back: false,
         drain: ms(15_000),
     };
@@ -63,6 +64,7 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
         fsync: ms(1),
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
+        overheads: None,
         machines_are_never_set_back: false,
         drain: ms(1000),
     };
@@ -130,6 +132,7 @@ fn pause_at_hot_keys(speed: u32) {
         fsync: Duration::from_micros(500) / speed,
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
+        overheads: None,
         machines_are_never_set_back: false,
         drain: ms(10_000),
     };
@@ -297,6 +300,7 @@ fn wide(packets_per_second: Option<u32>) -> Conditions {
         fsync: Duration::from_micros(500),
         cpu: Duration::ZERO,
         slow_cpu: Duration::ZERO,
+        overheads: None,
         machines_are_never_set_back: false,
         drain: Duration::from_secs(10),
     }

@@ -21,6 +21,7 @@ use self::{
     plan::Plan,
     server::Server,
 };
+pub use crate::world::Overheads;
 use crate::{
     actors::{Actor, Role, Starter},
     dice::{Dice, ms, us},
@@ -40,7 +41,7 @@ pub struct Conditions {
     pub round_trip: Duration,
     /// One round trip in a hundred takes this much longer, one in ten a tenth of it, and so on.
     pub tail: Duration,
-    /// What the whole network carries, if it has a limit. Acknowledgements and handshakes are free.
+    /// What the whole network carries, if it has a limit.
     pub packets_per_second: Option<u32>,
     /// Of every disk.
     pub fsync: Duration,
@@ -48,6 +49,8 @@ pub struct Conditions {
     pub cpu: Duration,
     /// The same on the last four hosts, if that is longer.
     pub slow_cpu: Duration,
+    /// Without these, wake-ups, acknowledgements and handshakes are free.
+    pub overheads: Option<Overheads>,
     /// See [`Config::machines_are_never_set_back`].
     pub machines_are_never_set_back: bool,
     /// How long to go on after the last transaction was due.
@@ -100,6 +103,7 @@ pub fn play(trace: &Trace, conditions: Conditions, seed: u64) -> (Vec<Story>, Co
     world.run_until(START);
     (world.mix.speeds.cpu, world.mix.speeds.slow_cpu) = (conditions.cpu, conditions.slow_cpu);
     world.network.packet_time = conditions.packets_per_second.map(|rate| ms(1000) / rate);
+    world.kernel.overheads = conditions.overheads;
     let before = world.counters();
     let last_due = Time(START.0 + trace.transactions.last().map_or(0, |it| it.at_us));
     let mut turns = Vec::new();

@@ -123,6 +123,14 @@ impl World {
         }
     }
 
+    /// A daemon that has waited for a core gets one.
+    pub(super) fn take_queued_turn(&mut self, id: MachineId) {
+        if let Some(daemon) = &mut self.machines[id].daemon {
+            daemon.turn_at = Some(self.agenda.now());
+            self.take_turn(id);
+        }
+    }
+
     pub(super) fn take_turn(&mut self, id: MachineId) {
         let (now, cpu) = (self.now(), self.cpu(id));
         let machine = &mut self.machines[id];
@@ -130,11 +138,17 @@ impl World {
         let Some(daemon) = machine.daemon.as_mut().filter(|it| it.turn_at == Some(now)) else {
             return;
         };
+        if !self.kernel.admits(id) {
+            return;
+        }
         daemon.turn_at = None;
         if now < daemon.paused_until {
             return self.schedule_turn(id, now);
         }
         let (reading, was_idle) = (clock.read(now), daemon.inbox.is_empty());
+        if daemon.busy_until + self.mix.speeds.turn < now {
+            self.kernel.charge(id, |it| it.wake_up);
+        }
         daemon.busy_until = now + cpu * daemon.inbox.len() as u32;
         let mut was_short = false;
         for input in daemon.inbox.drain(..) {
@@ -172,14 +186,17 @@ impl World {
 
     /// A fault may strike between any two outputs.
     fn carry_out_turn(&mut self, id: MachineId) {
-        let mut addressees = Vec::new();
+        let (mut addressees, mut woken) = (Vec::new(), Vec::new());
         while let Some(output) = self.next_output(id) {
             if self.is_judged {
                 self.observe(id, &output);
             }
             let sprung = self.spring_trap(id, &output);
             match output {
-                Output::Notice(session, notice) => self.notify(id, session, notice),
+                Output::Notice(session, notice) => {
+                    woken.push(session);
+                    self.notify(id, session, notice);
+                }
                 Output::Close(session) => self.expel(id, session),
                 Output::Message(to, message) => {
                     addressees.push(to);
@@ -197,9 +214,19 @@ impl World {
         if !addressees.is_empty() {
             self.count("sim_packets", addressees.len() as u64);
         }
-        let cpu = self.cpu(id);
+        addressees.iter().for_each(|&to| self.charge_packet(id, self.current[to as usize]));
+        woken.sort_unstable();
+        woken.dedup();
+        self.kernel.charge(id, |it| it.wake_up * woken.len() as u32);
+        let spent = self.cpu(id) * addressees.len() as u32 + self.kernel.take_debt(id);
         if let Some(daemon) = &mut self.machines[id].daemon {
-            daemon.busy_until = daemon.busy_until + cpu * addressees.len() as u32;
+            daemon.busy_until = daemon.busy_until + spent;
+            let until = daemon.busy_until;
+            self.occupy_core(until);
+            if !self.is_judged {
+                self.count("sim_turns", 1);
+                self.count("sim_cpu_us", until.since(self.now()).as_micros() as u64);
+            }
         }
     }
 
@@ -261,7 +288,11 @@ impl World {
         let (now, from) = (self.now(), self.machines[id].host);
         let machine = self.route(id, to);
         self.replay_answer_to_fence(id, to, &message);
-        match self.network.carry(now, from, to, &message, &mut self.dice) {
+        if !self.is_judged {
+            self.count_by_kind(&message);
+        }
+        let ready_at = self.link_ready_at(id, machine);
+        match self.network.carry(now, ready_at, from, to, &message, &mut self.dice) {
             Passage::Arrives { mut at, repeated } => {
                 if let Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }) = message
                 {
@@ -278,6 +309,17 @@ impl World {
                     self.lose_link(id, to);
                 }
             }
+        }
+    }
+
+    fn count_by_kind(&mut self, message: &Message) {
+        match message {
+            Message::Replica(GroupMessage { body: Some(body), .. }) => self.count(body.into(), 1),
+            Message::Deadlock(it) => {
+                let kinds = it.letters.iter().filter_map(|letter| letter.kind.as_ref());
+                kinds.for_each(|kind| self.count(kind.into(), 1));
+            }
+            _ => self.count(message.into(), 1),
         }
     }
 
@@ -331,6 +373,7 @@ impl World {
         let (now, number) = (self.now(), self.next_id());
         let machine = &mut self.machines[id];
         let Some(daemon) = &mut machine.daemon else { return };
+        self.kernel.charge(id, |it| it.disk);
         let (slowness, slow_until) = machine.slowness;
         let mut takes = self.mix.speeds.fsync;
         if request.is_background() {

@@ -4,6 +4,7 @@ mod agenda;
 mod censuses;
 mod clock;
 mod daemon;
+mod kernel;
 mod machine;
 mod network;
 mod post;
@@ -15,9 +16,10 @@ use std::{collections::BTreeMap, fmt};
 use amalgam_core::{Input, SessionId, Time};
 use amalgam_wire::{HostId, peer::Message};
 
-use self::{agenda::Agenda, network::Network};
+use self::{agenda::Agenda, kernel::Kernel, network::Network};
 pub use self::{
     censuses::Censuses,
+    kernel::Overheads,
     machine::{Machine, Soundness},
     network::{Censor, Cut, Manner, Noise},
     process::{Process, Stimulus},
@@ -67,6 +69,12 @@ pub enum Event {
     },
     Input(MachineId, RunId, Input),
     Turn(MachineId),
+    CoreFree,
+    /// A segment between these may still lack its acknowledgement.
+    AckDue {
+        from: MachineId,
+        to: MachineId,
+    },
     Disk(MachineId, RunId, u64),
     Dial(ProcessId),
     Stir(ProcessId, SessionId, Stimulus),
@@ -80,6 +88,7 @@ pub struct World {
     pub dice: Dice,
     pub agenda: Agenda<Event>,
     pub network: Network,
+    pub kernel: Kernel,
     pub machines: Vec<Machine>,
     /// The newest machine of each host.
     pub current: Vec<MachineId>,
@@ -110,6 +119,7 @@ impl World {
         truth.crowded = mix.config.transactions_max < 100;
         let mut world = Self {
             network: Network::new(mix.speeds),
+            kernel: Kernel::default(),
             mix,
             dice,
             agenda: Agenda::new(),
@@ -169,6 +179,8 @@ impl World {
             }
             Event::Input(machine, run, input) => self.deliver(machine, run, input),
             Event::Turn(machine) => self.take_turn(machine),
+            Event::CoreFree => self.free_core(),
+            Event::AckDue { from, to } => self.acknowledge(from, to),
             Event::Disk(machine, run, request) => self.finish_disk_work(machine, run, request),
             Event::Dial(process) => self.dial(process),
             Event::Stir(process, session, stimulus) => self.stir(process, session, stimulus),

@@ -140,9 +140,18 @@ impl Network {
         self.speeds.latency + dice.about(self.speeds.jitter)
     }
 
+    /// How long so many packets take to pass the network's queue, if it has one.
+    pub fn enqueue(&mut self, now: Time, packets: u32) -> Duration {
+        let Some(packet_time) = self.packet_time else { return Duration::ZERO };
+        self.busy_until = self.busy_until.max(now) + packet_time * packets;
+        self.busy_until.since(now)
+    }
+
+    /// The message leaves at `ready_at`, when its link has been made.
     pub fn carry(
         &mut self,
         now: Time,
+        ready_at: Time,
         from: HostId,
         to: HostId,
         message: &Message,
@@ -164,7 +173,7 @@ impl Network {
             self.note_noise(from, to, now);
             return Passage::Lost { noticed: dice.chance(self.noise.noticed) };
         }
-        let mut at = sent + self.delay(dice);
+        let mut at = sent.max(ready_at) + self.delay(dice);
         let has_tail = !self.speeds.tail.is_zero();
         if (has_tail || self.packet_time.is_some())
             && self.last_packets.insert((from, to), now) != Some(now)
@@ -172,10 +181,7 @@ impl Network {
             if has_tail {
                 at = at + self.speeds.tail * 500 / dice.between(250, 100_000);
             }
-            if let Some(packet_time) = self.packet_time {
-                self.busy_until = self.busy_until.max(now) + packet_time;
-                at = at + self.busy_until.since(now);
-            }
+            at = at + self.enqueue(now, 1);
         }
         if dice.chance(self.noise.late) {
             at = at + Self::lateness(dice);

@@ -65,6 +65,7 @@ impl World {
                 self.processes[process].machine == id
             }
             Event::Arrive { .. } | Event::Post(..) | Event::Fault(_) => false,
+            Event::CoreFree | Event::AckDue { .. } => false,
         })
     }
 }
