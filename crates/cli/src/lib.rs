@@ -5,6 +5,7 @@ mod help;
 mod inspect;
 pub mod lab;
 mod operate;
+mod postgres;
 mod shell;
 mod text;
 
@@ -56,6 +57,8 @@ enum Command {
     Rescue(rescue::Args),
     /// Run one host's recovery manager
     Daemon(daemon::Args),
+    /// Let services in any language join transactions with their PostgreSQL drivers
+    Postgres(postgres::Args),
     /// Print the completions for a shell
     Completions(help::Completions),
     /// Make a daemon read the [access] and [limits] of its config again
@@ -97,6 +100,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Fleet(args) => fleet::run(args),
         Command::Rescue(args) => rescue::run(args),
         Command::Daemon(args) => daemon::run(args),
+        Command::Postgres(args) => postgres::run(args),
         Command::Reload(args) => admin::reload(args),
         Command::Retire(args) => admin::retire(args),
     }

@@ -123,7 +123,7 @@ pub type Handler = Arc<dyn Fn(Sql, Bytes) -> BoxFuture<'static, Result<Bytes>> +
 
 /// The server behind a [`crate::Door`]. A visit to it turns into an [`Sql`].
 pub struct Postgres {
-    adapter: Arc<Adapter>,
+    pub(crate) adapter: Arc<Adapter>,
     handler: Handler,
     serials: AtomicU64,
     _tasks: [Task; 2],

@@ -14,14 +14,18 @@ use std::{
 use amalgam::Reason;
 use tokio::sync::watch;
 use tokio_postgres::{
-    AsyncMessage, Client, Config, NoTls, Row, SimpleQueryMessage, Statement, error::SqlState,
-    types::ToSql,
+    AsyncMessage, Client, Config, NoTls, Row, SimpleQueryMessage, Statement,
+    config::TargetSessionAttrs, error::SqlState, types::ToSql,
 };
 
 use crate::{
-    Task, history, lock,
+    Task, dial, history, lock,
+    raw::Raw,
     reasons::{describe, reason},
-    rivals, stamps,
+    report::Report,
+    rivals,
+    socket::{Socket, Stream},
+    stamps,
 };
 
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
@@ -35,12 +39,14 @@ const DEFAULTS: &str = "
 /// Only the login role sees its backends, and only the role that prepared a transaction may finish
 /// it. So the adapter does all its own work in that role.
 const OWN_WAYS: &str = "SET ROLE NONE; SET default_transaction_isolation = 'read committed'";
+const RESET: &str = "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; DISCARD SEQUENCES; SELECT pg_advisory_unlock_all();
+                     SET client_connection_check_interval = '250ms'";
 
 /// The second column makes a backend that waits for a lock notice when its client has gone.
 const GREETING: &str = "
     SELECT system_identifier || '/' || current_database() AS origin,
            set_config('client_connection_check_interval', '250ms', false),
-           pg_is_in_recovery() AS is_standby,
+           pg_is_in_recovery() AS is_standby, current_setting('transaction_read_only')::bool AS is_read_only,
            current_setting('max_prepared_transactions')::int > 0 AS can_prepare,
            current_setting('track_counts')::bool AS counts_scans,
            pg_postmaster_start_time() AS server, pid, backend_start
@@ -50,7 +56,10 @@ pub type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 /// Why PostgreSQL did not do what it was asked.
 pub enum Trouble {
-    Postgres(tokio_postgres::Error),
+    /// PostgreSQL has answered with an error.
+    Sql(Report),
+    /// Any other error of `tokio-postgres`.
+    Driver(tokio_postgres::Error),
     /// It does not answer, or cannot serve for now.
     Away(&'static str),
     /// It will not do until somebody mends it.
@@ -63,20 +72,21 @@ pub enum Trouble {
 
 impl Trouble {
     pub fn is(&self, state: &SqlState) -> bool {
-        matches!(self, Self::Postgres(error) if error.code() == Some(state))
+        matches!(self, Self::Sql(report) if report.code() == state.code())
     }
 }
 
 impl From<tokio_postgres::Error> for Trouble {
     fn from(error: tokio_postgres::Error) -> Self {
-        Self::Postgres(error)
+        error.as_db_error().map(Report::from).map_or(Self::Driver(error), Self::Sql)
     }
 }
 
 impl fmt::Display for Trouble {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Postgres(error) => f.write_str(&describe(error)),
+            Self::Sql(report) => report.fmt(f),
+            Self::Driver(error) => f.write_str(&describe(error)),
             Self::Away(why) => f.write_str(why),
             Self::Unfit(why) | Self::Taken(why) | Self::Refused(_, why) => f.write_str(why),
         }
@@ -134,6 +144,7 @@ impl Tenure {
 /// Closes when it is dropped.
 pub struct Connection {
     pub client: Client,
+    pub raw: Raw,
     pub backend: Backend,
     pub origin: String,
     tenure: Tenure,
@@ -143,8 +154,11 @@ pub struct Connection {
     /// The role that a handler's statements have at first, if that is not the login role.
     role: Option<String>,
     isolation: String,
+    application: String,
     /// A statement may have set the role, perhaps for the whole session.
     is_role_unknown: AtomicBool,
+    /// A client of the proxy may have run code that changed the session, which the next client must not inherit.
+    needs_reset: AtomicBool,
     /// Its sender lives as long as the socket, and may say why that closed.
     life: watch::Receiver<Option<(Reason, String)>>,
     _socket: Task,
@@ -152,11 +166,12 @@ pub struct Connection {
 
 impl Address {
     pub async fn connect(&self) -> Result<Connection, Trouble> {
-        promptly(self.open()).await
+        promptly(dial::first_fit(&self.config, |stream| self.open(stream))).await
     }
 
-    async fn open(&self) -> Result<Connection, Trouble> {
-        let (client, mut socket) = self.config.connect(NoTls).await?;
+    async fn open(&self, stream: Box<dyn Stream>) -> Result<Connection, Trouble> {
+        let (socket, raw) = Socket::new(stream);
+        let (client, mut socket) = self.config.connect_raw(socket, NoTls).await?;
         let (alive, life) = watch::channel(None);
         let _socket = Task::spawn(async move {
             while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {
@@ -181,6 +196,11 @@ impl Address {
         if row.get("is_standby") {
             return Err(Trouble::Away("it is a standby"));
         }
+        if row.get("is_read_only")
+            && self.config.get_target_session_attrs() == TargetSessionAttrs::ReadWrite
+        {
+            return Err(Trouble::Away("it does not allow writes"));
+        }
         if !row.get::<_, bool>("can_prepare") {
             return Err(Trouble::Unfit(
                 "PostgreSQL has max_prepared_transactions = 0. Run `ALTER SYSTEM SET \
@@ -194,7 +214,7 @@ impl Address {
         if let Some(known) = self.origin.as_ref().filter(|known| **known != origin) {
             return Err(Trouble::Unfit(format!(
                 "the service's data is in the database {known}, but this is {origin}. If it was \
-                 moved on purpose, use Database::moved"
+                 moved on purpose, use Database::moved, or --moved"
             )));
         }
         history::make_table(&client).await?;
@@ -206,6 +226,7 @@ impl Address {
         let statements = Mutex::default();
         Ok(Connection {
             client,
+            raw: Raw::new(raw),
             backend,
             origin,
             tenure,
@@ -214,7 +235,9 @@ impl Address {
             tables: Default::default(),
             role,
             isolation,
+            application: self.application.clone().unwrap_or_default(),
             is_role_unknown: false.into(),
+            needs_reset: false.into(),
             life,
             _socket,
         })
@@ -238,9 +261,20 @@ impl Connection {
     /// Begins a transaction for a handler. That takes no snapshot yet.
     pub async fn begin(&self, locks_reads: bool) -> Result<(), Trouble> {
         self.check_server()?;
+        if self.needs_reset.swap(false, Relaxed) {
+            self.script(&format!(
+                "{RESET}; SET application_name = '{}'; {OWN_WAYS}",
+                self.application
+            ))
+            .await?;
+        }
         let isolation = if locks_reads { "read committed" } else { &self.isolation };
         let role = self.role.as_ref().map(|role| format!("; SET LOCAL ROLE {role}"));
         self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await
+    }
+
+    pub fn note_unknown_session(&self) {
+        self.needs_reset.store(true, Relaxed);
     }
 
     pub fn note_unknown_role(&self) {
@@ -307,6 +341,7 @@ impl Connection {
 
     pub fn forget_statements(&self) {
         lock(&self.statements).clear();
+        self.raw.forget_statements();
     }
 
     pub async fn query(&self, text: &str, parameters: Parameters<'_>) -> Result<Vec<Row>, Trouble> {

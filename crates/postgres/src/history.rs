@@ -193,7 +193,7 @@ impl History {
         Err(Trouble::Unfit(format!(
             "the database lacks the commit of {}, and perhaps earlier ones. It may be on an old \
              disk, or be a standby that lagged. Bring back the right one, or give those commits up \
-             with Database::restored_without",
+             with Database::restored_without, or --restored-without",
             txn_of(gid).map_or(gid.clone(), |txn| txn.to_string())
         )))
     }

@@ -67,7 +67,7 @@ pub async fn sweep(adapter: &Adapter) -> Result<bool, Trouble> {
     // One connection throughout, so that all is done in the database that was checked.
     let connection = adapter.janitor.control.connection().await?;
     let is_done = settle(adapter, &connection).await;
-    if let Err(Trouble::Away(_) | Trouble::Postgres(_)) = is_done {
+    if let Err(Trouble::Away(_) | Trouble::Sql(_) | Trouble::Driver(_)) = is_done {
         adapter.janitor.control.discard(&connection).await;
     }
     Ok(is_done? && !had_strays)

@@ -12,7 +12,6 @@ use std::{
 };
 
 use amalgam::locks::Mode;
-use tokio_postgres::Statement;
 
 use crate::{
     absences::{self, Absences},
@@ -20,7 +19,8 @@ use crate::{
     connection::Trouble,
     keys::{Keys, Naming},
     lock,
-    locking::{Done, Locking, Query},
+    locking::Locking,
+    query::{Done, Prepared, Query},
     reach::Reach,
     scans,
     shape::{OnConflict, Shape, Strength, Verb},
@@ -60,7 +60,7 @@ pub struct Keyed<'a> {
 #[derive(Clone, Copy)]
 struct Run<'a> {
     query: Query<'a>,
-    statement: &'a Statement,
+    statement: &'a Prepared,
     keyed: &'a Keyed<'a>,
 }
 
@@ -235,13 +235,13 @@ impl Locking<'_> {
     }
 
     /// Parsing already waits for the table, and only then are the parameters' true types known.
-    async fn parse(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Result<Statement, Trouble> {
-        if let Some(known) = self.connection.parsed(query.text) {
+    async fn parse(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Result<Prepared, Trouble> {
+        if let Some(known) = query.parsed(self.connection) {
             return Ok(known);
         }
         let _wanting =
             self.part.rows.want(keyed.naming(Arguments { values: query.parameters, types: None }));
-        self.connection.statement(query.text).await
+        query.parse(self.connection).await
     }
 
     /// Does `work`, which locks the statement's only row, unless that row's queue is too long.

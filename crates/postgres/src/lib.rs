@@ -11,6 +11,8 @@
 //! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
+//! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
+//! | [`proxy`], `settings` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
@@ -22,6 +24,7 @@ mod catalog;
 mod claims;
 mod connection;
 mod control;
+mod dial;
 mod history;
 mod janitor;
 mod keyed;
@@ -34,12 +37,18 @@ mod parsed;
 mod part;
 mod pool;
 mod promises;
+pub mod proxy;
+mod query;
+mod raw;
 mod reach;
 mod reasons;
 mod recovery;
+mod report;
 mod rivals;
 mod scans;
+mod settings;
 mod shape;
+mod socket;
 mod sql;
 mod stamps;
 mod succession;

@@ -8,41 +8,34 @@
 //! Only an error can, since PostgreSQL checks a constraint without waiting. So after an error the
 //! statement waits for all that has been voted for, and runs once more.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use amalgam::{Caller, Reason};
-use futures::TryStreamExt;
-use tokio_postgres::{Row, Statement, error::SqlState};
+use tokio_postgres::error::SqlState;
 
 use crate::{
     adapter::Adapter,
     catalog::Table,
     claims::{Claim, Claimant},
-    connection::{Connection, Parameters, Trouble},
+    connection::{Connection, Trouble},
     keyed::Keyed,
     lock, outsiders,
     part::Part,
+    query::{Done, Prepared, Query},
     reasons::reason,
     scans::{self, Scans},
     shape::{OnConflict, Shape, Strength, Verb},
-    sql::{first_word, words},
+    sql::first_word,
     stamps::Known,
     tables::Tables,
     values::Arguments,
 };
 
-/// These read no table, and some would not work in a savepoint.
-const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
-/// A handler cannot roll back to a savepoint, so its own would have one effect: an error would free the
-/// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
-const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
-/// PostgreSQL takes no snapshot for these either. The first is the empty statement.
-const SIGNALS: [&str; 5] = ["", "checkpoint", "listen", "notify", "unlisten"];
-
 /// These may read a row by its address: its name, a name with escapes, and functions that run a query.
 const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
 
-const CHECK_DEFERRED: Query = Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[] };
+const CHECK_DEFERRED: Query =
+    Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[], relayed: None };
 /// Nothing if no table that it has written can defer a check. True if that may be a trigger of the user's.
 /// PostgreSQL 14 calls a partition's copy of such a trigger internal.
 const DEFERRED: &str = "
@@ -58,78 +51,6 @@ const MAY_MOVE_CURSOR: &str = r"
     WHERE EXISTS (SELECT FROM pg_cursors WHERE name <> '') AND text ~*
         '\m(fetch\M(?!\s+(first|next)\s+(\S+\s+)?rows?\s+(only|with)\M)|move\M|cursor_to_xml)|:funcid 2925 '
     LIMIT 1";
-
-#[derive(Clone, Copy)]
-pub struct Query<'a> {
-    pub text: &'a str,
-    pub parameters: Parameters<'a>,
-}
-
-#[derive(Default)]
-pub struct Done {
-    pub rows: Vec<Row>,
-    pub count: u64,
-    /// If not, it has at most locked rows.
-    pub may_have_written: bool,
-    /// If not, it has run nothing but what its text shows.
-    pub may_hide_code: bool,
-    /// If not, nothing that it has written can leave a check for the end.
-    pub may_have_deferred: bool,
-}
-
-impl Query<'_> {
-    /// Whether its text has this word anywhere, in any case.
-    pub fn mentions(self, word: &str) -> bool {
-        self.text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
-    }
-
-    fn is_about_savepoint(self) -> bool {
-        SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
-    }
-
-    fn is_setting(self) -> bool {
-        let mut words = words(self.text);
-        words.next().is_some_and(|verb| SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(verb)))
-            && !words.next().is_some_and(|it| it.eq_ignore_ascii_case("constraints"))
-    }
-
-    fn takes_no_snapshot(self) -> bool {
-        let verb = first_word(self.text);
-        SETTINGS.iter().chain(&SAVEPOINTS).chain(&SIGNALS).any(|it| it.eq_ignore_ascii_case(verb))
-    }
-
-    /// Runs it as it is.
-    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
-        let statement = connection.statement(self.text).await?;
-        if self.is_about_savepoint() {
-            return Ok(Done::default());
-        }
-        self.run_as(&statement, connection).await
-    }
-
-    /// The same once it has been parsed. Its request is sent at the first poll.
-    pub async fn run_as(
-        self,
-        statement: &Statement,
-        connection: &Connection,
-    ) -> Result<Done, Trouble> {
-        let done = async {
-            let parameters = self.parameters.iter().copied();
-            let mut stream = pin!(connection.client.query_raw(statement, parameters).await?);
-            let rows = stream.as_mut().try_collect().await?;
-            let count = stream.rows_affected().unwrap_or(0);
-            Ok(Done {
-                rows,
-                count,
-                may_have_written: true,
-                may_hide_code: true,
-                may_have_deferred: true,
-            })
-        };
-        // A change to a table can spoil a statement that was parsed before it.
-        done.await.inspect_err(|_| connection.forget_statements())
-    }
-}
 
 /// Runs statements for one part.
 pub struct Locking<'a> {
@@ -190,6 +111,14 @@ impl Locking<'_> {
         }
     }
 
+    /// Says what parameters and columns a statement has. Parsing locks its tables, so that is undone.
+    pub async fn describe_statement(&self, text: &str, types: &[u32]) -> Result<Done, Trouble> {
+        self.command("SAVEPOINT amalgam").await?;
+        let answer = self.connection.raw.describe(text, types).await?;
+        self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
+        Ok(Done { answer, ..Done::default() })
+    }
+
     /// Describes the statement's table. If the statement is plain, this also opens the savepoint and takes the
     /// statement's own lock on that table, so that the description stays true.
     async fn open_keyed<'s>(
@@ -215,10 +144,10 @@ impl Locking<'_> {
                 }
                 _ => format!("SAVEPOINT amalgam; LOCK {} IN ROW EXCLUSIVE MODE", shape.table),
             };
-            let statement = connection.parsed(keyed.text(query));
+            let statement = Query { text: keyed.text(query), ..query }.parsed(connection);
             let arguments = Arguments {
                 values: query.parameters,
-                types: statement.as_ref().map(Statement::params),
+                types: statement.as_ref().map(Prepared::params),
             };
             let wanting = self.part.rows.want(keyed.naming(arguments));
             let (opened, stamp) = tokio::join!(biased; self.command(&opening), known.read_stamp(connection, self.part.rows.epoch()));

@@ -14,9 +14,12 @@ use crate::{
     history, janitor,
     keyed::Rows,
     lock,
-    locking::{Done, Locking, Query},
+    locking::Locking,
     pool::Loan,
+    query::{Action, Done, Query},
+    report::Report,
     scans::Cursors,
+    settings::Settings,
     tables::Tables,
 };
 
@@ -64,6 +67,8 @@ struct State {
     /// The call whose statement is running.
     call: Option<Caller>,
     doom: Option<Abort>,
+    report: Option<Report>,
+    settings: Settings,
     /// It has begun to vote or to end.
     is_closed: bool,
     /// If not, it has an id only for the rows that it has locked.
@@ -147,8 +152,9 @@ impl Part {
         adapter: &Adapter,
         call: &Caller,
         query: Query<'_>,
-        locks_reads: bool,
+        action: Action,
     ) -> Result<Done, Abort> {
+        let locks_reads = action != Action::Run { locks_reads: false };
         let locks_will_do = locks_reads && !adapter.promises.has_unguarded();
         let caught_up = if locks_will_do { Ok(()) } else { adapter.catch_up(call).await };
         let mut loan = self.loan.lock().await;
@@ -166,10 +172,20 @@ impl Part {
                 none => none.insert(self.begin(adapter).await?),
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
-            let done = match locks_reads {
-                true => locking.run(query).await?,
-                false => locking.run_unlocked(query).await?,
+            if let Some(relayed) = query.relayed {
+                self.apply(relayed.settings, connection).await?;
+            }
+            let done = match action {
+                Action::Run { locks_reads: true } => locking.run(query).await?,
+                Action::Run { locks_reads: false } => locking.run_unlocked(query).await?,
+                Action::Describe => {
+                    let types = query.relayed.map_or(&[][..], |it| it.types);
+                    locking.describe_statement(query.text, types).await?
+                }
             };
+            if query.relayed.is_some() && done.may_hide_code {
+                connection.note_unknown_session();
+            }
             // The two share a round trip.
             let both = tokio::join!(
                 async {
@@ -208,6 +224,24 @@ impl Part {
             Ok(done)
         })
         .await
+    }
+
+    /// Gives it the settings of the client whose statement is next.
+    async fn apply(&self, settings: &Settings, connection: &Connection) -> Result<(), Trouble> {
+        let Some(statement) = settings.statement(&lock(&self.state).settings) else {
+            return Ok(());
+        };
+        if settings.0.contains_key("role") {
+            connection.note_unknown_role();
+        }
+        lock(&self.state).settings.clone_from(settings);
+        self.rows.next_epoch();
+        connection.script(&statement).await
+    }
+
+    /// PostgreSQL's own error, if that is why it has failed.
+    pub fn report(&self) -> Option<Report> {
+        lock(&self.state).report.clone()
     }
 
     /// Lets `work` use its connection, if that is idle, and says whether it has been prepared. Nothing if a query
@@ -454,6 +488,11 @@ impl Part {
             done = work => done,
         };
         std::mem::forget(abandoned);
+        if let (Err(Trouble::Sql(report)), state @ State { doom: None, .. }) =
+            (&done, &mut *lock(&self.state))
+        {
+            state.report = Some(report.clone());
+        }
         let done = done.map_err(|trouble| self.fail(adapter.explain(self.txn.id(), &trouble)));
         let checked = self.check();
         let mut state = lock(&self.state);

@@ -10,12 +10,13 @@ use crate::{
     connection::Trouble,
     lock,
     part::{Activity, Part},
+    report::Report,
 };
 
 /// The error and its cause, which it does not show by itself.
 pub fn describe(error: &Error) -> String {
     match (error.as_db_error(), error.source()) {
-        (Some(db), _) => format!("{} (SQLSTATE {})", db.message(), db.code().code()),
+        (Some(db), _) => Report::from(db).to_string(),
         (None, Some(cause)) => format!("{error}: {cause}"),
         (None, None) => error.to_string(),
     }
@@ -23,24 +24,26 @@ pub fn describe(error: &Error) -> String {
 
 /// Whether another try may go better, and if so why this one failed.
 pub fn reason(trouble: &Trouble) -> Reason {
-    let error = match trouble {
-        Trouble::Postgres(error) => error,
+    let report = match trouble {
+        Trouble::Sql(report) => report,
         Trouble::Refused(reason, _) => return *reason,
+        Trouble::Driver(error) => {
+            let is_cut = error.is_closed() || error.source().is_some_and(|it| it.is::<io::Error>());
+            return if is_cut { Reason::Failure } else { Reason::Vetoed };
+        }
         _ => return Reason::Failure,
     };
-    let is_cut = error.is_closed() || error.source().is_some_and(|it| it.is::<io::Error>());
-    let routine = error.as_db_error().and_then(|db| db.routine());
-    match error.code().map(|code| code.code()) {
-        None if is_cut => Reason::Failure,
+    let routine = report.routine();
+    match report.code() {
         // Any function can raise that code, or pass it on from another database.
-        Some("40P01") if routine == Some("DeadLockReport") => Reason::Deadlock,
+        "40P01" if routine == Some("DeadLockReport") => Reason::Deadlock,
         // The others are a serialization failure, and a lock that was not to be waited for.
-        Some("40P01" | "40001" | "55P03") => Reason::Conflict,
+        "40P01" | "40001" | "55P03" => Reason::Conflict,
         // A table has changed under the adapter's parsed copy of a sound statement.
-        Some("0A000") if routine == Some("RevalidateCachedQuery") => Reason::Conflict,
-        Some("57014" | "25P03") => Reason::Timeout,
-        Some(code) if code.starts_with("53") => Reason::Overload,
-        Some(code) if matches!(code.get(..2), Some("08" | "57" | "58")) => Reason::Failure,
+        "0A000" if routine == Some("RevalidateCachedQuery") => Reason::Conflict,
+        "57014" | "25P03" => Reason::Timeout,
+        code if code.starts_with("53") => Reason::Overload,
+        code if matches!(code.get(..2), Some("08" | "57" | "58")) => Reason::Failure,
         _ => Reason::Vetoed,
     }
 }
@@ -69,12 +72,12 @@ impl Adapter {
     /// table held still, so that was real. Sessions that bypass the adapter have no name in it.
     pub fn explain(&self, txn: TxnId, trouble: &Trouble) -> Abort {
         let abort = self.place.explain(trouble);
-        let (Reason::Deadlock, Trouble::Postgres(error)) = (abort.reason(), trouble) else {
+        let (Reason::Deadlock, Trouble::Sql(report)) = (abort.reason(), trouble) else {
             return abort;
         };
         let parts = Vec::from_iter(lock(&self.parts).values().cloned());
         // Each line is a wait, from the victim's on, and its first number is the waiter's pid.
-        let lines = error.as_db_error().and_then(|db| db.detail()).unwrap_or("a lock").lines();
+        let lines = report.detail().unwrap_or("a lock").lines();
         let mut cycle = Vec::new();
         for line in lines {
             let pid = line.split(|it: char| !it.is_ascii_digit()).find_map(|it| it.parse().ok());

@@ -85,7 +85,7 @@ impl Logged {
         Err(Error::Unrecoverable(format!(
             "this service last ran under a version in which another could take its database over \
              without telling it. If one did, `amalgam retire` this service. If no other has had the \
-             database since, say Database::adopted_by({place:?})"
+             database since, say Database::adopted_by({place:?}), or --adopted-by"
         )))
     }
 }

@@ -8,8 +8,8 @@ use tokio_postgres::{Row, types::ToSql};
 use crate::{
     adapter::Adapter,
     connection::Parameters,
-    locking::{Done, Query},
     part::Part,
+    query::{Action, Done, Query},
 };
 
 /// The adapter alone may do what these do.
@@ -27,7 +27,7 @@ const RESERVED: [&str; 8] =
 pub struct Sql {
     caller: Caller,
     adapter: Arc<Adapter>,
-    part: Arc<Part>,
+    pub(crate) part: Arc<Part>,
     locks_reads: bool,
 }
 
@@ -87,7 +87,12 @@ impl Sql {
     }
 
     async fn run(&self, text: &str, parameters: Parameters<'_>) -> Result<Done> {
-        let verb = first_word(text);
+        let query = Query { text, parameters, relayed: None };
+        self.perform(query, Action::Run { locks_reads: self.locks_reads }).await
+    }
+
+    pub(crate) async fn perform(&self, query: Query<'_>, action: Action) -> Result<Done> {
+        let verb = first_word(query.text);
         if RESERVED.iter().any(|it| it.eq_ignore_ascii_case(verb)) {
             return Err(self.veto(&format!("a handler may not run {verb}")));
         }
@@ -95,8 +100,7 @@ impl Sql {
             return Err(self.veto("it ran SQL while votes were collected"));
         }
         self.ensure_not_sending()?;
-        let query = Query { text, parameters };
-        Ok(self.part.run(&self.adapter, &self.caller, query, self.locks_reads).await?)
+        Ok(self.part.run(&self.adapter, &self.caller, query, action).await?)
     }
 
     /// Aborts the transaction, whether or not the handler passes the error on.

@@ -80,7 +80,7 @@ impl Warrant<'_> {
             None if !is_newcomer || self.adopter == Some(&self.own_name) => Ok(None),
             None => Err(Trouble::Unfit(format!(
                 "the database shows no service's name, and this service is new to it. If it has never \
-                 had a service, say Database::adopted_by({:?}). If it has, it may have been restored \
+                 had a service, say Database::adopted_by({:?}), or --adopted-by. If it has, it may have been restored \
                  to before that one came, and lack its commits. Run that service on it once more, \
                  since it checks",
                 self.own_name
@@ -99,7 +99,7 @@ impl Warrant<'_> {
             "a service on host {host} has been told to take this service's database over, but the \
              database does not show that. It may have been restored to before then, and lack that \
              service's commits. Run that service on it once more, since it checks. If it never \
-             served this database, or you give its commits up, say Database::taken_over_from({word:?})"
+             served this database, or you give its commits up, say Database::taken_over_from({word:?}), or --taken-over-from"
         )))
     }
 }
@@ -197,7 +197,7 @@ pub fn refusal(name: &str) -> Trouble {
     Trouble::Unfit(format!(
         "the database was last served by {}, and only that service's log knows which commits it must \
          have. If that service has stopped for good, and the database has not been restored or failed \
-         over to a standby that lagged since it last served, say Database::taken_over_from({:?}). If \
+         over to a standby that lagged since it last served, say Database::taken_over_from({:?}), or --taken-over-from. If \
          you are not sure, run that service on this database once more, since it checks. Its host must \
          be up or have been removed, or the move waits",
         place_of(name),

@@ -12,13 +12,7 @@ use std::{
 
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    claims::Claim,
-    connection::Trouble,
-    lock,
-    locking::{Locking, Query},
-    part::Part,
-};
+use crate::{claims::Claim, connection::Trouble, lock, locking::Locking, part::Part, query::Query};
 
 const METRIC: &str = "amalgam_postgres_table_locks_total";
 

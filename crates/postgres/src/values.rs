@@ -105,8 +105,11 @@ impl Term {
             },
             Source::Null => Value::Null,
             Source::Parameter(index) => match arguments.encode(*index) {
-                Some((kind, Some(bytes))) => Encoded(&bytes).value(&kind, class),
-                Some((_, None)) => Value::Null,
+                Some((kind, Format::Binary, Some(bytes))) => Encoded(&bytes).value(&kind, class),
+                Some((kind, Format::Text, Some(bytes))) => {
+                    str::from_utf8(&bytes).map_or(Value::Unknown, |it| from_text(it, &kind, class))
+                }
+                Some((.., None)) => Value::Null,
                 None => Value::Unknown,
             },
             Source::Excluded(_) | Source::Unknown => Value::Unknown,
@@ -116,23 +119,47 @@ impl Term {
     /// The same for each member of an array. A null equals nothing, and is left out.
     pub fn members(&self, class: Option<Class>, arguments: Arguments) -> Option<Vec<Value>> {
         let Source::Parameter(index) = self.source else { return None };
-        let (kind, bytes) =
+        let (kind, format, bytes) =
             arguments.encode(index).filter(|_| self.cast.is_none() || self.cast == class)?;
         let Kind::Array(member) = kind.kind() else { return None };
+        if let Format::Text = format {
+            let members = text_members(str::from_utf8(bytes.as_ref()?).ok()?)?;
+            return Some(members.into_iter().map(|it| from_text(it, member, class)).collect());
+        }
         let members = Vec::<Option<Encoded>>::from_sql(&kind, bytes.as_ref()?).ok()?;
         Some(members.into_iter().flatten().map(|it| it.value(member, class)).collect())
     }
 }
 
 impl Arguments<'_> {
-    /// A parameter's type, and its bytes unless it is null.
-    fn encode(self, index: usize) -> Option<(Type, Option<BytesMut>)> {
+    /// A parameter's type and format, and its bytes unless it is null.
+    fn encode(self, index: usize) -> Option<(Type, Format, Option<BytesMut>)> {
         let (value, mut bytes) = (*self.values.get(index)?, BytesMut::new());
         let kind = self.types.map_or_else(|| likely_type(value), |it| it.get(index).cloned())?;
-        let Format::Binary = value.encode_format(&kind) else { return None };
+        let format = value.encode_format(&kind);
         let is_null = value.to_sql_checked(&kind, &mut bytes).ok()?;
-        Some((kind, matches!(is_null, IsNull::No).then_some(bytes)))
+        Some((kind, format, matches!(is_null, IsNull::No).then_some(bytes)))
     }
+}
+
+/// A parameter that was sent as text.
+fn from_text(text: &str, kind: &Type, class: Option<Class>) -> Value {
+    // As a number, `007` would reach a column of text as `7`.
+    let is_read_as_is =
+        |class: &Class| Class::of(kind).is_some_and(|it| it == *class || it == Class::Text);
+    let exact = class.filter(is_read_as_is).and_then(|class| class.read(text));
+    exact.map_or_else(|| Value::Opaque(text.to_owned()), Value::Exact)
+}
+
+/// The members of an array that was sent as text, without its nulls. Nothing unless all are spelled plainly.
+fn text_members(array: &str) -> Option<Vec<&str>> {
+    let list = array.strip_prefix('{')?.strip_suffix('}')?;
+    let members = list.split_terminator(',').filter(|it| !it.eq_ignore_ascii_case("null"));
+    let members = members.map(|member| match member.strip_prefix('"') {
+        Some(quoted) => quoted.strip_suffix('"'),
+        None => Some(member).filter(|it| !it.contains(char::is_whitespace)),
+    });
+    members.map(|member| member.filter(|it| !it.contains(['"', '\\', '{', '}']))).collect()
 }
 
 /// What PostgreSQL is likely to take this for. Its own types have low numbers.
@@ -197,6 +224,17 @@ mod tests {
             let value = |types| parameter(index).value(class, Arguments { values, types });
             assert_ne!(value(None), Value::Unknown);
             assert_eq!(value(None), value(Some(&types)));
+        }
+    }
+
+    #[test]
+    fn a_parameter_in_text_is_exact_only_if_postgres_reads_it_the_same() {
+        assert_eq!(from_text("007", &Type::INT4, Some(Class::Integer)), Value::Exact("7".into()));
+        assert_eq!(from_text("007", &Type::TEXT, Some(Class::Text)), Value::Exact("007".into()));
+        assert_eq!(from_text("007", &Type::INT4, Some(Class::Text)), Value::Opaque("007".into()));
+        assert_eq!(text_members(r#"{1,"a b",NULL,"NULL"}"#), Some(vec!["1", "a b", "NULL"]));
+        for unsure in [r#"{"a,b"}"#, "{1, 2}", "{{1},{2}}", r"{a\,b}", "[0:0]={1}", r#"{","}"#] {
+            assert_eq!(text_members(unsure), None, "{unsure}");
         }
     }
 

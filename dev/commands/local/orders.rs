@@ -1,6 +1,11 @@
 //! `amalgam orders`: the example with PostgreSQL and Python, and its billing process.
 
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Command, ExitCode},
+    time::Duration,
+};
 
 use amalgam_lab::cluster::amalgam_binary;
 use orders::{billing, drill::Drill};
@@ -19,14 +24,19 @@ pub struct Args {
     /// Chooses the orders and the kills
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// A Python that has FastAPI, uvicorn and amalgam [default: install them in target/orders-venv]
+    /// A Python that has FastAPI, uvicorn, psycopg and amalgam [default: install them in target/orders-venv]
     #[arg(long)]
     python: Option<PathBuf>,
+    /// Bill with the Rust adapter, not with psycopg and `amalgam postgres`
+    #[arg(long)]
+    billing_in_rust: bool,
 }
 
-pub fn run(Args { hosts, seconds, customers, seed, python }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(
+    Args { hosts, seconds, customers, seed, python, billing_in_rust }: Args,
+) -> anyhow::Result<ExitCode> {
     let (binary, span) = (amalgam_binary()?, Duration::from_secs(seconds));
-    Drill { binary, python, hosts, span, customers, seed }.run()?;
+    Drill { binary, python, billing_in_rust, hosts, span, customers, seed }.run()?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -38,13 +48,43 @@ pub struct Billing {
     /// Where this runs
     #[arg(long, env = "AMALGAM_HOST")]
     host: usize,
+    program: Program,
+    python: PathBuf,
     /// The connection string of each host's database
     databases: Vec<String>,
 }
 
+#[derive(Clone, clap::ValueEnum)]
+enum Program {
+    Rust,
+    Python,
+    Proxy,
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn bill(Billing { socket, host, databases }: Billing) -> anyhow::Result<ExitCode> {
+pub async fn bill(
+    Billing { socket, host, program, python, databases }: Billing,
+) -> anyhow::Result<ExitCode> {
     let database =
         databases.get(host).ok_or_else(|| anyhow::anyhow!("this host has no database"))?;
-    match billing::serve(&socket, database, host.try_into()?).await? {}
+    let directory = socket.with_file_name("");
+    let error = match program {
+        Program::Rust => match billing::serve(&socket, database, host.try_into()?).await? {},
+        Program::Python => {
+            let proxy = format!("host='{}' port=6432 user=postgres", directory.display());
+            Command::new(python).args(["-B", billing::IN_PYTHON, &proxy]).exec()
+        }
+        Program::Proxy => Command::new(amalgam_binary()?)
+            .args([
+                "postgres",
+                "books",
+                database,
+                "--adopted-by",
+                &format!("books@{host}"),
+                "--listen",
+            ])
+            .arg(directory)
+            .exec(),
+    };
+    Err(error.into())
 }

@@ -5,6 +5,9 @@ use std::{convert::Infallible, path::Path};
 use amalgam::{Bytes, Error, HostId, Result};
 use amalgam_postgres::{Database, Sql};
 
+/// The same service, for `amalgam postgres`.
+pub const IN_PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/billing.py");
+
 /// What a crate costs.
 pub const PRICE: i64 = 10;
 

@@ -31,8 +31,10 @@ const CHECK_PATIENCE: Duration = Duration::from_millis(300);
 pub struct Drill {
     /// The `amalgam` binary.
     pub binary: PathBuf,
-    /// One that has the shop's packages. Without it they are installed.
+    /// One that has the packages of the shop and of billing. Without it they are installed.
     pub python: Option<PathBuf>,
+    /// Runs [`crate::billing`] in place of `billing.py` and `amalgam postgres`.
+    pub billing_in_rust: bool,
     /// How many hosts.
     pub hosts: u32,
     /// How long orders and kills go on.
@@ -48,6 +50,7 @@ enum Target {
     Daemon,
     Inventory,
     Billing,
+    Proxy,
     Shop,
     Postgres,
     Everything,
@@ -84,8 +87,15 @@ impl Drill {
         try_join_all(databases.configs()?.iter().map(books::open_accounts)).await?;
         let addresses = (0..self.hosts as usize).map(|host| databases.address(host));
         let spec = Spec::new(&self.binary, directory, self.hosts)
-            .service("inventory", ["freight", "inventory"])
-            .service("billing", ["orders-billing".to_owned()].into_iter().chain(addresses));
+            .service("inventory", ["freight", "inventory"]);
+        let billing = |program: &str| {
+            let python = python.display().to_string();
+            ["orders-billing".into(), program.into(), python].into_iter().chain(addresses.clone())
+        };
+        let spec = match self.billing_in_rust {
+            true => spec.service("billing", billing("rust")),
+            false => spec.service("billing", billing("python")).service("books", billing("proxy")),
+        };
         let cluster = LocalCluster::start(spec)?;
         let connect = |host| Host::connect(cluster.socket(host));
         let owners = try_join_all((0..self.hosts).map(connect)).await?;
@@ -129,10 +139,11 @@ impl Drill {
     fn sabotage(&self, company: &Company, end: Instant) -> Result<()> {
         use Target::*;
         let mut random = SmallRng::seed_from_u64(self.seed);
-        let mut deck = [Daemon, Inventory, Billing, Shop, Postgres, Everything];
+        let mut deck = vec![Daemon, Inventory, Billing, Shop, Postgres, Everything];
+        deck.extend((!self.billing_in_rust).then_some(Proxy));
         while Instant::now() < end {
             deck.shuffle(&mut random);
-            for target in deck {
+            for &target in &deck {
                 thread::sleep(Duration::from_millis(random.random_range(100..600)));
                 let host = random.random_range(0..self.hosts);
                 let outage = Duration::from_millis(random.random_range(0..400));
@@ -150,6 +161,7 @@ impl Company {
             Target::Daemon => (Some(Fault::KillManager), false, false),
             Target::Inventory => (Some(Fault::KillService(0)), false, false),
             Target::Billing => (Some(Fault::KillService(1)), false, false),
+            Target::Proxy => (Some(Fault::KillService(2)), false, false),
             Target::Shop => (None, true, false),
             Target::Postgres => (None, false, true),
             Target::Everything => (Some(Fault::Kill), true, true),

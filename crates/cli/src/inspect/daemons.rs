@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use crate::DEFAULT_DIRECTORY;
 
 const INSTALLED_DIRECTORY: &str = "/etc/amalgam";
-const INSTALLED_SOCKET: &str = "/run/amalgam/socket";
+pub const INSTALLED_SOCKET: &str = "/run/amalgam/socket";
 const CONFIG: &str = "amalgam.toml";
 
 /// Which daemons a command talks to.

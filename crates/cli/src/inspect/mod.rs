@@ -17,7 +17,7 @@ mod why;
 
 use std::{io, process::ExitCode};
 
-pub use daemons::Daemons;
+pub use daemons::{Daemons, INSTALLED_SOCKET};
 
 /// 0 if all is well, 1 if the answer is bad news or is not whole, and 2 if there is none.
 pub fn exit_code(is_well: anyhow::Result<bool>) -> anyhow::Result<ExitCode> {

@@ -17,12 +17,25 @@ const SUPERSEDED: u8 = 3;
 pub struct Args {
     /// The host's amalgam.toml
     config: PathBuf,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+#[derive(clap::Args)]
+pub struct Logging {
     /// How much to say on standard error: error, warn, info, debug or trace
     #[arg(long, env = "AMALGAM_LOG", default_value = "info")]
     log_level: Level,
     /// Lines for people, or one JSON object to a line
     #[arg(long, env = "AMALGAM_LOG_FORMAT", default_value = "text", value_parser = ["text", "json"])]
     log_format: String,
+}
+
+impl Logging {
+    pub fn start(&self) -> Result<Logs> {
+        let format = if self.log_format == "json" { LogFormat::Json } else { LogFormat::Text };
+        Ok(Logs::start(self.log_level, format)?)
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -34,8 +47,7 @@ impl Args {
     ///
     /// The last words go the way of all lines, so that a blocked pipe cannot keep it from exiting.
     pub fn with_logs(&self, run: impl FnOnce(&Path) -> Result<()>) -> Result<ExitCode> {
-        let format = if self.log_format == "json" { LogFormat::Json } else { LogFormat::Text };
-        let _logs = Logs::start(self.log_level, format)?;
+        let _logs = self.logging.start()?;
         Ok(run(&self.config).map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
             tracing::error!("{error:#}");
             if error.is::<Superseded>() { SUPERSEDED.into() } else { ExitCode::FAILURE }

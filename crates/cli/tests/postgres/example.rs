@@ -11,8 +11,18 @@ pub static PYTHON: Mutex<()> = Mutex::const_new(());
 
 #[test]
 fn the_books_balance_under_random_kills() {
+    run_orders(&[]);
+}
+
+#[test]
+fn the_books_balance_under_random_kills_with_billing_in_rust() {
+    run_orders(&["--billing-in-rust"]);
+}
+
+fn run_orders(options: &[&str]) {
     let _python = PYTHON.blocking_lock();
-    let output = Command::new(BINARY).args(["orders", "--seconds", "10"]).output().unwrap();
+    let output =
+        Command::new(BINARY).args(["orders", "--seconds", "10"]).args(options).output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success() && said.contains("The books balance"), "{said}");
 }

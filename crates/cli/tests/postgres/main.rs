@@ -12,6 +12,7 @@ mod lost_locks;
 mod mixed_trees;
 mod moves;
 mod outsiders;
+mod proxy;
 mod restored_log;
 mod rivals;
 mod roles;

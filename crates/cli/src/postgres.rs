@@ -1,0 +1,125 @@
+//! `amalgam postgres`
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Duration,
+};
+
+use amalgam::TxnId;
+use amalgam_postgres::{
+    Database,
+    proxy::{self, Listener},
+};
+use anyhow::{Context, Result, ensure};
+
+use crate::{inspect::INSTALLED_SOCKET, operate::daemon::Logging};
+
+const PORT: u16 = 6432;
+const SOCKET_PREFIX: &str = ".s.PGSQL.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The name of the service, such as billing-db
+    name: String,
+    /// How to reach PostgreSQL, such as "host=/run/postgresql user=billing", or a URL
+    #[arg(env = "AMALGAM_POSTGRES_DATABASE", hide_env_values = true)]
+    database: String,
+    /// Where drivers connect: IP:PORT, which needs a password, or a directory for a Unix socket
+    #[arg(long, default_value_t = format!("127.0.0.1:{PORT}"))]
+    listen: String,
+    /// A file with the password that drivers must give
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// The daemon's socket
+    #[arg(long, env = "AMALGAM_SOCKET", default_value = INSTALLED_SOCKET)]
+    socket: PathBuf,
+    /// How many transactions may use the database at once
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    connections: u16,
+    /// Abort a driver's transaction after this long, unless it has joined another, which has its own deadline
+    #[arg(long, default_value_t = 60, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    timeout: u64,
+    /// Let this service be the database's first. HOST is the one for which the database was made
+    #[arg(long, value_name = "NAME@HOST")]
+    adopted_by: Option<String>,
+    /// Vouch that the service which the refusal named has stopped for good, and that the database has all its commits
+    #[arg(long, value_name = "SERVICE")]
+    taken_over_from: Option<String>,
+    /// Accept another database than last time, as after pg_upgrade
+    #[arg(long)]
+    moved: bool,
+    /// Accept a database that lacks the commit which the refusal named, and give up its half of such commits
+    #[arg(long, value_name = "TXN")]
+    restored_without: Option<TxnId>,
+    /// Do not serve, but give the database up for good, so that another cluster can take it over
+    #[arg(long)]
+    release: bool,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let _logs = args.logging.start()?;
+    serve(args).map(|()| ExitCode::SUCCESS)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn serve(args: Args) -> Result<()> {
+    let database = args.database()?;
+    if args.release {
+        return Ok(amalgam_postgres::release(&args.socket, &args.name, database).await?);
+    }
+    let (listener, timeout) = (args.listener().await?, Duration::from_secs(args.timeout));
+    match proxy::serve(&args.socket, &args.name, database, listener, timeout).await? {}
+}
+
+impl Args {
+    fn database(&self) -> Result<Database> {
+        let mut database = Database::new(&self.database)?.with_connections(self.connections.into());
+        if let Some(service) = &self.adopted_by {
+            database = database.adopted_by(service);
+        }
+        if let Some(service) = &self.taken_over_from {
+            database = database.taken_over_from(service);
+        }
+        if let Some(txn) = self.restored_without {
+            database = database.restored_without(txn);
+        }
+        Ok(if self.moved { database.moved() } else { database })
+    }
+
+    async fn listener(&self) -> Result<Listener> {
+        let password = self.password_file.as_deref().map(read_password).transpose()?;
+        let listener = if let Ok(address) = self.listen.parse::<SocketAddr>() {
+            let why = "any user of this machine can reach a port. Give --password-file, or --listen a directory";
+            Listener::tcp(address, &password.context(why)?).await
+        } else {
+            let mut path = PathBuf::from(&self.listen);
+            if !path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(SOCKET_PREFIX)) {
+                ensure!(
+                    path.is_dir(),
+                    "--listen {} is neither IP:PORT nor a directory",
+                    self.listen
+                );
+                path.push(format!("{SOCKET_PREFIX}{PORT}"));
+            }
+            Listener::unix(&path, password.as_deref()).await
+        };
+        listener.with_context(|| format!("cannot listen on {}", self.listen))
+    }
+}
+
+fn read_password(path: &Path) -> Result<String> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let password = text.trim_start_matches('\u{feff}').trim();
+    ensure!(
+        password.lines().count() == 1,
+        "{} must have one line, with the password",
+        path.display()
+    );
+    Ok(password.to_owned())
+}

@@ -1,0 +1,151 @@
+"""A service with no Amalgam SDK. `drivers.rs` says what it must do."""
+
+import asyncio
+import datetime
+import decimal
+import sys
+import uuid
+
+import asyncpg
+import psycopg
+import sqlalchemy as sa
+from sqlalchemy import orm
+
+driver, url = sys.argv[1:]
+VALUES = (
+    "it's \\ é; COMMIT",
+    b"\0\xff",
+    decimal.Decimal("1.50"),
+    datetime.datetime(2020, 1, 2, 3, 4, tzinfo=datetime.UTC),
+    uuid.UUID(int=7),
+    [1, None],
+    None,
+)
+KINDS = "text", "bytea", "numeric", "timestamptz", "uuid", "int[]", "int"
+
+
+class Psycopg:
+    db = None
+
+    def add(self, token, cell, amount):
+        if not self.db or self.db.closed:
+            self.db = psycopg.connect(url)
+        with self.db.transaction():
+            self.db.execute("SELECT amalgam_join(%s)", [token])
+            read = "SELECT n FROM cells WHERE id = ANY(%s) FOR UPDATE"
+            total = self.db.execute(read, [[cell]]).fetchone()[0] + amount
+            self.db.execute("UPDATE cells SET n = %s WHERE id = %s", [total, cell])
+        return total
+
+    def check(self):
+        with psycopg.connect(url, options="-c TimeZone=Asia/Tokyo") as db:
+            query = "SELECT " + ", ".join(f"%s::{it}" for it in KINDS)
+            for binary in [False, True] * 6:
+                row = db.execute(query, VALUES, binary=binary).fetchone()
+                assert row == VALUES
+                assert row[3].hour == 12
+            db.rollback()
+            notices = []
+            db.add_notice_handler(lambda it: notices.append(it.message_primary))
+            db.execute("CREATE TABLE t (id int PRIMARY KEY); DO $$BEGIN RAISE NOTICE 'hi'; END$$")
+            assert notices == ["hi"]
+            cursor = db.cursor()
+            cursor.executemany("INSERT INTO t VALUES (%s)", [[it] for it in range(50)])
+            assert cursor.rowcount == 50
+            with db.cursor("named") as named:
+                assert named.execute("SELECT id FROM t ORDER BY id").fetchmany(2) == [(0,), (1,)]
+            db.commit()
+            violated = None
+            try:
+                db.execute("INSERT INTO t VALUES (1)")
+            except psycopg.errors.UniqueViolation as error:
+                violated = error.diag.constraint_name
+            assert violated == "t_pkey"
+
+
+class Base(orm.DeclarativeBase):
+    pass
+
+
+class Cell(Base):
+    __tablename__ = "cells"
+    id = orm.mapped_column(sa.Integer, primary_key=True)
+    n = orm.mapped_column(sa.BigInteger)
+
+
+class Note(Base):
+    __tablename__ = "notes"
+    id = orm.mapped_column(sa.Integer, primary_key=True)
+    cell_id = orm.mapped_column(sa.ForeignKey("cells.id"))
+    mood = orm.mapped_column(sa.Enum("calm", "cross", name="mood"))
+    body = orm.mapped_column(sa.JSON)
+    cell = orm.relationship(Cell)
+
+
+class SqlAlchemy:
+    engine = sa.create_engine(url.replace("postgresql", "postgresql+psycopg"), pool_pre_ping=True)
+
+    def add(self, token, cell, amount):
+        with orm.Session(self.engine) as session, session.begin():
+            session.execute(sa.select(sa.func.amalgam_join(token)))
+            row = session.get(Cell, cell, with_for_update=True)
+            row.n += amount
+            return row.n
+
+    def check(self):
+        Base.metadata.create_all(self.engine)
+        reflected = sa.Table("notes", sa.MetaData(), autoload_with=self.engine)
+        assert reflected.c.mood.type.enums == ["calm", "cross"]
+        with orm.Session(self.engine) as session:
+            cell = session.get(Cell, 9)
+            session.add_all(Note(cell=cell, mood="calm", body={"é": it}) for it in range(3))
+            session.commit()
+            notes = session.scalars(sa.select(Note).join(Cell).order_by(Note.id)).all()
+            assert [it.body["é"] for it in notes] == [0, 1, 2]
+            session.delete(notes[0])
+            session.flush()
+            session.rollback()
+            assert session.query(Note).count() == 3
+
+
+class Asyncpg:
+    def run(self, work):
+        async def connected():
+            db = await asyncpg.connect(url)
+            try:
+                async with db.transaction():
+                    return await work(db)
+            finally:
+                db.terminate()
+
+        return asyncio.run(connected())
+
+    def add(self, token, cell, amount):
+        async def work(db):
+            await db.execute("SELECT amalgam_join($1)", token)
+            update = "UPDATE cells SET n = n + $1 WHERE id = $2 RETURNING n"
+            return await db.fetchval(update, amount, cell)
+
+        return self.run(work)
+
+    def check(self):
+        async def work(db):
+            query = "SELECT " + ", ".join(f"${n}::{it}" for n, it in enumerate(KINDS, 1))
+            assert tuple(await db.fetchrow(query, *VALUES)) == VALUES
+            rows = db.cursor("SELECT generate_series(1, 6)", prefetch=2)
+            assert [it[0] async for it in rows] == [1, 2, 3, 4, 5, 6]
+
+        self.run(work)
+
+
+service = {"psycopg": Psycopg, "sqlalchemy": SqlAlchemy, "asyncpg": Asyncpg}[driver]()
+for line in sys.stdin:
+    if line == "check\n":
+        service.check()
+        print("checked", flush=True)
+        continue
+    token, cell, amount = line.split()
+    try:
+        print(service.add(token, int(cell), int(amount)), flush=True)
+    except Exception as error:
+        print("error", getattr(getattr(error, "orig", error), "sqlstate", None), flush=True)

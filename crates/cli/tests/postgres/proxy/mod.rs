@@ -1,0 +1,101 @@
+//! `amalgam postgres`, in place of the first bank's service.
+
+mod drivers;
+mod sessions;
+
+use std::{fs, process::Stdio};
+
+use amalgam::Caller;
+use amalgam_postgres::tokio_postgres::{self, Client, NoTls, SimpleQueryMessage};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::fleet::{BINARY, Fleet, eventually};
+
+const PASSWORD: &str = "sesame";
+
+struct Proxy {
+    process: Child,
+    port: u16,
+    directory: TempDir,
+}
+
+impl Proxy {
+    async fn start() -> (Fleet, Self) {
+        let mut fleet = Fleet::start(8).await;
+        fleet.stop_service(1).await;
+        fleet.wait_for_servers(1, 1).await;
+        let proxy = Self::on_port(&fleet, 0).await;
+        (fleet, proxy)
+    }
+
+    fn command(fleet: &Fleet) -> Command {
+        let mut command = Command::new(BINARY);
+        command
+            .args(["postgres", "db", &fleet.address(1), "--socket"])
+            .arg(fleet.cluster.socket(1));
+        command.stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+
+    async fn on_port(fleet: &Fleet, port: u16) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let password = directory.path().join("password");
+        fs::write(&password, format!("\u{feff}{PASSWORD}\r\n")).unwrap();
+        let mut command = Self::command(fleet);
+        command.args(["--listen", &format!("127.0.0.1:{port}"), "--password-file"]).arg(password);
+        command.stderr(fs::File::create(directory.path().join("log")).unwrap());
+        let mut proxy = Self { process: command.spawn().unwrap(), port, directory };
+        eventually(async || {
+            let log = proxy.log();
+            assert!(proxy.process.try_wait().unwrap().is_none(), "{log}");
+            let port = log.split("listening on 127.0.0.1:").nth(1).and_then(|it| it.lines().next());
+            proxy.port = port.map_or(0, |it| it.trim().parse().unwrap());
+            proxy.port != 0 && proxy.connect_with("").await.is_ok()
+        })
+        .await;
+        proxy
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.directory.path().join("log")).unwrap()
+    }
+
+    async fn connect_with(&self, more: &str) -> Result<Client, tokio_postgres::Error> {
+        let address = format!(
+            "host=127.0.0.1 port={} user=clerk dbname=postgres password={PASSWORD} {more}",
+            self.port
+        );
+        let (client, connection) = tokio_postgres::connect(&address, NoTls).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    async fn connect(&self) -> Client {
+        self.connect_with("").await.unwrap()
+    }
+}
+
+/// The first value of the last row, or `error` and the SQLSTATE.
+async fn ask(client: &Client, text: &str) -> String {
+    let value = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or_default().to_owned()),
+        _ => None,
+    };
+    match client.simple_query(text).await {
+        Ok(messages) => messages.iter().rev().find_map(value).unwrap_or_default(),
+        Err(error) => format!("error {}", error.code().map_or("", |it| it.code())),
+    }
+}
+
+/// The same in one call of a transaction. The text must end the call.
+async fn joined(txn: &Caller, client: &Client, text: &str) -> amalgam::Result<String> {
+    let send = |token| async move {
+        ask(client, &format!("SELECT amalgam_join('{token}'); {text}")).await
+    };
+    txn.carry(send, |answer, _| !answer.starts_with("error")).await
+}
+
+async fn count_tea(txn: &Caller) -> amalgam::Result<String> {
+    Ok(String::from_utf8(txn.call(3, "inventory", "count tea").await?.into()).unwrap())
+}

@@ -1,0 +1,117 @@
+//! The adapter behind PostgreSQL's own protocol, which is what `amalgam postgres` runs. A service keeps its
+//! driver, and joins a connection to a transaction with `SELECT amalgam_join(token)`.
+//! `docs/postgres-proxy.md` is the guide.
+//!
+//! A client has no backend of its own. Each of its statements runs as a handler's would, in the transaction
+//! that it has joined, or else in one that the proxy owns for it.
+//!
+//! | module | |
+//! | --- | --- |
+//! | `listener`, `client`, `login` | accept a client, frame its messages, and let it in |
+//! | `protocol` | the simple and the extended query protocols: statements, portals and `Sync` |
+//! | `commands`, `session` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
+//! | `variables` | check a client's settings |
+//! | `work` | the call in which a client's statements run |
+
+mod client;
+mod commands;
+mod listener;
+mod login;
+mod protocol;
+mod session;
+mod variables;
+mod work;
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, Weak},
+    time::Duration,
+};
+
+use amalgam::{Error, Host, Result, Style, server};
+use tokio::{
+    sync::{Notify, OnceCell},
+    task::JoinSet,
+};
+
+pub use self::listener::Listener;
+use self::{client::Client, listener::Pass, protocol::Conversation};
+use crate::{
+    Database, Door, Postgres,
+    adapter::{Adapter, Handler},
+    lock, recovery,
+};
+
+const CLIENTS_MAX: usize = 900;
+/// After a failure to accept, as when the process has no file descriptor left.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// What all clients share.
+struct Proxy {
+    door: Door,
+    socket: PathBuf,
+    /// Owns the transactions of clients that have joined none.
+    owner: OnceCell<Host>,
+    timeout: Duration,
+    /// There is a new one for each connection to the daemon.
+    adapter: Mutex<Weak<Adapter>>,
+    /// By the two numbers that a request to cancel must show.
+    cancellations: Mutex<HashMap<(i32, i32), Weak<Notify>>>,
+}
+
+/// Runs the service `name` for the clients of `listener`, and returns as [`crate::serve`] does. A client's
+/// transaction that has joined no other is aborted after `timeout`.
+pub async fn serve(
+    socket: &Path,
+    name: &str,
+    database: Database,
+    listener: Listener,
+    timeout: Duration,
+) -> Result<Infallible> {
+    let (door, owner, adapter, cancellations) = Default::default();
+    let proxy =
+        &Arc::new(Proxy { door, socket: socket.into(), owner, timeout, adapter, cancellations });
+    let why = "this service takes no calls. Give a token to `SELECT amalgam_join(..)`";
+    let handler: Handler = Arc::new(move |_, _| Box::pin(async move { Err(Error::rejected(why)) }));
+    let (database, handler) = (&database, &handler);
+    let recover = |start: server::Start| async move {
+        let server =
+            Postgres::new(recovery::recover(start, name, database).await?, handler.clone());
+        *lock(&proxy.adapter) = Arc::downgrade(&server.adapter);
+        Ok(server)
+    };
+    tokio::select! {
+        ended = proxy.door.serve(socket, name, Style::TwoPhase, recover) => ended,
+        never = accept(proxy, listener) => Ok(never),
+    }
+}
+
+async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
+    let mut clients = JoinSet::new();
+    loop {
+        match listener.accept().await {
+            Ok((stream, pass)) => {
+                while clients.try_join_next().is_some() {}
+                let has_room = clients.len() < CLIENTS_MAX;
+                clients.spawn(attend(proxy.clone(), Client::new(stream), pass, has_room));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn attend(proxy: Arc<Proxy>, mut client: Client, pass: Pass, has_room: bool) {
+    let ended = match login::admit(&proxy, &mut client, pass, has_room).await {
+        Ok(Some(session)) => Conversation::new(session, &mut client).run().await,
+        other => other.map(drop),
+    };
+    if let Err(report) = ended {
+        client.send_error(report.with_severity("FATAL"));
+        _ = client.flush().await;
+    }
+}

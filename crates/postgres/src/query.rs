@@ -1,0 +1,147 @@
+//! A statement with its values, from a handler or from a client of the proxy, and what comes of it.
+
+use std::{pin::pin, sync::Arc};
+
+use futures::TryStreamExt;
+use tokio_postgres::{Row, Statement, types::Type};
+
+use crate::{
+    connection::{Connection, Parameters, Trouble},
+    raw::{Answer, RawStatement, Relayed},
+    sql::{first_word, words},
+};
+
+/// These read no table, and some would not work in a savepoint.
+const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
+/// A handler cannot roll back to a savepoint, so its own would have one effect: an error would free the
+/// locks that were taken since, while the transaction still seemed to run. So these are only parsed.
+const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
+/// PostgreSQL takes no snapshot for these either. The first is the empty statement.
+const SIGNALS: [&str; 5] = ["", "checkpoint", "listen", "notify", "unlisten"];
+
+/// What to do with a statement.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Action {
+    Run {
+        locks_reads: bool,
+    },
+    /// Only say what parameters and columns it has.
+    Describe,
+}
+
+/// A statement that PostgreSQL has parsed on one connection.
+pub enum Prepared {
+    Typed(Statement),
+    Raw(Arc<RawStatement>),
+}
+
+impl Prepared {
+    pub fn params(&self) -> &[Type] {
+        match self {
+            Self::Typed(statement) => statement.params(),
+            Self::Raw(statement) => &statement.parameter_types,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Query<'a> {
+    pub text: &'a str,
+    pub parameters: Parameters<'a>,
+    /// If it is from a client of the proxy. Its values are then among `parameters` too.
+    pub relayed: Option<Relayed<'a>>,
+}
+
+#[derive(Default)]
+pub struct Done {
+    pub rows: Vec<Row>,
+    /// In place of `rows`, for a statement that is relayed.
+    pub answer: Answer,
+    pub count: u64,
+    /// If not, it has at most locked rows.
+    pub may_have_written: bool,
+    /// If not, it has run nothing but what its text shows.
+    pub may_hide_code: bool,
+    /// If not, nothing that it has written can leave a check for the end.
+    pub may_have_deferred: bool,
+}
+
+impl Query<'_> {
+    /// Whether its text has this word anywhere, in any case.
+    pub fn mentions(self, word: &str) -> bool {
+        self.text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+    }
+
+    pub fn is_about_savepoint(self) -> bool {
+        SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
+    }
+
+    pub fn is_setting(self) -> bool {
+        let mut words = words(self.text);
+        words.next().is_some_and(|verb| SETTINGS.iter().any(|it| it.eq_ignore_ascii_case(verb)))
+            && !words.next().is_some_and(|it| it.eq_ignore_ascii_case("constraints"))
+    }
+
+    pub fn takes_no_snapshot(self) -> bool {
+        let verb = first_word(self.text);
+        SETTINGS.iter().chain(&SAVEPOINTS).chain(&SIGNALS).any(|it| it.eq_ignore_ascii_case(verb))
+    }
+
+    pub fn parsed(self, connection: &Connection) -> Option<Prepared> {
+        match self.relayed {
+            Some(it) => connection.raw.parsed(self.text, it.types).map(Prepared::Raw),
+            None => connection.parsed(self.text).map(Prepared::Typed),
+        }
+    }
+
+    /// Has PostgreSQL parse it, the first time that it is used on this connection.
+    pub async fn parse(self, connection: &Connection) -> Result<Prepared, Trouble> {
+        match self.relayed {
+            Some(it) => connection.raw.statement(self.text, it.types).await.map(Prepared::Raw),
+            None => connection.statement(self.text).await.map(Prepared::Typed),
+        }
+    }
+
+    /// Runs it as it is.
+    pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
+        let statement = self.parse(connection).await?;
+        if self.is_about_savepoint() {
+            return Ok(Done::default());
+        }
+        self.run_as(&statement, connection).await
+    }
+
+    /// The same once it has been parsed. Its request is sent at the first poll.
+    pub async fn run_as(
+        self,
+        statement: &Prepared,
+        connection: &Connection,
+    ) -> Result<Done, Trouble> {
+        let done = async {
+            let (count, rows, answer) = match (statement, self.relayed) {
+                (Prepared::Raw(statement), relayed) => {
+                    let relayed = relayed.expect("only a relayed statement is parsed raw");
+                    let answer = connection.raw.run(statement, relayed).await?;
+                    (answer.count(), Vec::new(), answer)
+                }
+                (Prepared::Typed(statement), _) => {
+                    let parameters = self.parameters.iter().copied();
+                    let mut stream =
+                        pin!(connection.client.query_raw(statement, parameters).await?);
+                    let rows = stream.as_mut().try_collect().await?;
+                    (stream.rows_affected().unwrap_or(0), rows, Answer::default())
+                }
+            };
+            Ok(Done {
+                rows,
+                answer,
+                count,
+                may_have_written: true,
+                may_hide_code: true,
+                may_have_deferred: true,
+            })
+        };
+        // A change to a table can spoil a statement that was parsed before it.
+        done.await.inspect_err(|_| connection.forget_statements())
+    }
+}

@@ -1,0 +1,245 @@
+//! Raw requests and their answers. The proxy's statements go this way, so that their values, rows, tags and errors
+//! pass through unchanged. [`crate::socket`] carries them.
+
+use std::{
+    collections::HashMap,
+    error::Error,
+    sync::{Arc, Mutex},
+};
+
+use bytes::{Bytes, BytesMut};
+use pgwire::{
+    error::PgWireError,
+    messages::{
+        DecodeContext, Message, PgWireBackendMessage,
+        data::FieldDescription,
+        extendedquery::{self, Bind, Close, Describe, Execute, Parse},
+    },
+};
+use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
+
+use crate::{connection::Trouble, lock, report::Report, settings::Settings, socket::RawSender};
+
+const STATEMENTS_MAX: usize = 512;
+/// A result is held in memory, since its statement may yet be undone and run again.
+const ROW_BYTES_MAX: usize = 256 << 20;
+
+/// What a client of the proxy has sent with a statement's text.
+#[derive(Clone, Copy)]
+pub struct Relayed<'a> {
+    /// The types that it has declared for its first parameters. 0 leaves one to PostgreSQL.
+    pub types: &'a [u32],
+    pub values: &'a [Parameter],
+    pub result_formats: &'a [i16],
+    pub settings: &'a Settings,
+}
+
+/// A value as such a client has encoded it.
+#[derive(Debug)]
+pub struct Parameter {
+    pub declared_type: u32,
+    pub is_binary: bool,
+    pub bytes: Option<Bytes>,
+}
+
+impl ToSql for Parameter {
+    fn to_sql(
+        &self,
+        kind: &Type,
+        out: &mut BytesMut,
+    ) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+        // PostgreSQL chooses the type of a parameter that is declared `unknown`, too.
+        if ![0, Type::UNKNOWN.oid(), kind.oid()].contains(&self.declared_type) {
+            return Err("it was declared with another type".into());
+        }
+        let Some(bytes) = &self.bytes else { return Ok(IsNull::Yes) };
+        out.extend_from_slice(bytes);
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        if self.is_binary { Format::Binary } else { Format::Text }
+    }
+
+    to_sql_checked!();
+}
+
+/// What PostgreSQL has answered to a raw request.
+#[derive(Default)]
+pub struct Answer {
+    pub parameter_types: Vec<u32>,
+    /// Nothing for a statement that returns no rows.
+    pub columns: Option<Vec<FieldDescription>>,
+    /// Whole `DataRow` messages.
+    pub rows: BytesMut,
+    pub notices: Vec<Report>,
+    /// That of the last statement, such as `UPDATE 1`.
+    pub tag: String,
+    error: Option<Report>,
+}
+
+impl Answer {
+    pub fn add(&mut self, mut message: BytesMut) {
+        use PgWireBackendMessage as Backend;
+        match message[0] {
+            _ if self.has_failed() => {}
+            b'D' if self.rows.len() + message.len() > ROW_BYTES_MAX => {
+                let why = format!("a result is over {} MiB. Read it in parts", ROW_BYTES_MAX >> 20);
+                *self = Self { error: Some(Report::new("54000", why)), ..Self::default() };
+            }
+            b'D' => self.rows.unsplit(message),
+            _ => match Backend::decode(&mut message, &DecodeContext::default()) {
+                Ok(Some(Backend::ParameterDescription(it))) => self.parameter_types = it.types,
+                Ok(Some(Backend::RowDescription(it))) => self.columns = Some(it.fields),
+                Ok(Some(Backend::CommandComplete(it))) => self.tag = it.tag,
+                Ok(Some(Backend::NoticeResponse(it))) => self.notices.push(Report(it.fields)),
+                Ok(Some(Backend::ErrorResponse(it))) => self.error = Some(Report(it.fields)),
+                Ok(_) => {}
+                Err(error) => self.error = Some(error.into()),
+            },
+        }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.error.is_some()
+    }
+
+    pub fn into_result(mut self) -> Result<Self, Trouble> {
+        self.error.take().map_or(Ok(self), |report| Err(Trouble::Sql(report)))
+    }
+
+    /// How many rows the last statement returned or changed.
+    pub fn count(&self) -> u64 {
+        self.tag.rsplit(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0)
+    }
+}
+
+impl From<PgWireError> for Report {
+    fn from(error: PgWireError) -> Self {
+        Self::new("08P01", error)
+    }
+}
+
+/// A statement that a raw request has had PostgreSQL parse.
+pub struct RawStatement {
+    name: String,
+    pub parameter_types: Vec<Type>,
+}
+
+#[derive(Default)]
+pub struct Request(BytesMut);
+
+impl Request {
+    fn add(&mut self, message: impl Message) -> Result<&mut Self, Trouble> {
+        message.encode(&mut self.0).map_err(|error| Trouble::Sql(Report::new("54000", error)))?;
+        Ok(self)
+    }
+
+    fn parse(&mut self, name: Option<String>, text: &str, types: &[u32]) -> Result<(), Trouble> {
+        self.add(Parse::new(name.clone(), text.to_owned(), types.to_vec()))?;
+        self.add(Describe::new(b'S', name)).map(drop)
+    }
+
+    fn bind(
+        &mut self,
+        statement: &RawStatement,
+        values: &[Parameter],
+        result_formats: &[i16],
+    ) -> Result<&mut Self, Trouble> {
+        let formats = values.iter().map(|it| it.is_binary.into()).collect();
+        let values = values.iter().map(|it| it.bytes.clone()).collect();
+        self.add(Bind::new(
+            None,
+            Some(statement.name.clone()),
+            formats,
+            values,
+            result_formats.to_vec(),
+        ))
+    }
+}
+
+/// One connection's way to make raw requests.
+pub struct Raw {
+    sender: RawSender,
+    statements: Mutex<Statements>,
+}
+
+#[derive(Default)]
+struct Statements {
+    /// By text and declared types.
+    known: HashMap<(String, Vec<u32>), Arc<RawStatement>>,
+    /// Each is closed at the next parse after its last use.
+    forgotten: Vec<Arc<RawStatement>>,
+    names_given: u64,
+}
+
+impl Raw {
+    pub fn new(sender: RawSender) -> Self {
+        Self { sender, statements: Mutex::default() }
+    }
+
+    pub fn parsed(&self, text: &str, types: &[u32]) -> Option<Arc<RawStatement>> {
+        lock(&self.statements).known.get(&(text.to_owned(), types.to_vec())).cloned()
+    }
+
+    /// Has PostgreSQL parse a statement, the first time that it is used here.
+    pub async fn statement(&self, text: &str, types: &[u32]) -> Result<Arc<RawStatement>, Trouble> {
+        if let Some(known) = self.parsed(text, types) {
+            return Ok(known);
+        }
+        if lock(&self.statements).known.len() >= STATEMENTS_MAX {
+            self.forget_statements();
+        }
+        let mut request = Request::default();
+        let name = {
+            let statements = &mut *lock(&self.statements);
+            for unused in statements.forgotten.extract_if(.., |it| Arc::strong_count(it) == 1) {
+                request.add(Close::new(b'S', Some(unused.name.clone())))?;
+            }
+            statements.names_given += 1;
+            format!("raw{}", statements.names_given)
+        };
+        request.parse(Some(name.clone()), text, types)?;
+        let kind = |&id: &u32| {
+            Type::from_oid(id)
+                .unwrap_or_else(|| Type::new(id.to_string(), id, Kind::Simple, "public".into()))
+        };
+        let parameter_types = self.ask(request).await?.parameter_types.iter().map(kind).collect();
+        let statement = Arc::new(RawStatement { name, parameter_types });
+        lock(&self.statements).known.insert((text.to_owned(), types.to_vec()), statement.clone());
+        Ok(statement)
+    }
+
+    pub fn forget_statements(&self) {
+        let Statements { known, forgotten, .. } = &mut *lock(&self.statements);
+        forgotten.extend(known.drain().map(|it| it.1));
+    }
+
+    /// Its parameters and columns as they are now.
+    pub async fn describe(&self, text: &str, types: &[u32]) -> Result<Answer, Trouble> {
+        let mut request = Request::default();
+        request.parse(None, text, types)?;
+        self.ask(request).await
+    }
+
+    /// Its request is sent at the first poll.
+    pub async fn run(
+        &self,
+        statement: &RawStatement,
+        relayed: Relayed<'_>,
+    ) -> Result<Answer, Trouble> {
+        let mut request = Request::default();
+        request.bind(statement, relayed.values, relayed.result_formats)?;
+        request.add(Describe::new(b'P', None))?.add(Execute::new(None, 0))?;
+        self.ask(request).await
+    }
+
+    async fn ask(&self, mut request: Request) -> Result<Answer, Trouble> {
+        request.add(extendedquery::Sync::new())?;
+        self.sender.ask(&request.0).await
+    }
+}
