@@ -15,6 +15,7 @@ mod owners;
 mod probe;
 mod raw_log;
 mod refusals;
+mod scans;
 mod styles;
 mod transports;
 mod trees;

@@ -2,18 +2,14 @@
 
 use std::{
     collections::BTreeMap,
-    ops::{Bound, Deref, RangeBounds},
+    ops::{Deref, RangeBounds},
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{
-    Addition, CounterError, ENTRY_BYTES_MAX, Hurdle, Machine, Operation, Step,
-    counters::{COUNTER_BYTES_MAX, count_of},
-};
+use super::{Attempt, Cursor, Hurdle, KeyRange, Machine, Page, Stop};
 use crate::{
     Caller, Error, Result,
     caller::call_is_over,
@@ -110,29 +106,32 @@ impl Access {
         bounds: impl RangeBounds<i64>,
     ) -> Result<bool> {
         self.ensure_not_sending()?;
-        let key = copy(key);
-        check_size(key.len() + COUNTER_BYTES_MAX)?;
-        let inclusive = |bound: Bound<&i64>, step, widest| match bound {
-            Bound::Included(&bound) => Some(bound),
-            Bound::Excluded(bound) => bound.checked_add(step),
-            Bound::Unbounded => Some(widest),
-        };
-        let (floor, ceiling) = inclusive(bounds.start_bound(), 1, i64::MIN)
-            .zip(inclusive(bounds.end_bound(), -1, i64::MAX))
-            .filter(|(floor, ceiling)| floor <= ceiling)
-            .ok_or_else(|| Error::rejected("the bounds of an add leave no number between them"))?;
-        let addition = Addition { delta, floor, ceiling };
-        let add = |machine: &mut Machine, now| machine.add(now, self.id(), &key, addition);
-        let answer = self.run(add, |answer| *answer == Ok(true)).await?;
-        answer.map_err(|error| misused("add to", &key, error))
+        let (key, bounds) =
+            (copy(key), (bounds.start_bound().cloned(), bounds.end_bound().cloned()));
+        self.run(|it| it.add(&key, delta, bounds)).await
     }
 
     /// Reads a counter under a shared lock, which waits for the pending adds. After the transaction's
     /// own add to it the lock is exclusive, so two that both add and count would deadlock.
     pub async fn count(&self, key: impl AsRef<[u8]>) -> Result<i64> {
         let key = copy(key);
-        let value = self.read(key.clone(), Mode::Shared).await?;
-        count_of(value.as_ref()).map_err(|error| misused("count", &key, error))
+        self.ensure_not_sending()?;
+        self.run(|it| it.count(&key)).await
+    }
+
+    /// Reads a range of keys in order, as in `scan("a".."n")`. Nobody else can change, add or delete a key
+    /// in the part that has been read, until the transaction ends.
+    pub fn scan<K: AsRef<[u8]>>(&self, keys: impl RangeBounds<K>) -> Scan {
+        self.scan_range(KeyRange::new(keys))
+    }
+
+    /// Like [`Self::scan`], for the keys that begin with `prefix`.
+    pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Scan {
+        self.scan_range(KeyRange::default().with_prefix(prefix.as_ref()))
+    }
+
+    fn scan_range(&self, range: KeyRange) -> Scan {
+        Scan { access: self.clone(), cursor: Cursor::new(range), page: Page::default() }
     }
 
     /// The handler is over, so what its tasks still wait for is withdrawn, and they wake to a refusal.
@@ -155,25 +154,15 @@ impl Access {
 
     async fn read(&self, key: Bytes, mode: Mode) -> Result<Option<Bytes>> {
         self.ensure_not_sending()?;
-        self.execute(Operation::Read(key, mode)).await
+        self.run(|it| it.get(&key, mode)).await
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {
-        check_size(key.len() + value.as_ref().map_or(0, Bytes::len))?;
-        self.execute(Operation::Write(key, value)).await.map(drop)
-    }
-
-    async fn execute(&self, operation: Operation) -> Result<Option<Bytes>> {
-        let execute = |machine: &mut Machine, now| machine.execute(now, self.id(), &operation);
-        self.run(execute, |_| matches!(operation, Operation::Write(..))).await
+        self.run(|it| it.put(&key, value.as_ref())).await
     }
 
     /// Takes `step` again after each wait, until it is done.
-    async fn run<T>(
-        &self,
-        step: impl Fn(&mut Machine, Duration) -> Step<T>,
-        is_change: impl Fn(&T) -> bool,
-    ) -> Result<T> {
+    async fn run<T>(&self, mut step: impl FnMut(&mut Attempt) -> Result<T, Stop>) -> Result<T> {
         loop {
             let (number, cleared) = {
                 // Asked under the mutex, so that no write can follow the redo that goes with the reply.
@@ -182,24 +171,24 @@ impl Access {
                     return Err(call_is_over());
                 }
                 let now = shared.clock.elapsed();
-                let step = step(&mut shared.machine, now);
+                let mut attempt = shared.machine.attempt(now, self.id());
+                let step = step(&mut attempt);
+                if attempt.has_changed() {
+                    self.note_change();
+                }
                 // An add may have given a lock back, perhaps on another thread than the driver's.
                 if shared.machine.locks().has_grants() {
                     self.link.wake();
                 }
                 let hurdle = match step {
-                    Step::Done(value) => {
-                        if is_change(&value) {
-                            self.note_change();
-                        }
-                        return Ok(value);
-                    }
-                    Step::Aborted(abort) => {
+                    Ok(value) => return Ok(value),
+                    Err(Stop::Rejected(why)) => return Err(Error::Rejected(why)),
+                    Err(Stop::Aborted(abort)) => {
                         // The store's own reason counts, whatever a handler makes of it.
                         self.doom(abort.clone());
                         return Err(abort.into());
                     }
-                    Step::Wait(hurdle) => hurdle,
+                    Err(Stop::Wait(hurdle)) => hurdle,
                 };
                 shared.waits_begun += 1;
                 let (number, (waiter, cleared)) = (shared.waits_begun, oneshot::channel());
@@ -228,6 +217,32 @@ impl AsRef<Caller> for Access {
     }
 }
 
+/// Keys and their values, in order. They are read and locked a page at a time, and pages grow from one
+/// entry to 2,048. What the transaction itself writes meanwhile shows only in later pages.
+#[must_use = "a scan reads nothing until it is asked for an entry"]
+pub struct Scan {
+    access: Access,
+    cursor: Cursor,
+    page: Page,
+}
+
+impl Scan {
+    /// The next key and its value. They share their page's memory, so copy what you keep for long.
+    pub async fn next(&mut self) -> Result<Option<(Bytes, Bytes)>> {
+        loop {
+            let entry = self.page.next();
+            if entry.is_some() || self.cursor.is_finished() {
+                return Ok(entry);
+            }
+            if self.cursor.is_long() {
+                tokio::task::yield_now().await;
+            }
+            self.access.ensure_not_sending()?;
+            self.page = self.access.run(|it| it.scan(&mut self.cursor)).await?;
+        }
+    }
+}
+
 /// Takes an operation out of its queue if its future is dropped.
 struct Waiting<'a> {
     handler: &'a Handler,
@@ -240,17 +255,6 @@ impl Drop for Waiting<'_> {
             self.handler.caller.link.wake();
         }
     }
-}
-
-fn check_size(bytes: usize) -> Result<()> {
-    match bytes {
-        ..=ENTRY_BYTES_MAX => Ok(()),
-        _ => Err(Error::rejected(format!("{bytes} bytes are over {ENTRY_BYTES_MAX}"))),
-    }
-}
-
-fn misused(verb: &str, key: &[u8], error: CounterError) -> Error {
-    Error::rejected(format!("cannot {verb} {:.100}: {error}", String::from_utf8_lossy(key)))
 }
 
 /// What a handler passes is often a slice of its request, and keeping that would keep all of it.

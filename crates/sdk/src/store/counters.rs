@@ -50,8 +50,8 @@ impl Addition {
 }
 
 /// A key without a value counts as zero.
-pub(super) fn count_of(value: Option<&Bytes>) -> Result<i64, CounterError> {
-    let parse = |text: &Bytes| str::from_utf8(text).ok()?.parse().ok();
+pub(super) fn count_of(value: Option<&[u8]>) -> Result<i64, CounterError> {
+    let parse = |text| str::from_utf8(text).ok()?.parse().ok();
     value.map_or(Some(0), parse).ok_or(CounterError::NoCounter)
 }
 
@@ -61,7 +61,7 @@ pub(super) fn value_of(count: i64) -> Bytes {
 
 /// A counter's value after an add that was accepted earlier. Replay may pass through values that never
 /// were, and the sum still comes out right if they wrap.
-pub(super) fn plus(value: Option<&Bytes>, delta: i64) -> Result<Bytes, CounterError> {
+pub(super) fn plus(value: Option<&[u8]>, delta: i64) -> Result<Bytes, CounterError> {
     Ok(value_of(count_of(value)?.wrapping_add(delta)))
 }
 

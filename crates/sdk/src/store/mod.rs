@@ -10,6 +10,7 @@
 mod access;
 mod batch;
 mod counters;
+mod keys;
 mod machine;
 mod recovery;
 #[cfg(test)]
@@ -31,10 +32,11 @@ use futures::FutureExt;
 
 use self::access::Shared;
 pub use self::{
-    access::Access,
+    access::{Access, Scan},
     batch::ENTRY_BYTES_MAX,
     counters::{Addition, CounterError},
-    machine::{Hurdle, Machine, Operation, Step},
+    keys::KeyRange,
+    machine::{Attempt, Cursor, Hurdle, Machine, Operation, Page, Step, Stop},
     values::Values,
 };
 use crate::{

@@ -26,7 +26,7 @@ use amalgam_wire::{
 
 use bytes::Bytes;
 
-use super::{Values, batch::Batch, counters::Escrow, values::Cursor};
+use super::{Values, batch::Batch, counters::Escrow};
 
 /// The machine has one question open at most, so it needs only one tag.
 pub(super) const TAG: u64 = 1;
@@ -70,7 +70,7 @@ enum Checkpoint {
     /// Until no undecided redo lies below `floor`.
     Waiting { floor: Lsn },
     /// Has yet to copy the values from `next` on, or to begin.
-    Copying { base: Lsn, next: Option<Cursor> },
+    Copying { base: Lsn, next: Option<Bytes> },
     /// Copies what the unfinished one lacks.
     Resuming,
     /// Until its last chunk is forced.
@@ -160,8 +160,8 @@ impl Writer {
     pub fn write_chunk(&mut self, values: &Values, escrow: &Escrow, out: &mut VecDeque<Request>) {
         let mut chunk = Batch::default();
         self.checkpoint = match (&self.checkpoint, &mut self.unfinished) {
-            (&Checkpoint::Copying { base, next }, _) => {
-                copy(&mut chunk, values, escrow, base, next)
+            (Checkpoint::Copying { base, next }, _) => {
+                copy(&mut chunk, values, escrow, *base, next.as_deref())
             }
             (Checkpoint::Resuming, Some(unfinished)) => {
                 copy_missing(&mut chunk, values, escrow, unfinished)
@@ -204,16 +204,16 @@ fn copy(
     values: &Values,
     escrow: &Escrow,
     base: Lsn,
-    next: Option<Cursor>,
+    next: Option<&[u8]>,
 ) -> Checkpoint {
     if next.is_none() && !values.is_empty() {
         chunk.push(&base.to_le_bytes(), None);
     }
-    for (next, key, value) in values.walk(next.unwrap_or(Cursor::START)) {
+    for (key, value) in values.walk(next.unwrap_or_default()) {
         if chunk.is_full() {
-            return Checkpoint::Copying { base, next: Some(next) };
+            return Checkpoint::Copying { base, next: Some(Bytes::copy_from_slice(key)) };
         }
-        chunk.push_copy(key, value, escrow.adders(key));
+        chunk.push_copy(key, value.as_slice(), escrow.adders(key));
     }
     Checkpoint::Copied { base }
 }

@@ -1,6 +1,8 @@
 //! All of the store's logic, with no I/O and no clock.
 
+mod attempt;
 mod operations;
+mod scans;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,11 +16,16 @@ use amalgam_wire::{
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use self::scans::Ranges;
+pub use self::{
+    attempt::{Attempt, Stop},
+    scans::{Cursor, Page},
+};
 use super::{
     Durability, Options, Values, Writes,
     counters::{Escrow, count_of, plus},
     recovery::{InDoubt, Recovery, spoiled},
-    values::entry_bytes,
+    values::{Value, entry_bytes},
     writer::{Redo, TAG, Turn, Writer},
 };
 use crate::{
@@ -74,6 +81,7 @@ pub struct Machine {
     /// The sum of theirs.
     growth_bytes: u64,
     locks: LockTable,
+    ranges: Ranges,
     writer: Writer,
     requests: VecDeque<Request>,
     cleared: VecDeque<Hurdle>,
@@ -97,6 +105,10 @@ struct Part {
     /// The keys that an add is asking for, and of which the transaction has neither seen nor changed
     /// anything. So their locks may be given back. With each, how often that has been done.
     unused: BTreeMap<Bytes, u8>,
+    /// The keys for which it has asked for more than a shared lock.
+    claimed: Vec<Bytes>,
+    /// It has had to wait for a scan.
+    has_met_scan: bool,
     /// The most that its commit would add to the values.
     growth_bytes: u64,
     redo: Redo,
@@ -131,6 +143,7 @@ impl Machine {
             parts: FxHashMap::default(),
             growth_bytes: 0,
             locks: LockTable::new(),
+            ranges: Ranges::default(),
             writer: Writer::default(),
             requests: [attach.into()].into(),
             cleared: VecDeque::new(),
@@ -281,9 +294,18 @@ impl Machine {
         }
         let redo = Redo { first, ..Redo::default() };
         let growth_bytes =
-            writes.iter().map(|(key, value)| entry_bytes(key.len(), value.as_ref())).sum();
+            writes.iter().map(|(key, value)| entry_bytes(key.len(), value.as_deref())).sum();
         self.growth_bytes += growth_bytes;
-        let part = Part { writes, growth_bytes, redo, late: true, voted: true, ..Part::default() };
+        let claimed = writes.keys().chain(adds.keys()).cloned().collect();
+        let part = Part {
+            writes,
+            claimed,
+            growth_bytes,
+            redo,
+            late: true,
+            voted: true,
+            ..Part::default()
+        };
         self.parts.insert(txn, part);
         for (key, additions) in adds {
             count_of(self.values.get(&key)).map_err(spoiled)?;
@@ -319,16 +341,17 @@ impl Machine {
             if committed {
                 let value =
                     plus(self.values.get(&key), sum).expect("it was a counter, and is locked");
-                self.values.set(key, Some(value));
+                self.values.set(&key, Some(Value::Shared(&value)));
             }
         }
         if committed {
             for (key, value) in part.writes {
                 self.writer.note_commit(&key);
-                self.values.set(key, value);
+                self.values.set(&key, value.as_ref().map(Value::Shared));
             }
         }
         self.writer.retire(&part.redo);
+        self.ranges.release(txn, part.claimed);
         self.locks.release(txn);
     }
 
@@ -336,6 +359,9 @@ impl Machine {
         self.parts.entry(heir).or_default();
         if !planted!("heir-without-locks") {
             self.locks.bequeath(txn, heir);
+            self.ranges.bequeath(txn, heir);
+            let claimed = self.parts.get(&txn).map(|part| part.claimed.clone());
+            claimed.iter().flatten().for_each(|key| self.note_claim(heir, key));
         }
         self.end(txn, committed);
     }
@@ -365,6 +391,13 @@ impl Part {
             Durability::Volatile => Vote::Volatile,
             Durability::Recoverable => Vote::Recoverable,
         }
+    }
+
+    fn allow_new_lock<T>(&mut self) -> Result<(), Step<T>> {
+        if self.late && !planted!("late-locks") {
+            return Err(self.doom("it needed a new lock while votes were collected"));
+        }
+        Ok(())
     }
 
     fn turn_away<T>(&mut self, why: &str) -> Step<T> {

@@ -12,7 +12,7 @@ use crate::{
         Addition, CounterError, Durability,
         batch::TXN_BYTES,
         counters::{ADDERS_MAX, COUNTER_BYTES_MAX, count_of, plus, value_of},
-        values::entry_bytes,
+        values::{Value, entry_bytes},
         writer::Turn,
     },
 };
@@ -29,6 +29,9 @@ impl Machine {
             Operation::Read(key, _) => (key, Mode::Exclusive, false),
             Operation::Write(key, _) => (key, Mode::Exclusive, true),
         };
+        if mode == Mode::Shared && self.ranges.covers(txn, key) {
+            return Step::Done(self.read(txn, key));
+        }
         if let Err(step) = self.admit(txn, is_write).and_then(|()| self.lock(now, txn, key, mode)) {
             return step;
         }
@@ -75,7 +78,7 @@ impl Machine {
             Ok(true)
         } else {
             let sum =
-                count_of(self.read(txn, key).as_ref()).and_then(|count| addition.apply(count));
+                count_of(self.read(txn, key).as_deref()).and_then(|count| addition.apply(count));
             if let Ok(Some(sum)) = sum {
                 debug_assert!(self.locks.holds(txn, key, Mode::Exclusive), "a reader found room");
                 self.write(txn, key, Some(value_of(sum)))?;
@@ -102,7 +105,7 @@ impl Machine {
         if part.unused.get(key) >= Some(&SWITCHES_MAX) { Mode::Exclusive } else { wanted }
     }
 
-    fn admit<T>(&mut self, txn: TxnId, is_write: bool) -> Result<(), Step<T>> {
+    pub(super) fn admit<T>(&mut self, txn: TxnId, is_write: bool) -> Result<(), Step<T>> {
         match self.parts.get_mut(&txn) {
             None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
             Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
@@ -110,11 +113,36 @@ impl Machine {
         }
     }
 
-    fn part(&mut self, txn: TxnId) -> &mut Part {
+    pub(super) fn part(&mut self, txn: TxnId) -> &mut Part {
         self.parts.get_mut(&txn).expect("it was admitted")
     }
 
-    fn lock<T>(
+    /// Locks a key, with regard to the ranges that have been scanned.
+    pub(super) fn lock<T>(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        mode: Mode,
+    ) -> Result<(), Step<T>> {
+        let Some(stand_in) = self.ranges.obstacle(txn, key) else {
+            return self.lock_key(now, txn, key, mode);
+        };
+        // A lock that was granted after the scan must not be used before the scanner's end.
+        if self.locks.held_by(txn, key).unwrap_or(mode).max(mode) == Mode::Shared {
+            return self.lock_key(now, txn, key, mode);
+        }
+        // The first time, it leaves the key free for the scanner to write. After that it takes the key
+        // first, or one scan after another could keep it out for ever.
+        if std::mem::replace(&mut self.part(txn).has_met_scan, true) {
+            self.lock_key(now, txn, key, mode)?;
+        }
+        let waiting = self.lock_key(now, txn, &stand_in, Mode::Add);
+        assert!(waiting.is_err(), "a scanner holds its stand-in for as long as its ranges");
+        waiting
+    }
+
+    pub(super) fn lock_key<T>(
         &mut self,
         now: Duration,
         txn: TxnId,
@@ -125,30 +153,32 @@ impl Machine {
             return Ok(());
         }
         let part = self.parts.get_mut(&txn).expect("it was admitted");
-        if part.late && !planted!("late-locks") {
-            return Err(part.doom("it needed a new lock while votes were collected"));
-        }
+        part.allow_new_lock()?;
         if self.locks.turns_away(now, txn, key, mode, part.rank.marks) {
             return Err(part.turn_away("a lock's queue is too long"));
         }
-        match self.locks.acquire(now, txn, part.rank, key.clone(), mode) {
+        let acquired = self.locks.acquire(now, txn, part.rank, key.clone(), mode);
+        part.has_waited |= acquired != Acquired::Granted;
+        if mode != Mode::Shared {
+            self.note_claim(txn, key);
+        }
+        match acquired {
             Acquired::Granted => Ok(()),
-            Acquired::Waiting(ticket) => {
-                part.has_waited = true;
-                Err(Step::Wait(Hurdle::Lock(txn, ticket)))
-            }
+            Acquired::Waiting(ticket) => Err(Step::Wait(Hurdle::Lock(txn, ticket))),
         }
     }
 
     /// What the transaction sees, under a lock that keeps adders out.
-    fn read(&self, txn: TxnId, key: &Bytes) -> Option<Bytes> {
+    pub(super) fn read(&self, txn: TxnId, key: &[u8]) -> Option<Bytes> {
         if let Some(own) = self.parts[&txn].writes.get(key) {
             return own.clone();
         }
-        let value = self.values.get(key);
+        let value = self.values.find(key);
         match self.escrow.sum(key, txn) {
-            Some(sum) => Some(plus(value, sum).expect("it was a counter, and is locked")),
-            None => value.cloned(),
+            Some(sum) => Some(
+                plus(value.map(Value::as_slice), sum).expect("it was a counter, and is locked"),
+            ),
+            None => value.map(Value::to_bytes),
         }
     }
 
@@ -159,7 +189,7 @@ impl Machine {
             part.redo.unwritten.push(key, value.as_deref());
         }
         let old_bytes = entry_bytes(key.len(), self.values.get(key));
-        let growth_bytes = entry_bytes(key.len(), value.as_ref()).saturating_sub(old_bytes);
+        let growth_bytes = entry_bytes(key.len(), value.as_deref()).saturating_sub(old_bytes);
         part.growth_bytes += growth_bytes;
         self.growth_bytes += growth_bytes;
         part.writes.insert(key.clone(), value);

@@ -272,7 +272,7 @@ impl Rig {
 
     /// All values but the large ones.
     fn counts(&self) -> BTreeMap<Bytes, i64> {
-        let count = |(key, value)| Some((key, count_of(Some(&value)).ok()?));
+        let count = |(key, value): (_, Bytes)| Some((key, count_of(Some(&value)).ok()?));
         self.contents().into_iter().filter_map(count).collect()
     }
 }
@@ -281,15 +281,12 @@ proptest! {
     #[test]
     fn commits_are_answered_as_if_alone_and_a_crash_at_any_step_recovers_their_sum(events in events()) {
         // Large values between the counters make a checkpoint take several steps.
-        let in_shard = |shard| {
-            let mut keys = (0..).map(|number| Bytes::from(format!("{number}")));
-            keys.find(|key| values::shard_of(key) == shard).unwrap()
-        };
-        let keys = [0, 2, 4].map(in_shard);
+        let key = |place: usize| Bytes::from(place.to_string());
+        let keys = [0, 2, 4].map(key);
         let mut rig = Rig::new(Durability::Recoverable);
-        for shard in [1, 3] {
-            let large = Operation::Write(in_shard(shard), Some(vec![0; 2 * LARGE].into()));
-            rig.commit(1000 + shard as u64, &large);
+        for place in [1, 3] {
+            let large = Operation::Write(key(place), Some(vec![0; 2 * LARGE].into()));
+            rig.commit(1000 + place as u64, &large);
         }
         let mut slots: [_; SLOTS] = std::array::from_fn(|txn| (txn as u64, Script::new()));
         let mut expected = BTreeMap::new();

@@ -1,6 +1,7 @@
 //! The machine against a log in memory, with every step under the test's control.
 
 mod counters;
+mod scans;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -67,8 +68,8 @@ impl Rig {
     }
 
     fn contents(&self) -> BTreeMap<Bytes, Bytes> {
-        let all = self.machine.values().walk(values::Cursor::START);
-        all.map(|(_, key, value)| (key.clone(), value.clone())).collect()
+        let all = self.machine.values().walk(b"");
+        all.map(|(key, value)| (Bytes::copy_from_slice(key), value.to_bytes())).collect()
     }
 
     fn tell(&mut self, notice: impl Into<Notice>) {
@@ -341,20 +342,13 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
     prop::collection::vec(event, 100)
 }
 
-/// A checkpoint must cope with changes within a shard, and with going on to the next.
-fn keys_in_two_shards() -> Vec<Bytes> {
-    let keys = (0..).map(|number| Bytes::from(format!("{number}")));
-    let of = |shard| keys.clone().filter(move |key| values::shard_of(key) == shard);
-    of(0).take(4).chain(of(1).take(2)).collect()
-}
-
 proptest! {
     #[test]
     fn a_crash_at_any_step_recovers_exactly_what_committed(events in events()) {
         let mut rig = Rig::new(Durability::Recoverable);
         let mut slots = [0, 1, 2].map(|txn| (txn, Writes::new()));
         let mut expected = BTreeMap::new();
-        let keys = keys_in_two_shards();
+        let keys = ["a", "b", "c", "d", "e", "f"].map(Bytes::from);
         let renew = |slot: &mut (u64, Writes)| std::mem::replace(slot, (slot.0 + 3, Writes::new()));
         for (step, event) in events.into_iter().enumerate() {
             let has_voted = |slot: &(u64, Writes)| rig.voted.contains_key(&id(slot.0));

@@ -1,0 +1,144 @@
+//! What a handler may ask of the store, with the checks of its arguments. Every language's store uses this.
+
+use std::{
+    convert::Infallible,
+    ops::{Bound, RangeBounds},
+    time::Duration,
+};
+
+use amalgam_wire::{Abort, TxnId};
+use bytes::Bytes;
+
+use super::{Cursor, Hurdle, Machine, Operation, Page, Step};
+use crate::{
+    locks::Mode,
+    store::{
+        Addition, CounterError, ENTRY_BYTES_MAX,
+        counters::{COUNTER_BYTES_MAX, count_of},
+        keys::RESERVED,
+    },
+};
+
+/// Why an [`Attempt`] has no result. It has changed no value.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stop {
+    /// Try again when [`Machine::poll_cleared`] gives this hurdle.
+    Wait(Hurdle),
+    /// The transaction cannot commit.
+    Aborted(Abort),
+    /// The request makes no sense. The transaction may go on.
+    Rejected(String),
+}
+
+impl From<Step<Infallible>> for Stop {
+    fn from(step: Step<Infallible>) -> Self {
+        let Err(stop) = step.into_result();
+        stop
+    }
+}
+
+impl<T> Step<T> {
+    fn into_result(self) -> Result<T, Stop> {
+        match self {
+            Self::Done(value) => Ok(value),
+            Self::Wait(hurdle) => Err(Stop::Wait(hurdle)),
+            Self::Aborted(abort) => Err(Stop::Aborted(abort)),
+        }
+    }
+}
+
+/// One try at an operation, which never waits. [`crate::store::Access`] says what each does.
+pub struct Attempt<'a> {
+    pub(super) machine: &'a mut Machine,
+    pub(super) now: Duration,
+    pub(super) txn: TxnId,
+    pub(super) has_changed: bool,
+}
+
+impl Machine {
+    /// Begins a try for a handler of this transaction.
+    pub fn attempt(&mut self, now: Duration, txn: TxnId) -> Attempt<'_> {
+        Attempt { machine: self, now, txn, has_changed: false }
+    }
+}
+
+impl Attempt<'_> {
+    /// Whether it has changed a value, so that its call can no longer be rejected.
+    pub fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    /// Reads a key under a lock of this mode.
+    pub fn get(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
+        check_key(key)?;
+        self.execute(Operation::Read(key.clone(), mode))
+    }
+
+    /// Gives a key a value, or deletes it.
+    pub fn put(&mut self, key: &Bytes, value: Option<&Bytes>) -> Result<(), Stop> {
+        check_key(key)?;
+        check_size(key.len() + value.map_or(0, Bytes::len), ENTRY_BYTES_MAX)?;
+        self.execute(Operation::Write(key.clone(), value.cloned()))?;
+        self.has_changed = true;
+        Ok(())
+    }
+
+    /// Adds to a counter, unless the result would be out of bounds.
+    pub fn add(
+        &mut self,
+        key: &Bytes,
+        delta: i64,
+        bounds: impl RangeBounds<i64>,
+    ) -> Result<bool, Stop> {
+        check_key(key)?;
+        check_size(key.len() + COUNTER_BYTES_MAX, ENTRY_BYTES_MAX)?;
+        let inclusive = |bound: Bound<&i64>, step, widest| match bound {
+            Bound::Included(&bound) => Some(bound),
+            Bound::Excluded(bound) => bound.checked_add(step),
+            Bound::Unbounded => Some(widest),
+        };
+        let empty = || Stop::Rejected("the bounds of an add leave no number between them".into());
+        let (floor, ceiling) = inclusive(bounds.start_bound(), 1, i64::MIN)
+            .zip(inclusive(bounds.end_bound(), -1, i64::MAX))
+            .filter(|(floor, ceiling)| floor <= ceiling)
+            .ok_or_else(empty)?;
+        let answer = self.machine.add(self.now, self.txn, key, Addition { delta, floor, ceiling });
+        let is_added = answer.into_result()?.map_err(|error| misused("add to", key, error))?;
+        self.has_changed |= is_added;
+        Ok(is_added)
+    }
+
+    /// Reads a counter.
+    pub fn count(&mut self, key: &Bytes) -> Result<i64, Stop> {
+        let value = self.get(key, Mode::Shared)?;
+        count_of(value.as_deref()).map_err(|error| misused("count", key, error))
+    }
+
+    /// Reads and locks the next page of a scan. It may be empty although the cursor is not finished.
+    pub fn scan(&mut self, cursor: &mut Cursor) -> Result<Page, Stop> {
+        Ok(self.machine.scan(self.now, self.txn, cursor)?)
+    }
+
+    fn execute(&mut self, operation: Operation) -> Result<Option<Bytes>, Stop> {
+        self.machine.execute(self.now, self.txn, &operation).into_result()
+    }
+}
+
+pub(super) fn check_key(key: &[u8]) -> Result<(), Stop> {
+    if key.starts_with(RESERVED) {
+        let prefix = RESERVED.escape_ascii();
+        return Err(Stop::Rejected(format!("keys that begin with {prefix} are the store's own")));
+    }
+    Ok(())
+}
+
+pub(super) fn check_size(bytes: usize, most: usize) -> Result<(), Stop> {
+    if bytes > most {
+        return Err(Stop::Rejected(format!("{bytes} bytes are over the limit of {most}")));
+    }
+    Ok(())
+}
+
+fn misused(verb: &str, key: &[u8], error: CounterError) -> Stop {
+    Stop::Rejected(format!("cannot {verb} {:.100}: {error}", String::from_utf8_lossy(key)))
+}
