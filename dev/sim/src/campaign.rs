@@ -100,6 +100,7 @@ pub const RARE_PATHS: &[&str] = &[
     "sim_locks_retaken",
     "sim_owners_died",
     "sim_restores",
+    "sim_restores_in_blackouts",
     "sim_revivals_tried",
     "sim_set_backs",
     "sim_stops_after_reverts",

@@ -1,6 +1,9 @@
 //! Which replicas owe it to pass their gates, and the operator who vouches for those that cannot.
 
-use amalgam_core::{Time, replica::Standing};
+use amalgam_core::{
+    Time,
+    replica::{Standing, census_panel},
+};
 use amalgam_wire::{HostId, fleet::Assurance};
 
 use crate::{
@@ -31,7 +34,7 @@ impl World {
     pub fn kept_at_gate(&self, ward: HostId, group: &[HostId]) -> Vec<HostId> {
         let mut members = Vec::from_iter(group.iter().map(|&host| self.member(host, ward)));
         while let Some(at) =
-            members.iter().position(|it| !it.has_passed && self.may_pass(it, &members))
+            members.iter().position(|it| !it.has_passed && self.may_pass(ward, it, &members))
         {
             let passed = Member { has_passed: true, is_proven: true, ..members[at] };
             members[at] = Member { is_lost: false, is_behind: false, ..passed };
@@ -81,7 +84,7 @@ impl World {
         }
     }
 
-    fn may_pass(&self, member: &Member, group: &[Member]) -> bool {
+    fn may_pass(&self, ward: HostId, member: &Member, group: &[Member]) -> bool {
         let others = || group.iter().filter(|it| it.host != member.host);
         let is_heard = |it: &&Member| {
             self.are_in_touch(member.host, it.host) && !member.is_outranked && !it.is_outranked
@@ -100,20 +103,29 @@ impl World {
         let is_majority_behind = group.iter().any(|it| it.is_behind)
             && in_doubt.count() > group.len() / 2
             && laggards + self.quorum(group.len()) <= group.len();
-        let knows_its_epoch =
-            member.is_proven || vouchers > group.len() / 2 || self.reaches_most(member.host, group);
+        if group.len() >= 6 {
+            let hears_enough = hears_all || others().filter(|it| !is_heard(it)).count() == 1;
+            let is_enough = is_vouched_for && !member.is_replacement;
+            return is_enough && member.is_proven
+                || hears_enough && (is_enough || shown >= needed && !rests_on_one_disk);
+        }
+        let knows_its_epoch = member.is_proven
+            || vouchers > group.len() / 2
+            || self.reaches_most(member.host, ward, group);
         knows_its_epoch
             && (is_vouched_for && !member.is_replacement
                 || hears_all && shown >= needed && !rests_on_one_disk && !is_majority_behind)
     }
 
     /// Whether enough of the fleet is in reach to tell a host that its group has other members by now.
-    fn reaches_most(&self, host: HostId, group: &[Member]) -> bool {
+    fn reaches_most(&self, host: HostId, ward: HostId, group: &[Member]) -> bool {
         let is_near = |&other: &HostId| self.are_in_touch(host, other);
-        let strangers = || self.hosts().filter(|&other| group.iter().all(|it| it.host != other));
-        let all = self.hosts().count();
+        let panel = census_panel(&self.machine_of(host).map, ward);
+        let panel = || self.hosts().filter(|it| panel.contains(it));
+        let strangers = || panel().filter(|&other| group.iter().all(|it| it.host != other));
+        let all = panel().count();
         group.len() == 1
-            || self.hosts().filter(is_near).count() >= all.min(all.div_ceil(2) + 1)
+            || panel().filter(is_near).count() >= all.min(all.div_ceil(2) + 1)
                 && (strangers().count() < 2 || strangers().any(|it| is_near(&it)))
     }
 

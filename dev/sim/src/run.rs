@@ -10,6 +10,7 @@
 //!    In a few others a group loses its majority for good, and takes the last resort. In some, one
 //!    host becomes an *outcast* while owners work, and nobody who does not need it may notice.
 //!    In some, two disks of one group are *restored* or emptied at once.
+//!    Groups of six meet a *blackout*: all hosts lose power, one stays down, and two disks go bad.
 //!    In others a *straggler* with much to copy is needed for a majority, and decisions are owed in time.
 //!    In some, half of a group goes missing and the operator *reopens* it. In others a survivor is
 //!    then restored, and tries a *revival* of the old epoch with those that were missing.
@@ -50,6 +51,7 @@ const OUTCASTS: Permille = 200;
 const OUTCAST_SPELLS: u32 = 2;
 const RESTORES: Permille = 150;
 const STRAGGLERS: Permille = 150;
+const BLACKOUTS: Permille = 600;
 const MIRAGES: Permille = 400;
 const AMBUSHES: Permille = 400;
 const HARASSMENTS: Permille = 150;
@@ -258,6 +260,9 @@ impl World {
             if !self.mix.weather.changes_fleet && self.dice.chance(STRAGGLERS) {
                 self.straggler();
             }
+            if has_four && self.members(0).len() >= 6 && self.dice.chance(BLACKOUTS) {
+                self.blackout();
+            }
         }
         self.audit()
     }
@@ -368,6 +373,15 @@ impl World {
         self.announce("restore");
         self.truth.healthy_since = None;
         self.stage_restore();
+        self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        self.run_until(self.now() + GRUDGE);
+        self.truth.healthy_since = Some(self.now());
+    }
+
+    fn blackout(&mut self) {
+        self.announce("blackout");
+        self.truth.healthy_since = None;
+        self.stage_blackout(RECOVERY_TIME_MAX);
         self.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
         self.run_until(self.now() + GRUDGE);
         self.truth.healthy_since = Some(self.now());

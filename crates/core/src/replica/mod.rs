@@ -21,6 +21,7 @@ mod inspect;
 mod marker;
 mod operator;
 mod parts;
+mod quorums;
 pub mod reopening;
 mod rosters;
 mod scrubber;
@@ -51,10 +52,11 @@ use self::{
     writer::Writer,
 };
 pub use self::{
-    consensus::quorum,
     event::{Event, Standing, Ticket},
+    group::census_panel,
     inspect::Examined,
     operator::Report,
+    quorums::{Quorums, quorum},
     store::rescue::{Rescue, Rescued},
     witnessing::Memory,
 };

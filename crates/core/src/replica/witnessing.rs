@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use amalgam_wire::record::{Pledge, Witnesses};
 
-use super::{OWN, Replicas, Ticket, Turn, group::Group, writer::Writer};
+use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};
 
 /// The force that lets a guardian back in needs the ward's own disk, which may hang. It is given up when
@@ -187,9 +187,7 @@ impl Replicas {
         if group.has_handed_over(witnesses.term) {
             return Memory::Whole;
         }
-        let (seats, quorum) = (group.roster().members.len(), group.quorum());
-        let bears_rollback = 2 * quorum - seats >= 2 && !planted!("two-witnesses-suffice");
-        let needed = seats - quorum + 1 + usize::from(bears_rollback);
+        let Quorums { replicas: seats, memory: needed, .. } = group.quorums;
         let has_run_on = |&seat: &usize| {
             witnesses.epoch() == group.roster().epoch
                 && (witnesses.incarnations.get(seat) == group.store.promises.incarnations.get(seat)

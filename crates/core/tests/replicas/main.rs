@@ -1,6 +1,7 @@
 //! The replica groups alone, on a network and disks in memory.
 
 mod backfill;
+mod counting;
 mod damage;
 mod fuzz;
 mod gate;

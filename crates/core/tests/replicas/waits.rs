@@ -80,7 +80,7 @@ fn an_old_disk_does_not_catch_up_while_another_that_may_be_old_is_paused() {
 
 #[test]
 fn a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator() {
-    for (replicas, is_vouched_for) in [(3, false), (3, true), (4, false), (4, true), (6, true)] {
+    for (replicas, is_vouched_for) in [(3, false), (3, true), (4, false), (4, true), (5, true)] {
         for down in 1..replicas {
             let mut world = open(0, replicas);
             let txn = world.start_force(5);

@@ -3,6 +3,7 @@
 mod aim;
 mod ambush;
 mod amnesia;
+mod blackout;
 mod disks;
 mod fleet;
 mod harassment;

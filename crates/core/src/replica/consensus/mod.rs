@@ -32,7 +32,7 @@ const APPENDS_IN_FLIGHT_MAX: usize = 64;
 /// A vote that went to nobody whom we could name.
 const SPENT: u64 = u64::MAX;
 
-/// See [`quorum`].
+/// A voter that never answers. It makes the library wait for one replica more than a majority.
 const VACANT: u64 = u64::MAX - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,19 +52,6 @@ pub struct Node {
 
 fn id(seat: Seat) -> u64 {
     seat as u64 + 1
-}
-
-/// How many replicas it takes to elect, commit or confirm.
-///
-/// Two majorities of an odd number may share only a machine that was set back, and so knows nothing of the
-/// first. Such a group counts as if it had one more seat, which stays vacant. Three cannot afford that, since
-/// they would bear no dead host.
-pub fn quorum(seats: usize, machines_are_never_set_back: bool) -> usize {
-    let has_vacancy = seats >= 5
-        && !planted!("five-go-by-a-majority")
-        && seats % 2 == 1
-        && !machines_are_never_set_back;
-    (seats + usize::from(has_vacancy)) / 2 + 1
 }
 
 impl Node {

@@ -56,7 +56,7 @@ impl Group {
 
     /// With so many guardians on one side of a fork, the other side has had no quorum, and can get none.
     fn is_decisive(&self, guardians: usize) -> bool {
-        guardians > self.seats() - self.quorum
+        guardians > self.seats() - self.quorums.commit
     }
 
     /// A ward can change branch only at the gate, so one that is past it stops.
@@ -70,6 +70,7 @@ impl Group {
     /// Only the longer of two logs can tell, so it may be a pull that brings a fork to light.
     pub(super) fn look_for_fork(&mut self, turn: &mut Turn) {
         if self.gate.is_some() && self.others().any(|seat| self.is_forked_from(seat)) {
+            self.gate.iter_mut().for_each(|gate| gate.has_met_fork = true);
             self.may_change_branch(turn);
         }
     }

@@ -48,6 +48,9 @@ use crate::{
 /// is many times what a slow host takes to answer, and leaves most of the 5 s in which a decision is due.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// A replica that has its count of answers waits this long for the rest, which may make up for a third bad disk.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(150);
+
 /// After so many rounds of knocks, 750 ms, it says what it waits for.
 const KNOCKS_UNTIL_STALLED: u32 = 5;
 
@@ -111,6 +114,8 @@ pub struct Gate {
     knocks: u32,
     /// The sum of the waits between knocks since it has had enough answers. A pause adds nothing.
     waited: Duration,
+    /// It has seen two branches, so the longest log need not be the one with the commits.
+    pub(super) has_met_fork: bool,
     /// Some replica's disk says that the group is new.
     has_met_founder: bool,
     /// The seat that still says so, and the seats that have taken a founder's word.
@@ -135,6 +140,7 @@ impl Gate {
             knock_at: Some(Time::default()),
             knocks: 0,
             waited: Duration::ZERO,
+            has_met_fork: false,
             has_met_founder: false,
             founder: None,
             believers: vec![false; seats],
@@ -411,7 +417,7 @@ impl Group {
 
     /// A majority that included this replica left out `seats - majority` others.
     pub(super) fn answers_needed(&self) -> usize {
-        (self.seats() - self.majority() + 1).min(self.seats() - 1)
+        self.quorums.overlap.min(self.seats() - 1)
     }
 
     /// Its gate, once that is taking long and is not for want of a pull.
@@ -497,7 +503,7 @@ impl Group {
             (Some(silent), None) => silent,
         };
         let answers = 1 + gate.answers.iter().flatten().count();
-        let is_word_in_vain = answers < self.majority()
+        let is_word_in_vain = answers < self.quorums.majority
             || self.founds_alone(gate) && answers <= self.answers_needed();
         Some(if is_word_in_vain {
             format!("it waits for {why}")
@@ -520,7 +526,7 @@ impl Group {
     /// That is too little for an added host, whose silent guardians will count as lost disks.
     fn others_needed(&self, gate: &Gate) -> usize {
         let is_one_of_them = gate.is_intact && !self.founds_alone(gate);
-        if is_one_of_them { self.majority() - 1 } else { self.answers_needed() }
+        if is_one_of_them { self.quorums.majority - 1 } else { self.answers_needed() }
     }
 
     fn founds_alone(&self, gate: &Gate) -> bool {
@@ -549,7 +555,17 @@ impl Group {
         let is_vouched_for = matches_survivors
             && vouchers.count() + usize::from(planted!("narrow-gate")) >= needed
             || planted!("no-gate");
-        if is_vouched_for && !self.is_replacement && (gate.is_intact || !self.is_founder()) {
+        // Without a census, only the count shows that the epoch has not ended.
+        let lacks_count = self.quorums.recovers_by_count()
+            && !self.is_current
+            && !turn.directory.disks_are_never_restored
+            && (!self.has_heard_enough(gate, turn.directory)
+                || !gate.has_met_fork && best.is_some_and(|seat| gate.last_of(seat) > own));
+        if is_vouched_for
+            && !lacks_count
+            && !self.is_replacement
+            && (gate.is_intact || !self.is_founder())
+        {
             return self.pass_unless_ended(turn);
         } else if let Some(holder) = best.filter(|&seat| gate.last_of(seat) > own).or(fork) {
             self.start_pull(holder, turn);
@@ -569,7 +585,8 @@ impl Group {
             && roster.epoch == roster.founded
             && self.node.last() == roster.after
             && (!self.is_recovered || self.store.promises.rebuilding);
-        let is_sure = self.is_current || current >= self.majority() || is_new || self.seats() == 1;
+        let is_sure =
+            self.is_current || current >= self.quorums.majority || is_new || self.seats() == 1;
         if is_sure || self.take_census(turn) || planted!("no-census") {
             self.census.ask_at = None;
             self.pass_gate(turn);
@@ -586,19 +603,35 @@ impl Group {
             && self.census.rounds() >= KNOCKS_UNTIL_STALLED
     }
 
+    /// Whether any replica's restart voids even the answers of those that are up to date.
+    pub(super) fn needs_fresh_answers(&self) -> bool {
+        self.is_replacement || self.quorums.recovers_by_count() && !self.is_current
+    }
+
+    /// A removed host counts as a lost disk, and is not waited for once all the others have answered.
+    fn has_heard_enough(&self, gate: &Gate, directory: &Directory) -> bool {
+        let heard = 1 + gate.answers.iter().flatten().count();
+        let has_count = heard + usize::from(planted!("recovery-hears-one-less"))
+            >= self.quorums.recovery
+            && self.fellow_survivors(directory).all(|seat| gate.has_answered(seat));
+        has_count || self.silent(gate, directory).is_empty()
+    }
+
     fn awaits_the_rest(&self, gate: &Gate, turn: &Turn) -> bool {
         let is_any_silent = !self.silent(gate, turn.directory).is_empty();
         let may_give_up = (turn.directory.disks_are_never_restored || planted!("gate-gives-up"))
             && !self.knows_of_bad_disk();
-        if is_any_silent && !may_give_up || self.needs_word(gate, turn.directory) {
+        let has_heard_enough = self.has_heard_enough(gate, turn.directory);
+        if !has_heard_enough && !may_give_up || self.needs_word(gate, turn.directory) {
             true
         } else if self.is_founder() {
             // A guardian that has not heard the founder counts as a lost disk, and a new host should
             // not open with its slack used up. One that stays silent is left to be replaced.
             gate.logs_shown() < self.seats() - 1 && gate.waited < turn.directory.grace
+        } else if has_heard_enough {
+            is_any_silent && gate.waited < STRAGGLER_WAIT
         } else {
-            is_any_silent
-                && !planted!("gate-never-waits")
+            !planted!("gate-never-waits")
                 && (gate.waited < SILENCE_TIMEOUT || planted!("gate-waits-for-ever"))
         }
     }
@@ -637,7 +670,10 @@ impl Group {
     fn is_majority_behind(&self, gate: &Gate, directory: &Directory) -> bool {
         let lost = self.seats() - gate.logs_shown() - usize::from(!self.store.promises.rebuilding);
         let behind = self.seats_behind(gate).count();
-        behind > 0 && behind + lost >= self.majority() && !directory.disks_are_never_restored
+        !self.quorums.recovers_by_count()
+            && behind > 0
+            && behind + lost >= self.quorums.majority
+            && !directory.disks_are_never_restored
     }
 
     /// Whether a commit may be on only one of the logs that it has heard of, and that one be old.

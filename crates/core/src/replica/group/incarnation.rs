@@ -148,7 +148,7 @@ impl Group {
         }
         // Such an answer counts only if it was made after every start that is known here.
         let is_unproven = match body {
-            Body::Holding(holding) => holding.may_be_old() || self.is_replacement,
+            Body::Holding(holding) => holding.may_be_old() || self.needs_fresh_answers(),
             _ => matches!(body, Body::Rebuilding(_)),
         };
         planted!("late-answers-count") || !is_unproven || told == self.store.promises.incarnations
@@ -435,8 +435,9 @@ impl Group {
 
     /// Voids all that an earlier incarnation in this seat has said.
     fn forget(&mut self, seat: Seat, now: Time) {
+        let needs_fresh_answers = self.needs_fresh_answers();
         if let Some(gate) = &mut self.gate {
-            gate.note_restart(seat, self.is_replacement, now);
+            gate.note_restart(seat, needs_fresh_answers, now);
         }
         if let Some(leader) = &mut self.leader {
             leader.forget(seat);

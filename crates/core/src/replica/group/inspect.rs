@@ -25,7 +25,7 @@ impl Group {
             awaits_operator: Some(self.awaits_operator(directory)),
             backfilling: Some(self.has_passed_gate(disk) && !self.is_caught_up(disk)),
             rebuilding: Some(self.store.promises.rebuilding),
-            quorum: Some(self.quorum as u32),
+            quorum: Some(self.quorums.commit as u32),
             leads: self.leader.is_some(),
             followers: self.others().filter(|_| self.leader.is_some()).map(follower).collect(),
         }

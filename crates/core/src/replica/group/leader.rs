@@ -129,7 +129,7 @@ impl Group {
         let rounds =
             || self.others().map(|seat| leader.followers[seat].round).chain([leader.round]);
         let is_confirmed =
-            |&round: &u64| rounds().filter(|&other| other >= round).count() >= self.quorum;
+            |&round: &u64| rounds().filter(|&other| other >= round).count() >= self.quorums.commit;
         rounds().filter(is_confirmed).max().unwrap_or(0)
     }
 
@@ -163,7 +163,8 @@ impl Group {
     /// It leads and waits for something, and too few followers answer.
     pub(super) fn has_lost_majority(&self) -> bool {
         let answering = self.others().filter(|&seat| !self.is_silent(seat));
-        answering.count() + 1 < self.quorum && !self.reached_by_majority().covers(self.asked())
+        answering.count() + 1 < self.quorums.commit
+            && !self.reached_by_majority().covers(self.asked())
     }
 
     /// Time is counted in retries, so that a pause of the leader adds nothing.
@@ -172,7 +173,7 @@ impl Group {
             let mut waits = (0..self.silences(seat)).map(backoff);
             waits.try_fold(span, Duration::checked_sub).is_some()
         };
-        self.others().filter(is_heard).count() + 1 >= self.quorum
+        self.others().filter(is_heard).count() + 1 >= self.quorums.commit
     }
 
     pub(super) fn tick_leader(&mut self, turn: &mut Turn) {

@@ -51,7 +51,6 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-pub use self::incarnation::count_of;
 use self::{
     backfill::Backfill,
     census::Census,
@@ -66,8 +65,9 @@ use self::{
     sounding::Sounding,
     witness::Witness,
 };
+pub use self::{census::census_panel, incarnation::count_of};
 use super::{
-    Event, Seat, Standing, Turn, WARD,
+    Event, Quorums, Seat, Standing, Turn, WARD,
     consensus::{Node, Role},
     directory::Directory,
     directory::is_sensible,
@@ -87,8 +87,7 @@ fn backoff(repeats: u32) -> Duration {
 pub struct Group {
     pub store: Store,
     seat: Seat,
-    /// A majority, or [one more](super::quorum).
-    quorum: usize,
+    pub quorums: Quorums,
     node: Node,
     post: Post,
     /// Until it has passed.
@@ -162,11 +161,11 @@ impl Group {
         let seat = members.iter().position(|&host| host == store.promises.host);
         let seat = seat.filter(|_| store.promises.aside.is_none()).unwrap_or(members.len());
         let batch_bytes = disk.limits.batch_bytes;
-        let quorum = super::quorum(members.len(), directory.machines_are_never_set_back);
+        let quorums = Quorums::of(members.len(), directory.machines_are_never_set_back);
         let mut node = Node::new(
             seat,
             members.len(),
-            quorum,
+            quorums.commit,
             store.applied_point(),
             store.unapplied(),
             batch_bytes,
@@ -178,7 +177,7 @@ impl Group {
         forerunners.resize(members.len(), 0);
         Self {
             seat,
-            quorum,
+            quorums,
             node,
             post: Post::default(),
             gate: (seat < members.len()).then(|| Gate::new(members.len())),
@@ -273,7 +272,7 @@ impl Group {
     /// The room that enough of the others have to make a majority with this one.
     pub fn room_on_guardians(&self) -> u64 {
         let is_common = |room: &u64| {
-            self.rooms.iter().filter(|other| *other >= room).count() >= self.majority()
+            self.rooms.iter().filter(|other| *other >= room).count() >= self.quorums.majority
         };
         self.rooms.iter().copied().filter(is_common).max().unwrap_or(u64::MAX)
     }
@@ -387,11 +386,6 @@ impl Group {
         self.roster().members.len()
     }
 
-    /// The gate goes by this, and not by the quorum, since an earlier leader may have had other settings.
-    fn majority(&self) -> usize {
-        self.seats() / 2 + 1
-    }
-
     fn others(&self) -> impl Iterator<Item = Seat> + use<> {
         let own = self.seat;
         (0..self.seats()).filter(move |&seat| seat != own)
@@ -431,7 +425,7 @@ impl Group {
         if self.node.role() != Role::Leader {
             self.leader = None;
         } else if self.leader.is_none() {
-            self.leader = Some(Leader::new(self.seats(), self.quorum));
+            self.leader = Some(Leader::new(self.seats(), self.quorums.commit));
             self.led_in = Some(self.node.term());
             self.wrote_in = self.led_in;
             self.election.note_won(self.seat, self.node.term());

@@ -239,7 +239,7 @@ impl Group {
     /// A majority has committed all that is applied, but some of those may have had gaps.
     fn is_held_by_majority(&self) -> bool {
         let holds = |&seat: &Seat| self.holds_through(seat, self.store.applied.index);
-        (0..self.seats()).filter(holds).count() >= self.majority()
+        (0..self.seats()).filter(holds).count() >= self.quorums.majority
     }
 
     /// In an idle group, no further acknowledgement would say that a follower has filled its gaps.
@@ -381,7 +381,7 @@ impl Group {
         let last = self.node.last();
         self.mover.holders.retain(|&(position, _)| position == last);
         let own = usize::from(turn.disk.is_durable(self.store.written));
-        if 1 + own + self.mover.holders.len() >= self.quorum {
+        if 1 + own + self.mover.holders.len() >= self.quorums.commit {
             self.node.commit_through(last);
             turn.out.count("handovers_completed_by_followers");
         }

@@ -73,7 +73,7 @@ impl Group {
 
     /// An answer counts in any term, and at the gate too.
     pub(super) fn note_roll(&mut self, from: Seat, body: &Body) {
-        let (votes, majority) = (self.gate.is_none(), self.majority());
+        let (votes, majority) = (self.gate.is_none(), self.quorums.majority);
         let Some(Sounding { roll, .. }) = &mut self.sounding else { return };
         match body {
             Body::InCharge(_) => roll.is_led = true,

@@ -127,7 +127,7 @@ impl Group {
 
     /// How many replicas make a proof, the ward included.
     pub fn quorum(&self) -> usize {
-        self.quorum
+        self.quorums.commit
     }
 
     pub fn set_masking(&mut self, masks_restarts: bool) {
@@ -146,7 +146,7 @@ impl Group {
     pub fn has_quorum_unmasked(&self) -> bool {
         let answering =
             self.others().filter(|&seat| !self.is_masked(seat) && !self.is_silent(seat));
-        answering.count() + 1 >= self.quorum
+        answering.count() + 1 >= self.quorums.commit
     }
 
     pub fn unmask(&mut self, turn: &mut Turn) {
