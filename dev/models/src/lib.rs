@@ -1,5 +1,5 @@
-//! Small models of the protocols whose safety is hardest to see. `one_force` plays random seeds, and
-//! the others are explored in full.
+//! Small models of the protocols whose safety is hardest to see. `one_force` and `counting` play random
+//! seeds, and the others are explored in full.
 //!
 //! A model states the protocol's rules, and can leave out any one of them. The tests show that the
 //! promises hold with all the rules, and that each omission has a counter-example: so every rule
@@ -10,6 +10,7 @@
 mod ballots;
 mod commit;
 mod completion;
+mod counting;
 mod deadlock;
 mod era;
 mod fence;
