@@ -18,6 +18,12 @@ use rustc_hash::FxBuildHasher;
 
 use crate::{Site, State};
 
+/// The smallest group that can grow while it runs. Smaller ones keep other records on their disks.
+pub const GROWS_FROM: usize = 4;
+
+/// So many replicas open by themselves after a power loss that leaves one down, even beside two old disks.
+pub const GROWS_TO: usize = 6;
+
 /// The guardians that each host should have, given those that its site names now. It makes as many
 /// copysets as the failure domains allow, and keeps the ones that exist. None if there cannot be any.
 pub fn plan(sites: &[Site], replicas: usize) -> Option<Vec<Vec<HostId>>> {
@@ -31,17 +37,27 @@ pub fn plan(sites: &[Site], replicas: usize) -> Option<Vec<Vec<HostId>>> {
     Some(division.guardians())
 }
 
-/// Who leaves and who comes next, in a group on its way to the `planned` guardians. Two members never
-/// share a domain, so if one is in the newcomer's, that one leaves.
-pub fn next_move(
-    sites: &[Site],
-    present: &[HostId],
-    planned: &[HostId],
-) -> Option<(HostId, HostId)> {
+/// One change to a group's members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// None if the group grows.
+    pub leaver: Option<HostId>,
+    /// The host that copies the log and joins.
+    pub newcomer: HostId,
+}
+
+/// The way from the `present` guardians to the `planned` ones. A group grows as early as it can. But two
+/// members never share a domain, so if one is in the newcomer's, that one leaves.
+pub fn steps(sites: &[Site], present: &[HostId], planned: &[HostId]) -> Vec<Step> {
     let domain = |host: HostId| sites[host as usize].domain;
-    let newcomer = *planned.iter().find(|host| !present.contains(host))?;
-    let leavers = present.iter().copied().filter(|host| !planned.contains(host));
-    Some((leavers.min_by_key(|&host| domain(host) != domain(newcomer))?, newcomer))
+    let mut leavers = Vec::from_iter(present.iter().copied().filter(|it| !planned.contains(it)));
+    let mut new_seats = present.len()..planned.len();
+    let step = |&newcomer: &HostId| {
+        let neighbour = leavers.iter().position(|&host| domain(host) == domain(newcomer));
+        let leaver = neighbour.or_else(|| new_seats.next().is_none().then_some(0));
+        Step { leaver: leaver.map(|at| leavers.remove(at)), newcomer }
+    };
+    planned.iter().filter(|host| !present.contains(host)).map(step).collect()
 }
 
 /// Sorts the hosts that could join `stayers` in a group, the best first. `groups` are the members

@@ -56,15 +56,20 @@ impl Fleet {
     }
 
     fn assert_fit(&self, ward: HostId) {
+        assert_eq!(self.members(ward).len(), self.replicas);
+        self.assert_apart(ward);
+    }
+
+    fn assert_apart(&self, ward: HostId) {
         let domains = BTreeSet::from_iter(self.members(ward).iter().map(|&it| self.domain(it)));
-        assert_eq!(domains.len(), self.replicas, "{:?}", self.members(ward));
+        assert_eq!(domains.len(), self.members(ward).len(), "{:?}", self.members(ward));
         assert!(self.members(ward)[1..].iter().all(|&host| !self.sites[host as usize].edge));
     }
 
     fn seat(&mut self, ward: HostId, from: HostId, to: HostId) {
         let guardians = &mut self.sites[ward as usize].guardians;
         *guardians.iter_mut().find(|host| **host == from).unwrap() = to;
-        self.assert_fit(ward);
+        self.assert_apart(ward);
     }
 
     fn successor(&self, stayers: &[HostId], leaver: HostId, groups: &[Vec<HostId>]) -> HostId {
@@ -108,10 +113,12 @@ impl Fleet {
     fn regroup(&mut self) -> usize {
         let mut moves = 0;
         for (ward, planned) in (0..).zip(copysets::plan(&self.sites, self.replicas).unwrap()) {
-            while let Some((from, to)) =
-                copysets::next_move(&self.sites, &self.members(ward)[1..], &planned)
-            {
-                self.seat(ward, from, to);
+            for step in copysets::steps(&self.sites, &self.members(ward)[1..], &planned) {
+                match step.leaver {
+                    Some(leaver) => self.seat(ward, leaver, step.newcomer),
+                    None => self.sites[ward as usize].guardians.push(step.newcomer),
+                }
+                self.assert_apart(ward);
                 moves += 1;
             }
         }
@@ -255,5 +262,17 @@ fn few_failures_stall_a_group_also_after_a_thousand_changes() {
         assert!(fleet.duties_max() <= 2 * replicas);
         fleet.regroup();
         assert!(is_within(fleet.stalls("then regrouped")));
+    }
+}
+
+#[test]
+fn copysets_of_four_grow_into_copysets_of_six_and_never_share_a_domain() {
+    for (domains, hosts_each) in [(6, 1), (6, 2), (12, 1), (9, 4), (18, 22)] {
+        let mut fleet = Fleet::new(machines(domains, hosts_each), 4).unwrap();
+        fleet.replicas = 6;
+        let (hosts, copies) = (fleet.hosts().len(), fleet.regroup());
+        assert!((2 * hosts..=4 * hosts).contains(&copies), "{copies} for {hosts} hosts");
+        fleet.hosts().into_iter().for_each(|ward| fleet.assert_fit(ward));
+        assert_eq!((fleet.sets().len(), fleet.regroup()), (hosts / 6, 0));
     }
 }

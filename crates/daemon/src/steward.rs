@@ -202,7 +202,11 @@ impl Steward {
             Some(Action::AcceptLosses(_)) => _ = host.accept_losses(now),
             Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,
             Some(Action::MoveGuardian(it)) => {
-                host.move_guardian(now, it.group, it.from, Some(it.to)).map_err(Error::msg)?;
+                let begun = match it.from {
+                    Some(from) => host.move_guardian(now, it.group, from, Some(it.to)),
+                    None => host.add_guardian(now, it.group, Some(it.to)),
+                };
+                begun.map_err(Error::msg)?;
                 tracing::info!(it.group, it.from, it.to, "the operator moves a guardian");
             }
             Some(Action::Reopening(order)) => host.handle_reopening(now, order),

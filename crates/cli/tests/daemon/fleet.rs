@@ -543,3 +543,9 @@ fn an_add_that_failed_half_way_is_completed_by_the_next() {
     drop(added);
     refused(directory, &command, "is the address of host 4");
 }
+
+#[test]
+fn a_fleet_does_not_grow_without_six_failure_domains_or_from_three_replicas() {
+    refused(Fixture::plain(5).directory(), "grow", "6 replicas take as many failure domains");
+    refused(Fixture::plain(3).directory(), "grow", "these have 3");
+}

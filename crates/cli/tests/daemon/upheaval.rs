@@ -3,7 +3,9 @@
 
 use std::{
     collections::BTreeSet,
+    io::{BufRead, BufReader},
     path::Path,
+    process::{Command, Stdio},
     sync::{
         Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -27,7 +29,7 @@ use anyhow::{Result, ensure};
 
 use crate::{
     fixture::{BINARY, eventually},
-    fleet::{add, fleet, free_address},
+    fleet::{add, fleet, free_address, members},
 };
 
 /// The third would be volatile, and a restart would need an excuse.
@@ -107,6 +109,36 @@ impl Operator<'_> {
         );
     }
 
+    fn grow_to_six(&mut self) {
+        let directory = self.directory;
+        let mut hosts: Vec<HostId> = (0..11).collect();
+        self.settle("the start", &hosts);
+        assert_eq!(fleet(directory, "show --wait")["can_grow"], true);
+        let mut command = Command::new(BINARY);
+        command.args(["fleet", "grow", "--dir"]).arg(directory).stderr(Stdio::piped());
+        let mut growing = command.spawn().unwrap();
+        let mut progress = BufReader::new(growing.stderr.take().unwrap()).lines();
+        let is_under_way = |line: String| line.contains("are copied") && !line.contains(": 0 of");
+        let was_under_way = progress.any(|line| is_under_way(line.unwrap()));
+        let killed = self.machine(2).apply(Fault::Kill, &[2]).unwrap();
+        growing.kill().unwrap();
+        growing.wait().unwrap();
+        assert!(was_under_way);
+        self.machine(2).heal(killed).unwrap();
+        self.settle("the interruption", &hosts);
+        assert_ne!(fleet(directory, "show --wait")["misplaced"], 0);
+
+        let grown = fleet(directory, "grow");
+        assert_eq!((&grown["misplaced"], &grown["can_grow"]), (&0.into(), &false.into()));
+        hosts.push(add(directory));
+        self.start(11);
+        let report = fleet(directory, "regroup");
+        let sets = hosts.iter().map(|&ward| BTreeSet::from_iter(members(&report, ward)));
+        assert_eq!(Vec::from_iter(BTreeSet::from_iter(sets).iter().map(BTreeSet::len)), [6, 6]);
+        self.settle("growing", &hosts);
+        assert!(self.machines.iter().all(|machine| machine.exits().is_empty()));
+    }
+
     fn change_everything(&mut self) {
         let directory = self.directory;
         let mut hosts: Vec<HostId> = (0..8).collect();
@@ -165,9 +197,26 @@ impl Drop for Over<'_> {
 
 #[test]
 fn the_fleet_grows_shrinks_and_restarts_under_load_and_no_promise_is_broken() {
+    let hosts_read = under_load(8, 4, |operator| operator.change_everything());
+    assert_eq!(hosts_read, 10, "the cells of every host that is left are read back");
+}
+
+#[test]
+fn a_fleet_with_six_replicas_takes_the_same_changes_under_load() {
+    assert_eq!(under_load(8, 6, |operator| operator.change_everything()), 10);
+}
+
+#[test]
+fn logs_grow_from_four_replicas_to_six_under_load_through_an_interruption_and_a_crash() {
+    assert_eq!(under_load(11, 4, |operator| operator.grow_to_six()), 12);
+}
+
+/// Checks the history, and returns how many hosts' cells were read back at its end.
+fn under_load(count: u32, replicas: u32, operate: fn(&mut Operator)) -> usize {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    let founders = LocalCluster::start(spec(directory, Hosts::New { count: 8, replicas: None }));
+    let founders =
+        LocalCluster::start(spec(directory, Hosts::New { count, replicas: Some(replicas) }));
     // It is aimed at all twelve hosts throughout, so it meets each as that comes and goes.
     let workload = Workload { retries: 1, ..Workload::new(12, SERVICES, RATE, 3600.0, 1) };
     let watched =
@@ -187,7 +236,7 @@ fn the_fleet_grows_shrinks_and_restarts_under_load_and_no_promise_is_broken() {
     thread::scope(|scope| {
         let load = scope.spawn(|| replay(trace, &options, &mut &watched));
         let over = Over(&is_over);
-        operator.change_everything();
+        operate(&mut operator);
         drop(over);
         load.join().unwrap().unwrap();
     });
@@ -197,5 +246,5 @@ fn the_fleet_grows_shrinks_and_restarts_under_load_and_no_promise_is_broken() {
     eprintln!("{verdict}");
     assert!(verdict.is_clean() && history.attempts.iter().all(|it| it.decided().is_some()));
     let read: BTreeSet<_> = history.finals.iter().map(|it| it.cell.host).collect();
-    assert_eq!(read.len(), 10, "the cells of every host that is left are read back");
+    read.len()
 }

@@ -150,6 +150,16 @@ impl Host {
         self.cx.replicas.move_guardian(now, group, from, to, &mut self.cx.out)
     }
 
+    /// See [`Replicas::add_guardian`].
+    pub fn add_guardian(
+        &mut self,
+        now: Time,
+        group: HostId,
+        to: Option<HostId>,
+    ) -> Result<(), String> {
+        self.cx.replicas.add_guardian(now, group, to, &mut self.cx.out)
+    }
+
     /// See [`Replicas::check`].
     pub fn check(&mut self, now: Time) {
         self.cx.replicas.check(now, &mut self.cx.out);

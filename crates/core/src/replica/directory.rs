@@ -144,12 +144,15 @@ impl Directory {
     }
 
     /// Whether it may take this from a peer. An honest one that knows of more shut-outs is about to tell
-    /// of them. No group changes its size, and a deceived host that took itself for a whole group could
+    /// of them. No group shrinks, since a deceived host that took itself for a whole group could
     /// commit rosters of its own.
     pub fn may_hear(&self, roster: &Roster) -> bool {
-        let sizes = [0, 1 + self.map.guardians(roster.group).len()];
+        let at_first = 1 + self.map.guardians(roster.group).len();
+        let grown = if at_first < copysets::GROWS_FROM { 0 } else { copysets::GROWS_TO };
+        let size = roster.members.len();
+        let has_fit_size = size == 0 || (at_first..=at_first.max(grown)).contains(&size);
         roster.shut_outs() <= self.map.shut_outs()
-            && (self.map.state(roster.group).is_none() || sizes.contains(&roster.members.len()))
+            && (self.map.state(roster.group).is_none() || has_fit_size)
     }
 
     /// As a message says it.
@@ -235,7 +238,7 @@ impl Directory {
     /// The hosts that may take a seat: active, no edge host, and in no other member's domain.
     fn candidates(&self, roster: &Roster, seat: usize) -> impl Iterator<Item = HostId> {
         let sites = self.map.sites();
-        let stayers = roster.members.iter().filter(|&&host| host != roster.members[seat]);
+        let stayers = roster.members.iter().filter(|&host| Some(host) != roster.members.get(seat));
         let taken: Option<Vec<_>> =
             stayers.map(|&host| Some(sites.get(host as usize)?.domain)).collect();
         (0..).zip(sites).filter_map(move |(host, site)| {
@@ -248,7 +251,7 @@ impl Directory {
     /// The same, the best first.
     pub fn successors(&self, roster: &Roster, seat: usize) -> Vec<HostId> {
         let mut stayers = roster.members.clone();
-        stayers.remove(seat);
+        stayers.retain(|host| Some(host) != roster.members.get(seat));
         let groups = (0..self.map.hosts()).filter_map(|group| Some(self.roster(group)?.members));
         let mut candidates = Vec::from_iter(self.candidates(roster, seat));
         copysets::sort_successors(&mut candidates, &stayers, groups);

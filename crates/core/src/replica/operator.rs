@@ -40,8 +40,8 @@ pub struct Report {
     pub last: Position,
     /// It leads, and has committed in its term.
     pub leads: bool,
-    /// It is giving the seat of the first host to the second.
-    pub moving: Option<(HostId, HostId)>,
+    /// The host that it is giving a seat to.
+    pub moving: Option<HostId>,
 }
 
 /// An idle leader does not know whether it still has a majority. This makes it find out.
@@ -70,7 +70,7 @@ impl Replicas {
             unanswered: group.unanswered().map(|seat| group.roster().members[seat]).collect(),
             last: group.last(),
             leads: group.open_term().is_some(),
-            moving: group.moving().map(|it| (group.roster().members[it.seat], it.newcomer)),
+            moving: group.moving().map(|it| it.newcomer),
         };
         self.groups.iter().filter(|group| !group.is_aside()).map(report).collect()
     }
@@ -124,6 +124,19 @@ impl Replicas {
         let group =
             find(&mut self.groups, group).ok_or("this host has no replica of that group")?;
         group.move_seat(from, to, &mut self.shared.turn(now, out))
+    }
+
+    /// Begins to add a guardian to a group that this host leads: the best host, if none is named.
+    pub fn add_guardian(
+        &mut self,
+        now: Time,
+        group: HostId,
+        to: Option<HostId>,
+        out: &mut Outbox,
+    ) -> Result<(), String> {
+        let group =
+            find(&mut self.groups, group).ok_or("this host has no replica of that group")?;
+        group.add_seat(to, &mut self.shared.turn(now, out))
     }
 
     /// Why the replica of this group is at the gate, once that is taking long.

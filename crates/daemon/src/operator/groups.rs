@@ -5,7 +5,7 @@ use amalgam_wire::{
     HostId,
     fleet::{Discard, MoveGuardian, State},
 };
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::{Fleet, GroupView};
 
@@ -32,52 +32,11 @@ impl Fleet {
             }
             let Some(leader) = group.leader else { return Some("its group has no leader".into()) };
             // A leader forgets a move that fails, and refuses a second while one goes on.
-            let _ = fleet.order(leader, MoveGuardian { group: ward, from, to });
+            let _ = fleet.order(leader, MoveGuardian { group: ward, from: Some(from), to });
             Some(format!("host {to} is copying the log of host {ward}"))
         })?;
         ensure!(is_active(self), "host {to} has been drained or removed meanwhile");
         Ok(to)
-    }
-
-    /// Moves guardians, one at a time, until the hosts are in copysets. Returns how many it moved.
-    pub fn regroup(&mut self) -> Result<usize> {
-        // The last move of a run that was interrupted may still be settling.
-        self.wait(|fleet| {
-            let group = fleet.groups().into_iter().find(|group| group.sound != group.members)?;
-            let is_settling = group.members.iter().all(|&host| fleet.reply(host).is_some());
-            is_settling
-                .then(|| format!("a replica of the log of host {} is catching up", group.ward))
-        })?;
-        if let Some(group) = self.groups().iter().find(|group| group.sound != group.members) {
-            bail!("the log of host {} lacks a replica; see `amalgam fleet show`", group.ward);
-        }
-        let moves = self.moves_into_copysets().context("too few hosts may guard others")?;
-        for &(ward, from, to) in &moves {
-            self.move_guardian(ward, from, Some(to))?;
-        }
-        Ok(moves.len())
-    }
-
-    /// Each is a ward, the guardian that leaves it and the one that comes. They complete one copyset
-    /// after another, so a later plan keeps what an interrupted one has done.
-    pub(super) fn moves_into_copysets(&self) -> Option<Vec<(HostId, HostId, HostId)>> {
-        let mut sites = self.cluster.placement().sites().to_vec();
-        let replicas = sites[0].guardians.len() + 1;
-        for group in self.groups() {
-            sites[group.ward as usize].guardians = group.members[1..].to_vec();
-        }
-        let mut planned = Vec::from_iter((0..).zip(copysets::plan(&sites, replicas)?));
-        planned.sort_by_key(|(ward, guardians)| guardians.iter().chain([ward]).min().copied());
-        let mut moves = Vec::new();
-        for (ward, planned) in planned {
-            let mut present = sites[ward as usize].guardians.clone();
-            while let Some((from, to)) = copysets::next_move(&sites, &present, &planned) {
-                present.retain(|&host| host != from);
-                present.push(to);
-                moves.push((ward, from, to));
-            }
-        }
-        Some(moves)
     }
 
     /// Has `host` destroy what it has set aside of the log of `ward`.

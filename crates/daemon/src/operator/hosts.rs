@@ -241,7 +241,7 @@ impl Fleet {
     }
 
     fn first_guardians(&self, domain: &str) -> Result<Vec<HostId>> {
-        let (wanted, mut guardians) = (self.cluster.hosts[0].guardians.len(), Vec::new());
+        let (wanted, mut guardians) = (self.replicas_wanted() - 1, Vec::new());
         while guardians.len() < wanted {
             let spare = self.spares(&guardians, Some(domain)).first().copied().with_context(|| {
                 format!(

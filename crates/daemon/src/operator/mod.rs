@@ -14,6 +14,7 @@ mod line;
 mod losses;
 mod numbering;
 mod refounding;
+mod regrouping;
 mod removal;
 mod reopening;
 mod sealing;

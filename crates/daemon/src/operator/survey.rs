@@ -27,6 +27,8 @@ pub struct Survey {
     pub groups: Vec<GroupView>,
     /// How many guardians `amalgam fleet regroup` would move. At 0 the hosts are in copysets.
     pub misplaced: usize,
+    /// Some log has four or five replicas, and `amalgam fleet grow` could give it six.
+    pub can_grow: bool,
     /// The settings that are not the same on all hosts that answer.
     pub differences: Vec<Difference>,
     /// In plain words. While there is none, any one host may be stopped.
@@ -132,7 +134,8 @@ impl Fleet {
             authorities: self.credentials.authorities.iter().map(|it| it.0).collect(),
             hosts,
             groups,
-            misplaced: self.moves_into_copysets().map_or(0, |moves| moves.len()),
+            misplaced: self.misplaced(),
+            can_grow: self.can_grow(),
             differences: self.differences(),
             problems,
         }

@@ -319,7 +319,11 @@ impl World {
     fn move_guardian(&mut self, id: MachineId) {
         let ward = self.machines[id].host;
         let from = self.dice.pick(&self.members(ward));
-        let moved = self.command(id, |host, now| host.move_guardian(now, ward, from, None));
+        // The ward cannot leave, so drawing it stands for a group that grows.
+        let moved = self.command(id, |host, now| match from == ward {
+            true => host.add_guardian(now, ward, None),
+            false => host.move_guardian(now, ward, from, None),
+        });
         trace!(self, id, "FAULT moves h{from}: {moved:?}");
     }
 

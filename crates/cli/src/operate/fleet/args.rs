@@ -95,6 +95,8 @@ pub(super) enum Command {
     },
     /// Move guardians until hosts guard each other in copysets again, as after `init`
     Regroup,
+    /// Give every log six replicas, so that the fleet opens by itself after a power loss that leaves a host down
+    Grow,
     /// Give hosts new keys and certificates, and void the old ones; exits 1 if a host was missed
     Rotate {
         /// [default: all]

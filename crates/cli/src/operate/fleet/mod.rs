@@ -89,6 +89,11 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
                 _ if !unsettled.is_empty() => {
                     done(format!("Any one host may be stopped, but outcomes pile up.{unsettled}"))
                 }
+                Survey { misplaced: 0, can_grow: true, .. } => done(
+                    "All is well. After `amalgam fleet grow` the fleet would open by itself when a \
+                     power loss leaves a host down."
+                        .into(),
+                ),
                 Survey { misplaced: 0, .. } => done("All is well.".into()),
                 Survey { misplaced, .. } => done(format!(
                     "All is well. `amalgam fleet regroup` would move {}, so that fewer \
@@ -157,6 +162,10 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::Regroup => {
             let moved = count(fleet.regroup()? as u32, "guardian");
             done(format!("Moved {moved}. The hosts guard each other in copysets."))
+        }
+        Command::Grow => {
+            let made = count(fleet.grow()? as u32, "replica");
+            done(format!("Made {made}. The log of every host has six."))
         }
         Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
         Command::Vouch { no_disk_was_restored, old_machines_are_off, on } => {

@@ -1,4 +1,4 @@
-//! Giving a seat to another host, one at a time, by whoever leads.
+//! Giving a seat to another host, or adding a seat, one at a time, by whoever leads.
 //!
 //! The newcomer first copies the log as an [`apprentice`](super::apprentice). When it is nearly
 //! level, the leader holds back new entries for a moment. Once the newcomer and a majority have every
@@ -25,6 +25,7 @@ use rand::Rng;
 use super::Group;
 use crate::{
     State, Time,
+    copysets::{GROWS_FROM, GROWS_TO},
     replica::{Seat, Turn, WARD, directory::is_sensible, store::handover},
 };
 
@@ -59,6 +60,7 @@ pub struct Mover {
 }
 
 pub struct Move {
+    /// One past the last, if the group grows.
     pub seat: Seat,
     pub newcomer: HostId,
     invite_at: Time,
@@ -123,10 +125,22 @@ impl Group {
         let roster = self.roster();
         let seat = roster.members.iter().position(|&host| host == from && host != roster.group);
         let seat = seat.ok_or_else(|| format!("host {from} does not guard this group"))?;
+        self.fill_seat(seat, to, turn)
+    }
+
+    /// At the operator's wish. The newcomer and a quorum of the old members make a quorum of the new ones.
+    pub fn add_seat(&mut self, to: Option<HostId>, turn: &mut Turn) -> Result<(), String> {
+        if !(GROWS_FROM..GROWS_TO).contains(&self.seats()) {
+            return Err(format!("a group of {} does not grow", self.seats()));
+        }
+        self.fill_seat(self.seats(), to, turn)
+    }
+
+    fn fill_seat(&mut self, seat: Seat, to: Option<HostId>, turn: &Turn) -> Result<(), String> {
         if !self.may_move() {
             return Err("this host does not lead the group, or is changing it already".into());
         }
-        let mut candidates = turn.directory.successors(roster, seat);
+        let mut candidates = turn.directory.successors(self.roster(), seat);
         candidates.retain(|&host| to.is_none_or(|to| to == host));
         let why = "a new guardian must be active, no edge host, and alone in its failure domain";
         self.begin_move(seat, candidates, turn).ok_or(why.into())
@@ -349,8 +363,11 @@ impl Group {
         let Some(Move { seat, newcomer, .. }) = self.end_move() else { return };
         let leaving_leader = (seat == self.seat).then(|| self.store.promises.incarnations[seat]);
         let mut roster = Roster { ticket, leaving_leader, ..self.next_roster() };
+        let seats = self.seats().max(seat + 1);
+        roster.members.resize(seats, newcomer);
+        roster.incarnations.resize(seats, 0);
+        roster.tickets.resize(seats, 0);
         (roster.members[seat], roster.incarnations[seat]) = (newcomer, 0);
-        roster.tickets.resize(self.seats(), 0);
         roster.tickets[seat] = ticket;
         turn.out.count(if self.seat == WARD { "moves" } else { "moves_without_ward" });
         self.propose(vec![handover::encode(&roster)], false, turn);
