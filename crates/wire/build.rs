@@ -56,6 +56,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute("DecreeFrame.decree", from)
         .type_attribute("Gossip.news", from)
         .type_attribute("Order.action", from)
+        .type_attribute("BackupOrder.step", from)
         .type_attribute("RequestFrame.request", from)
         .type_attribute("NoticeFrame.notice", from)
         .type_attribute("MessageFrame.message", from)

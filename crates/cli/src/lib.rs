@@ -13,7 +13,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-use self::operate::{admin, daemon, fleet, init, rescue};
+use self::operate::{admin, backup, daemon, fleet, init, rescue};
 pub use self::{
     operate::{daemon::Args as DaemonArgs, init::explain_replicas},
     text::count,
@@ -53,6 +53,10 @@ enum Command {
     Init(init::Args),
     /// Change a running cluster: add, drain, remove and replace hosts, and rotate certificates
     Fleet(fleet::Args),
+    /// Add a consistent cut of a running cluster to a backup, or list or verify the cuts
+    Backup(backup::Args),
+    /// Make a new cluster from a backup, or bring one service back under another name
+    Restore(backup::restore::Args),
     /// Found a new cluster from the disks that are left of one that has lost most of its hosts
     Rescue(rescue::Args),
     /// Run one host's recovery manager
@@ -98,6 +102,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Completions(args) => help::completions(args, lab::list_in(Command::command())),
         Command::Init(args) => init::run(args),
         Command::Fleet(args) => fleet::run(args),
+        Command::Backup(args) => backup::run(args),
+        Command::Restore(args) => backup::restore::run(args),
         Command::Rescue(args) => rescue::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Postgres(args) => postgres::run(args),

@@ -6,6 +6,7 @@
 extern crate amalgam_planted;
 
 mod admission;
+pub mod backup;
 mod bucket;
 mod comparison;
 mod config;

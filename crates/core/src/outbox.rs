@@ -72,6 +72,8 @@ pub struct Outbox {
     /// What the driver had left after the last turn, and what has been reserved in this one.
     unread_bytes: FxHashMap<Recipient, usize>,
     counters: FxHashMap<&'static str, u64>,
+    /// The marker of this [cut](crate::backup) goes ahead of every message.
+    pub(crate) cut: Option<u64>,
     pub(crate) commit_times: Histogram,
     pub(crate) fsync_times: Histogram,
 }
@@ -128,6 +130,10 @@ impl Outbox {
             Message::Asked(_) | Message::Answered(_) => "messages_inspections",
             _ => "messages_commit",
         });
+        if self.cut.is_some() {
+            let marker = peer::Watermarks { cut: self.cut, ..Default::default() };
+            self.push(Output::Message(to, marker.into()));
+        }
         self.push(Output::Message(to, message));
     }
 

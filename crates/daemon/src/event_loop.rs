@@ -191,6 +191,7 @@ impl Daemon {
             stop @ Err(_) if self.host.replicas().is_superseded() => stop.context(Superseded)?,
             other => other?,
         }
+        Steward::answer_backups(&mut self.host, &mut self.links);
         let packets = self.links.flush(&mut self.turn);
         if packets > 0 {
             self.host.outbox().add("packets", packets);

@@ -83,7 +83,7 @@ impl HostConfig {
 }
 
 /// Drops the writes with which recovery settles the end of a log.
-pub(crate) struct ReadOnly {
+pub struct ReadOnly {
     directory: PathBuf,
     /// Recovery reads the last segment twice running, and must not see it grow in between.
     latest: (Option<(u64, u64)>, Vec<u8>),

@@ -4,6 +4,7 @@
 //! daemon: one event loop for every socket and timer, and threads that only wait for the disk.
 //! [`Probe`] asks a running daemon a question, and the [`operator`] changes a running cluster.
 
+pub mod backup;
 mod certificate;
 mod clock;
 mod config;

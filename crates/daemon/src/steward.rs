@@ -121,6 +121,11 @@ impl Steward {
                     parts.links.gossip(peer, Readiness { is_question: false, has_opened });
                 }
                 Mail::Readiness(..) => {}
+                Mail::Order(id, Order { action: Some(Action::Backup(order)), .. })
+                    if parts.links.may_give_orders(id) =>
+                {
+                    parts.host.handle_backup(parts.turn.now, id, order);
+                }
                 Mail::Order(id, order) if parts.links.may_give_orders(id) => {
                     let answer = self.answer(order, parts);
                     parts.links.answer(id, &answer);
@@ -137,6 +142,14 @@ impl Steward {
             self.quarantine.sift(turn.now, &self.config.cluster, host.replicas(), &mut turn.inputs)
         {
             links.ask_for_decrees(peer);
+        }
+    }
+
+    /// These orders may wait for the disk or for other hosts, so any turn can bring their answers.
+    pub fn answer_backups(host: &mut Host, links: &mut Links) {
+        while let Some((id, answer)) = host.poll_backup_answer() {
+            let refusal = answer.as_ref().err().cloned();
+            links.answer(id, &Answer { refusal, backup: answer.ok(), ..Answer::default() });
         }
     }
 
@@ -183,6 +196,7 @@ impl Steward {
             unproven_peers,
             settings: self.settings.clone(),
             upgrade_awaits: Vec::new(),
+            backup: None,
             logs_with_losses: host.logs_with_losses().into_iter().collect(),
             open: status.open,
             standing: status.standing,
@@ -198,7 +212,7 @@ impl Steward {
     fn act(&mut self, action: Option<Action>, parts: &mut Parts) -> Result<Option<String>> {
         let (host, now) = (&mut *parts.host, parts.turn.now);
         match action {
-            None | Some(Action::ListLinks(_) | Action::Excuse(_)) => {}
+            None | Some(Action::ListLinks(_) | Action::Excuse(_) | Action::Backup(_)) => {}
             Some(Action::AcceptLosses(_)) => _ = host.accept_losses(now),
             Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,
             Some(Action::MoveGuardian(it)) => {

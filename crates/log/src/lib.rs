@@ -179,7 +179,7 @@ impl SharedLog {
     pub fn erase(
         config: impl Into<Config>,
         storage: &mut impl Storage,
-        frames: &[Bytes],
+        frames: impl IntoIterator<Item: AsRef<[u8]>>,
     ) -> Result<(Self, Vec<Location>), Error> {
         let config = &config.into();
         let identity = Identity::new(config, 0);

@@ -659,23 +659,8 @@ pub fn erase(
     storage: &mut impl Storage,
     identity: Identity,
     segment_bytes: u32,
-    frames: &[Bytes],
+    frames: impl IntoIterator<Item: AsRef<[u8]>>,
 ) -> Result<(Found, Vec<Location>), Error> {
-    let mut batches = Vec::new();
-    let mut open = Batch::new(identity, identity.start_of(FIRST_SEGMENT));
-    let mut locations = Vec::new();
-    for frame in frames {
-        if !open.has_room(frame, segment_bytes) {
-            let next = open.successor();
-            assert!(next.has_room(frame, segment_bytes), "a frame is longer than a segment");
-            open.seal();
-            batches.push(std::mem::replace(&mut open, next));
-        }
-        locations.push(open.push(frame));
-    }
-    let end = open.end();
-    batches.push(open);
-
     let files = storage.list()?;
     if files.iter().all(|&(file, _)| file != ERASE_MARKER) {
         storage.create(ERASE_MARKER, 0)?;
@@ -684,10 +669,24 @@ pub fn erase(
         storage.remove(file)?;
     }
     let marks = Marks { floor: FIRST_SEGMENT, restart_point: FIRST_SEGMENT, ..Marks::default() };
-    for Batch { start: Position { segment, offset }, bytes, .. } in batches {
+    let mut write = |Batch { start: Position { segment, offset }, bytes, .. }| {
         disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }, false)?;
-        write_durably(storage, segment, offset, &bytes)?;
+        write_durably(storage, segment, offset, &bytes)
+    };
+    let mut open = Batch::new(identity, identity.start_of(FIRST_SEGMENT));
+    let mut locations = Vec::new();
+    for frame in frames {
+        let frame = frame.as_ref();
+        if !open.has_room(frame, segment_bytes) {
+            let next = open.successor();
+            assert!(next.has_room(frame, segment_bytes), "a frame is longer than a segment");
+            open.seal();
+            write(std::mem::replace(&mut open, next))?;
+        }
+        locations.push(open.push(frame));
     }
+    let end = open.end();
+    write(open)?;
     storage.remove(ERASE_MARKER)?;
 
     let files = (FIRST_SEGMENT..=end.segment).collect();

@@ -86,3 +86,7 @@ generated!(
     /// Changes to the cluster's map, and an operator's orders.
     pub fleet: decree_frame::Decree, gossip::News, order::Action
 );
+generated!(
+    /// The orders that take a backup, or restore one server.
+    pub backup: backup_order::Step
+);

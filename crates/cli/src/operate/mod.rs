@@ -1,6 +1,7 @@
 //! The commands that set a cluster up, run its daemons and change it.
 
 pub mod admin;
+pub mod backup;
 pub mod daemon;
 pub mod fleet;
 pub mod init;

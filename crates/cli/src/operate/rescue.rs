@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use amalgam_core::replica::Rescued;
-use amalgam_daemon::setup::{Layout, Remains};
+use amalgam_daemon::setup::{Layout, Remains, Site};
 use amalgam_wire::HostId;
 use anyhow::Result;
 
@@ -44,9 +44,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut sites = remains.sites();
     if !args.machines.is_empty() {
         let moved = machine_sites(&args.machines, sites.len(), args.port)?;
-        for (site, new) in sites.iter_mut().zip(moved) {
-            (site.address, site.failure_domain) = (new.address, new.failure_domain);
-        }
+        move_to(&mut sites, moved);
     }
     let replicas = args.replicas.unwrap_or(remains.replicas());
     let cluster = remains.place(&sites, replicas)?;
@@ -84,6 +82,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
          authority.key safe, and never start an old directory again."
     );
     Ok(ExitCode::SUCCESS)
+}
+
+/// A host at the edge stays there.
+pub(super) fn move_to(sites: &mut [Site], moved: Vec<Site>) {
+    for (site, new) in sites.iter_mut().zip(moved) {
+        *site = Site { edge: site.edge, ..new };
+    }
 }
 
 fn describe(host: HostId, log: Option<&Rescued>) -> String {

@@ -1,6 +1,7 @@
 //! Real daemons against bad input, bad disks and bad networks, and the commands that run them.
 
 mod access;
+mod backup;
 mod bad_disks;
 mod bad_input;
 mod catching_up;

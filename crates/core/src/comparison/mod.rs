@@ -249,7 +249,7 @@ impl Comparison {
         }
         let mut send = |to, step: Comparing| {
             let marks = self.seen.of(to).to_vec();
-            out.send(to, Watermarks { marks, step: Some(step.into()), lacking: None });
+            out.send(to, Watermarks { marks, step: Some(step.into()), ..Watermarks::default() });
         };
         let answerable = self.askers.extract_if(.., |it| !self.suspected.contains_key(it));
         answerable.for_each(|asker| send(asker, Comparing::Answer));

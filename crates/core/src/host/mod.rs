@@ -9,6 +9,7 @@ mod view;
 
 use amalgam_wire::{
     Abort, HostId, TxnId,
+    backup::BackupOrder,
     fleet::Assurance,
     local::Call,
     replica::{Marker, ReopeningOrder},
@@ -20,6 +21,7 @@ use self::{lost_terms::LostTerms, view::View};
 use crate::{
     Config, Fatal, Outbox, SessionId, State, Time,
     admission::Admission,
+    backup::{self, Backups},
     comparison::Comparison,
     contention::Contention,
     context::Context,
@@ -45,6 +47,7 @@ pub struct Host {
     admission: Admission,
     contention: Contention,
     streams: Streams,
+    backups: Backups,
     succession: Succession,
     detector: Detector,
     gossip: Gossip,
@@ -86,6 +89,7 @@ impl Host {
             admission: Admission::new(seed),
             contention: Contention::default(),
             streams: Streams::default(),
+            backups: Backups::default(),
             succession: Succession::new(seed),
             detector: Detector::new(&config, seed),
             inspector: Inspector::new(now, seed),
@@ -195,6 +199,17 @@ impl Host {
         self.cx.replicas.discard_copies(group)
     }
 
+    /// One step of a backup or a restore. Its answer will have the number `asker`, which is below 2^63.
+    pub fn handle_backup(&mut self, now: Time, asker: u64, order: BackupOrder) {
+        self.cx.now = now;
+        self.backups.handle_order(&mut self.cx, self.txns.table(), asker, order);
+    }
+
+    /// Takes the oldest of those answers. A flush may bring more.
+    pub fn poll_backup_answer(&mut self) -> Option<(u64, backup::Answer)> {
+        self.backups.poll_answer()
+    }
+
     /// Fires timers, and sends and writes what this turn has gathered.
     pub fn flush(&mut self, now: Time) {
         self.cx.now = now;
@@ -220,6 +235,7 @@ impl Host {
                 break;
             }
         }
+        self.backups.flush(&mut self.cx);
         if self.gossip.is_due(now) {
             let replicas = &self.cx.replicas;
             let is_stalled = replicas.standing() != Standing::Open
@@ -272,6 +288,7 @@ impl Host {
         let times = [
             self.txns.wake_at(),
             self.streams.wake_at(),
+            self.backups.wake_at(),
             self.gap.wake_at(&self.cx),
             self.custodian.wake_at(),
             self.admission.wake_at(),

@@ -10,6 +10,7 @@ use amalgam_wire::{
 use super::{Host, View, planted};
 use crate::{
     Fatal, Output, Placement, SessionId, State, Time,
+    backup::Backups,
     context::{Context, Violation},
     fencing::{self, Custodian},
     gossip::Gossip,
@@ -54,6 +55,7 @@ impl Host {
             Input::Disconnected(session) => self.handle_disconnected(session),
             Input::Message(from, message) if planted::drops(cx, from, &message) => {}
             Input::Message(from, message) if is_peer(from) => {
+                self.backups.note_message(cx, from, &message);
                 if cx.peers.heard(now, from, &message) {
                     cx.replicas.handle_peer_back(now, from, &mut cx.out);
                 }
@@ -154,6 +156,10 @@ impl Host {
             | Request::Ballot(_)
             | Request::Quit(_) => txns.handle_request(cx, session, request)?,
 
+            Request::Attach(attach) if self.backups.is_restoring(cx, &attach.name) => {
+                let why = "its restore from a backup is unfinished; run `amalgam restore` again";
+                cx.refuse(session, attach.tag, why);
+            }
             Request::Attach(attach) => streams.attach(cx, session, attach),
             Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),
             Request::Follow(follow) => self.succession.ask(cx, session, follow),
@@ -319,6 +325,9 @@ impl Host {
             Event::Witnessed(to, _) if to >= cx.config.placement.hosts() => {}
             Event::Witnessed(to, it) if to == cx.config.host => cx.loopback.push_back(it.into()),
             Event::Witnessed(to, it) => cx.out.send(to, it),
+            Event::Read(token, records) if Backups::has_read(token) => {
+                self.backups.handle_read(token, records)
+            }
             Event::Read(token, records) => streams.handle_read(cx, token, records),
         }
     }

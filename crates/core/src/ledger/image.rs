@@ -25,6 +25,7 @@ impl Ledger {
             term_ends: stream.terms.keys().copied().collect(),
             terms: stream.terms.values().copied().collect(),
             coordinator_log: stream.coordinator_log.then_some(true),
+            restoring: stream.restoring,
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
@@ -63,10 +64,22 @@ impl Ledger {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
             let coordinator_log = stream.coordinator_log();
-            let StreamImage { server, tail, next, bytes, kept_bytes, .. } = stream;
+            let StreamImage { server, tail, next, bytes, kept_bytes, restoring, .. } = stream;
             let aborted = stream.aborted.into_iter().collect();
             let terms = stream.term_ends.into_iter().zip(stream.terms).collect();
-            (server, Stream { tail, next, bytes, kept_bytes, aborted, terms, coordinator_log })
+            (
+                server,
+                Stream {
+                    tail,
+                    next,
+                    bytes,
+                    kept_bytes,
+                    aborted,
+                    terms,
+                    coordinator_log,
+                    restoring,
+                },
+            )
         });
         let open =
             image.open.into_iter().map(|OpenImage { txn, prepared, records, closed, branch }| {

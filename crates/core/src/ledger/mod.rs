@@ -16,7 +16,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
-    record::{BallotName, Data, Decided, Loss, Prepared, Record, Tail, Trust, Voided, Witnesses},
+    record::{
+        BallotName, Data, Decided, Loss, Prepared, Record, Restoring, Tail, Trust, Voided,
+        Witnesses,
+    },
 };
 
 pub use self::{
@@ -44,6 +47,8 @@ pub struct Stream {
     pub terms: BTreeMap<Lsn, u64>,
     /// The server used the coordinator log when it last attached, so other hosts may hold more.
     pub coordinator_log: bool,
+    /// Only some of its records have come from this backup so far.
+    pub restoring: Option<u64>,
 }
 
 /// A transaction that has records here and no fate yet.
@@ -104,7 +109,8 @@ impl Ledger {
                 Record::Released(released) => self.held.release(released),
                 Record::News(row) => _ = self.news.merge(row),
                 Record::Witnesses(witnesses) => self.set_witnesses(witnesses),
-                Record::Pledge(_) | Record::Ceiling(_) => {}
+                Record::Restoring(restoring) => self.restore(restoring),
+                Record::Pledge(_) | Record::Ceiling(_) | Record::Cut(_) => {}
                 Record::Run(run) => self.watermarks.begin_run(run),
                 Record::Seen(mark) => self.watermarks.see(*mark),
                 Record::Loss(loss) => self.watermarks.note_loss(*loss),
@@ -277,6 +283,11 @@ impl Ledger {
             let records = &mut self.open.entry(txn).or_default().records;
             records.entry(data.server.clone()).or_default().push_back(data.lsn);
         }
+    }
+
+    fn restore(&mut self, &Restoring { ref server, first, source }: &Restoring) {
+        let empty = Stream { tail: first, next: first, ..Stream::default() };
+        self.streams.entry(server.clone()).or_insert(empty).restoring = source;
     }
 
     fn prepare(&mut self, prepared: &Prepared) {

@@ -95,8 +95,12 @@ impl Watermarks {
     pub fn lacks(&self, mark: &Watermark) -> bool {
         let is_forgotten =
             |first: &Watermark| (mark.generation, mark.serial) < (first.generation, first.serial);
-        let reaches = |end: &Watermark| run_of(end) == run_of(mark) && mark.batches <= end.batches;
-        !self.runs.front().is_some_and(is_forgotten) && !self.runs.iter().any(reaches)
+        !self.runs.front().is_some_and(is_forgotten) && !self.reaches(mark)
+    }
+
+    /// Whether this log is known to reach it.
+    pub fn reaches(&self, mark: &Watermark) -> bool {
+        self.runs.iter().any(|end| run_of(end) == run_of(mark) && mark.batches <= end.batches)
     }
 
     /// What they take in a saved ledger.

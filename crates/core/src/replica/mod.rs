@@ -21,6 +21,7 @@ mod inspect;
 mod marker;
 mod operator;
 mod parts;
+mod pins;
 mod quorums;
 pub mod reopening;
 mod rosters;
@@ -57,7 +58,10 @@ pub use self::{
     inspect::Examined,
     operator::Report,
     quorums::{Quorums, quorum},
-    store::rescue::{Rescue, Rescued},
+    store::{
+        founding::restore,
+        rescue::{Rescue, Rescued},
+    },
     witnessing::Memory,
 };
 use crate::{

@@ -2,6 +2,7 @@
 //! servers, and a network that the story can stop at any message.
 
 mod backfill;
+mod backups;
 mod commit;
 mod comparison;
 mod contention;

@@ -26,7 +26,7 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
-type Line = StreamOwned<ClientConnection, TcpStream>;
+pub type Line = StreamOwned<ClientConnection, TcpStream>;
 
 pub struct Reply {
     pub answer: Answer,
@@ -89,7 +89,7 @@ pub fn ask_at_once(
 }
 
 /// With what a [`Reply`] says of the host's certificate.
-fn connect(
+pub fn connect(
     cluster: &Cluster,
     credentials: &Credentials,
     host: HostId,
@@ -111,14 +111,14 @@ fn connect(
     Ok((line, facts, generation))
 }
 
-fn granted(answer: io::Result<Answer>, address: std::net::SocketAddr) -> Result<Answer> {
+pub fn granted(answer: io::Result<Answer>, address: std::net::SocketAddr) -> Result<Answer> {
     match answer.map_err(|it| plainly(it, address))? {
         Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
         answer => Ok(answer),
     }
 }
 
-fn exchange(line: &mut Line, order: Order) -> io::Result<Answer> {
+pub fn exchange(line: &mut Line, order: Order) -> io::Result<Answer> {
     let (mut bytes, mut chunk) = (BytesMut::new(), [0; 16 << 10]);
     Order { version: Some(PEER_VERSION), ..order }.write(&mut bytes).map_err(io::Error::other)?;
     line.write_all(&bytes.split())?;

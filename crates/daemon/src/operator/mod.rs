@@ -5,6 +5,7 @@
 //! effect. All progress is in the map, so a command that was interrupted can simply be run again.
 
 mod assurance;
+mod backup;
 mod certificates;
 mod checkup;
 mod configs;
@@ -35,6 +36,7 @@ use amalgam_wire::{
     replica::Roster,
 };
 use anyhow::{Context, Result, bail, ensure};
+pub use backup::{Backup, Taken};
 pub use configs::Difference;
 pub use hosts::NewDirectory;
 use line::Reply;

@@ -22,7 +22,7 @@ pub use layout::Layout;
 pub(crate) use layout::host_name;
 pub use options::Options;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-pub use rescue::Remains;
+pub use rescue::{Logs, Remains};
 use socket2::{Domain, Socket, Type};
 
 use crate::{
@@ -86,20 +86,26 @@ pub fn init(
     let authority = make_authority(layout, &cluster)?;
 
     let placement = cluster.placement();
-    let prepare = |host| {
+    let prepare = |&host: &HostId| {
         init_host(layout, host, &authority, &placement, settings)
             .with_context(|| format!("cannot prepare {}", layout.host(host).display()))
     };
-    let hosts: Vec<HostId> = (0..placement.hosts()).collect();
-    thread::scope(|scope| {
-        let shares = hosts.chunks(hosts.len().div_ceil(THREADS));
-        let threads: Vec<_> = shares
-            .map(|share| scope.spawn(|| share.iter().copied().try_for_each(prepare)))
-            .collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })?;
+    in_parallel(&Vec::from_iter(0..placement.hosts()), prepare)?;
     File::open(directory)?.sync_all()?;
     Ok(cluster)
+}
+
+/// Does a job for each host, for a few at a time.
+pub(crate) fn in_parallel<T: Sync>(
+    hosts: &[T],
+    job: impl Fn(&T) -> Result<()> + Sync,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let shares = hosts.chunks(hosts.len().div_ceil(THREADS).max(1));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&job))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    })
 }
 
 /// Makes the operator's files of a new cluster.

@@ -13,7 +13,10 @@ use std::{
     time::Duration,
 };
 
-use amalgam_core::replica::{Rescue, Rescued};
+use amalgam_core::{
+    Config,
+    replica::{Rescue, Rescued},
+};
 use amalgam_wire::{
     HostId,
     fleet::{Decree, Decrees, Renew, Reopen, Restate, State},
@@ -37,12 +40,38 @@ use crate::{
 /// For an answer from an old host's address.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// The file that shows a directory to be a draft, which the next attempt may delete.
+const DRAFT_MARK: &str = "draft";
+
+/// Where the logs of the new cluster come from: old disks, or a backup.
+pub trait Logs {
+    /// Whether anything is left of this host's log.
+    fn has(&self, host: HostId) -> bool;
+
+    /// Makes the log of each of these hosts, in an empty directory.
+    fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()>;
+}
+
+impl Logs for Rescue<ReadOnly> {
+    fn has(&self, host: HostId) -> bool {
+        self.plan(host).is_some()
+    }
+
+    fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()> {
+        hosts.iter().try_for_each(|(config, log)| {
+            let written = Rescue::write(self, config, &mut Files::open(log)?);
+            written.with_context(|| format!("cannot make {}", log.display()))
+        })
+    }
+}
+
 /// What is left of a cluster.
-pub struct Remains {
+pub struct Remains<L = Rescue<ReadOnly>> {
     /// All that its directories know of its map.
     cluster: Cluster,
-    directories: BTreeMap<HostId, PathBuf>,
-    logs: Rescue<ReadOnly>,
+    /// Where each host's own `amalgam.toml` would be.
+    configs: BTreeMap<HostId, PathBuf>,
+    logs: L,
     /// No daemon can start from these directories while they are held.
     _locks: Vec<File>,
 }
@@ -84,7 +113,20 @@ impl Remains {
             let has_log = read.with_context(|| format!("cannot read {}", log.display()))?;
             ensure!(has_log, "{} holds no log; leave that directory out", log.display());
         }
-        Ok(Self { cluster, directories, logs, _locks: locks })
+        let configs = directories.into_iter().map(|(host, it)| (host, it.join("amalgam.toml")));
+        Ok(Self { cluster, configs: configs.collect(), logs, _locks: locks })
+    }
+
+    /// What is left of each log. That of a removed host is listed only if it has a replica.
+    pub fn logs(&self) -> Vec<(HostId, Option<Rescued>)> {
+        let logs = (0..self.cluster.hosts.len() as HostId).map(|host| (host, self.logs.plan(host)));
+        logs.filter(|(host, log)| log.is_some() || !self.is_removed(*host)).collect()
+    }
+}
+
+impl<L: Logs> Remains<L> {
+    pub(crate) fn new(cluster: Cluster, configs: BTreeMap<HostId, PathBuf>, logs: L) -> Self {
+        Self { cluster, configs, logs, _locks: Vec::new() }
     }
 
     /// Where the hosts were that had not been removed, in order of id.
@@ -99,12 +141,6 @@ impl Remains {
     /// How many replicas each log had.
     pub fn replicas(&self) -> u32 {
         self.member(0).guardians.len() as u32 + 1
-    }
-
-    /// What is left of each log. That of a removed host is listed only if it has a replica.
-    pub fn logs(&self) -> Vec<(HostId, Option<Rescued>)> {
-        let logs = (0..self.cluster.hosts.len() as HostId).map(|host| (host, self.logs.plan(host)));
-        logs.filter(|(host, log)| log.is_some() || !self.is_removed(*host)).collect()
     }
 
     /// The map of the new cluster, with the hosts that are not removed at these sites.
@@ -144,29 +180,39 @@ impl Remains {
     ) -> Result<Vec<(HostId, String)>> {
         ensure!(!fs::exists(directory)?, "{} exists; name a new directory", directory.display());
         let layout = Layout(directory.components().as_path().with_added_extension("unfinished"));
-        let draft = layout.0.display();
-        ensure!(!fs::exists(&layout.0)?, "{draft} is from a rescue that did not end; delete it");
         let options = self.options(&cluster, configs)?;
+        let draft = begin_draft(&layout.0)?;
+        let made = self.fill(&layout, cluster, &options);
+        made.inspect_err(|_| _ = fs::remove_dir_all(&layout.0))?;
+        draft.sync_all()?;
+        fs::rename(&layout.0, directory)?;
+        fs::remove_file(directory.join(DRAFT_MARK))?;
+        File::open(directory.join(".."))?.sync_all()?;
+        Ok(options.into_iter().map(|(host, (_, account))| (host, account)).collect())
+    }
 
-        let authority = make_authority(&layout, &cluster)?;
+    fn fill(
+        &mut self,
+        layout: &Layout,
+        cluster: Cluster,
+        options: &BTreeMap<HostId, (Options, String)>,
+    ) -> Result<()> {
+        let authority = make_authority(layout, &cluster)?;
         let first = certificate::read(&layout.authority())?;
         let removals = self.removals().into_iter().map(|decree| authority.sign(decree));
         let removals = Decrees::from(removals.collect::<Result<Vec<_>>>()?);
         let cluster = cluster.with(removals, &first)?.unwrap_or(cluster);
         cluster.save(&layout.cluster_file())?;
-        for (&host, (options, _)) in &options {
-            equip(&layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, options)?;
+        let mut hosts = Vec::new();
+        for (&host, (options, _)) in options {
+            equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, options)?;
             cluster.save(&layout.host(host).join("cluster.toml"))?;
             let settings = HostConfig::load(&layout.config(host))?.settings;
             let core =
                 settings.core_config(certificate::fingerprint(&first), host, cluster.placement());
-            let written = self.logs.write(&core, &mut Files::open(&layout.log(host))?);
-            written.with_context(|| format!("cannot make {}", layout.log(host).display()))?;
+            hosts.push((core, layout.log(host)));
         }
-        File::open(&layout.0)?.sync_all()?;
-        fs::rename(&layout.0, directory)?;
-        File::open(directory.join(".."))?.sync_all()?;
-        Ok(options.into_iter().map(|(host, (_, account))| (host, account)).collect())
+        self.logs.write(&hosts)
     }
 
     /// The decrees that keep removed hosts out. A log of theirs that is gone counts as dissolved.
@@ -176,7 +222,7 @@ impl Remains {
             let is_unsettled = self.member(host).is_unsettled.then_some(true);
             let state = State::Removed.into();
             decrees.push(Restate { host, state, clock: 0, is_unsettled }.into());
-            if self.logs.plan(host).is_none() {
+            if !self.logs.has(host) {
                 let next = Some(Roster { group: host, epoch: 1, ..Roster::default() });
                 decrees.push(Reopen { group: host, next, ..Reopen::default() }.into());
             }
@@ -195,7 +241,7 @@ impl Remains {
         }
         let mut known = BTreeMap::new();
         for host in self.cluster.present() {
-            let own = self.directories.get(&host).map(|it| it.join("amalgam.toml"));
+            let own = self.configs.get(&host).cloned();
             let copy = configs.map(|it| it.join(host_name(host)).with_extension("toml"));
             if let Some(path) = own.into_iter().chain(copy).find(|path| path.exists()) {
                 known.insert(host, Options::read(&path)?);
@@ -228,6 +274,24 @@ impl Remains {
     fn is_removed(&self, host: HostId) -> bool {
         self.member(host).state == State::Removed
     }
+}
+
+/// Makes and locks the directory in which a cluster is put together. It clears what an interrupted command has left.
+fn begin_draft(directory: &Path) -> Result<File> {
+    let (shown, mark) = (directory.display(), directory.join(DRAFT_MARK));
+    fs::create_dir_all(directory).with_context(|| format!("cannot make {shown}"))?;
+    let lock = File::open(directory)?;
+    lock.try_lock().with_context(|| format!("another command is writing to {shown}"))?;
+    for entry in fs::read_dir(directory)? {
+        ensure!(mark.exists(), "{shown} is in the way; delete it");
+        match entry?.path() {
+            path if path == mark => {}
+            path if path.is_dir() => fs::remove_dir_all(path)?,
+            path => fs::remove_file(path)?,
+        }
+    }
+    File::create(mark)?;
+    Ok(lock)
 }
 
 /// The host whose directory this is.

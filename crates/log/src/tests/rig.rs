@@ -103,7 +103,7 @@ impl Rig {
 
     pub fn with(seed: u64, config: Config) -> Self {
         let mut disk = MemoryStorage::new();
-        let (log, _) = SharedLog::erase(config, &mut disk, &[]).unwrap();
+        let (log, _) = SharedLog::erase(config, &mut disk, None::<&[u8]>).unwrap();
         Self {
             log,
             disk,
@@ -126,7 +126,8 @@ impl Rig {
     /// With a log that is written as version 4 did, until it is restarted.
     pub fn plain(seed: u64) -> Self {
         let mut disk = MemoryStorage::new();
-        let (found, _) = recovery::erase(&mut disk, Identity::PLAIN, SEGMENT_BYTES, &[]).unwrap();
+        let (found, _) =
+            recovery::erase(&mut disk, Identity::PLAIN, SEGMENT_BYTES, None::<&[u8]>).unwrap();
         Self { log: SharedLog::new(&config(), found), disk, ..Self::new(seed) }
     }
 

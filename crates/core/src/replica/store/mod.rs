@@ -3,9 +3,11 @@
 //! Every change is a frame, and recovery replays the frames through the same code. A crash leaves a
 //! prefix of them, and every prefix is a state that the replica could have been in.
 
+pub mod founding;
 mod gaps;
 pub mod handover;
 mod index;
+pub mod pin;
 mod recovery;
 pub mod rescue;
 mod salvage;
@@ -30,7 +32,7 @@ use amalgam_wire::{
 use prost::Message;
 
 pub use self::recovery::{Indexer, init, is_overgrown, join, recover, replay};
-use self::{gaps::Gaps, index::Index, salvage::Fresh};
+use self::{gaps::Gaps, index::Index, pin::Pin, salvage::Fresh};
 use super::{
     disk::{Disk, data_in},
     parts::Whole,
@@ -61,6 +63,7 @@ pub struct Store {
     pub last_batch_checksum: Option<u32>,
     trails: Trails,
     pub index: Index,
+    pub pin: Pin,
     gaps: Gaps,
     spares: BTreeMap<(String, Lsn), Data>,
     /// The index lacks the records from before the restart point, so those count as gaps.
@@ -472,12 +475,13 @@ impl Store {
                 (self.last_batch, self.last_batch_checksum) = (batch.id, entry.checksum);
             }
             let records = batch.records.iter().flat_map(|frame| &frame.record);
+            self.pin.note_entry(&self.ledger, entry.term, records.clone());
             self.ledger.apply(entry.term, records.clone());
             for record in records {
                 match record {
                     Record::Data(data) => self.index.insert(data, location),
                     Record::Tail(tail) if !self.ignores_tails => {
-                        self.index.drop_below(&tail.server, tail.lsn);
+                        self.index.drop_below(&tail.server, self.pin.first_needed(tail));
                         self.gaps.drop_below(&tail.server, tail.lsn);
                         self.spares
                             .retain(|(name, lsn), _| *name != tail.server || *lsn >= tail.lsn);

@@ -9,27 +9,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use amalgam_wire::{
     HostId, Lsn,
     record::{Data, Loss},
-    replica::{Content, Copies, Promises, Snapshot},
+    replica::{Promises, Snapshot},
 };
-use prost::Message;
 
 use super::{
-    Indexer, Store,
+    Indexer, Store, founding,
     recovery::{first_promises, replay},
 };
 use crate::{
     Config, Fatal, Outbox, Output, Time,
-    log::{SharedLog, Start, Storage},
+    log::{Start, Storage},
     replica::{
         directory::Directory,
-        disk::{Disk, Done, Limits, Reader},
-        parts::Whole,
+        disk::{Disk, Done, Reader},
         reopening::survivors_needed,
     },
 };
-
-/// The lost disks may have known later terms, such as those that each last resort skips.
-const TERMS_SKIPPED: u64 = 100_000;
 
 /// The disks that are left. It never writes to them, provided that `S` drops what a start would write.
 pub struct Rescue<S> {
@@ -165,33 +160,12 @@ impl<S: Storage> Rescue<S> {
     pub fn write(&mut self, config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
         let stores = self.disks.iter().flat_map(|it| it.stores.values());
         let heard = stores.clone().flat_map(|it| it.ledger.news().rows()).map(|row| row.term);
-        let term =
-            stores.map(|it| it.promises.term).chain(heard).max().unwrap_or(0) + TERMS_SKIPPED;
-        let chunk_bytes = Limits::new(config.segment_bytes as usize).chunk_bytes;
-        let mut frames = Vec::new();
-        for promises in first_promises(config) {
-            let blank = Store::blank(Promises { term, ..promises });
-            let (snapshot, records) = match self.contents(blank.group, config.placement.hosts())? {
-                Some(contents) => contents,
-                None => (blank.snapshot(), Vec::new()),
-            };
-            let mut push =
-                |content: Content| frames.push(blank.frame(content).encode_to_vec().into());
-            push(blank.promises.clone().into());
-            Whole::of(&snapshot).parts(chunk_bytes).for_each(|part| push(part.into()));
-            let mut records = records.into_iter().peekable();
-            while let Some(first) = records.next() {
-                let (mut bytes, mut chunk) = (first.encoded_len(), vec![first]);
-                while let Some(next) = records.next_if(|it| bytes + it.encoded_len() <= chunk_bytes)
-                {
-                    bytes += next.encoded_len();
-                    chunk.push(next);
-                }
-                push(Copies { records: chunk, are_spares: None }.into());
-            }
+        let last_term = stores.map(|it| it.promises.term).chain(heard).max().unwrap_or(0);
+        let mut contents = BTreeMap::new();
+        for group in first_promises(config).map(|it| it.roster.group) {
+            contents.insert(group, self.contents(group, config.placement.hosts())?);
         }
-        SharedLog::erase(config, storage, &frames)?;
-        Ok(())
+        founding::write(config, storage, last_term, |group| contents.remove(&group)?)
     }
 
     /// Those with entries, the best first. One in a later epoch may yet have copied less of the log.

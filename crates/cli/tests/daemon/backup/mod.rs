@@ -1,0 +1,63 @@
+//! `amalgam backup` and `amalgam restore`, on real daemons.
+
+mod books;
+mod commands;
+mod under_load;
+
+use std::{path::Path, thread};
+
+use amalgam::store::{self, Access, Durability};
+use amalgam_lab::cluster::{Hosts, LocalCluster, Spec};
+use amalgam_wire::HostId;
+use bytes::Bytes;
+use serde_json::Value;
+
+use crate::fixture::*;
+
+/// Runs a command that must succeed, and returns its JSON.
+#[track_caller]
+fn run(directory: &Path, command: &str) -> Value {
+    let (succeeded, said) =
+        amalgam(directory, &Vec::from_iter(command.split(' ').chain(["--json"])));
+    assert!(succeeded, "{command}: {said}");
+    serde_json::from_str(said.lines().next().unwrap()).unwrap()
+}
+
+#[track_caller]
+fn refused(directory: &Path, command: &str, why: &str) {
+    let (succeeded, said) = amalgam(directory, &Vec::from_iter(command.split(' ')));
+    assert!(!succeeded, "{command}: {said}");
+    assert_says(said, why);
+}
+
+fn with_files(spec: Spec) -> Spec {
+    spec.service("files", ["freight", "files"])
+}
+
+/// Restores a cut of the backup `vault`, and starts that cluster.
+fn restore(directory: &Path, cut: impl std::fmt::Display) -> Fixture {
+    let name = format!("restored-{cut}");
+    let made = run(directory, &format!("restore vault --at {cut} --dir {name}"));
+    let hosts = made["hosts"].as_array().unwrap().iter();
+    let hosts = Hosts::Existing(hosts.map(|it| it["host"].as_u64().unwrap() as HostId).collect());
+    let spec = Spec { hosts, ..Spec::new(BINARY, directory.join(name), 0) };
+    let spec = with_files(spec.service("billing", ["freight", "billing"]));
+    Fixture::around(LocalCluster::start(spec).unwrap())
+}
+
+/// Starts a store under this name, and reads one key of it.
+fn value_in(cluster: &Fixture, host: HostId, name: &str, key: &str) -> String {
+    let (socket, (_stop, stopped)) = (cluster.socket(host), tokio::sync::oneshot::channel::<()>());
+    let get = |txn: Access, key: Bytes| async move { Ok(txn.get(key).await?.unwrap_or_default()) };
+    let server = name.to_owned();
+    thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            tokio::select! {
+                failed = store::serve(&socket, &server, Durability::Recoverable, get) => panic!("{failed:?}"),
+                _ = stopped => {}
+            }
+        });
+    });
+    eventually(|| cluster.begin(host)?.call(host, name, key))
+}

@@ -1,0 +1,150 @@
+//! Reads one cut of a backup, checks it, and founds a new cluster from it.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use amalgam_core::{Config, backup::Ledgers, ledger::Ledger, replica};
+use amalgam_wire::{HostId, Lsn, fleet::State, record::Data, replica::Copies};
+use anyhow::{Context, Result, ensure};
+use prost::Message;
+
+use super::{Archive, CutName, Manifest, Narrate, Progress, Run, fresh_files::FreshFiles};
+use crate::{
+    Cluster, Member, certificate,
+    setup::{Logs, Remains, in_parallel},
+};
+
+/// One cut, whose manifest and ledgers are intact and agree. Its records are checked as they are read.
+pub struct Cut<'a> {
+    archive: &'a Archive,
+    manifest: Manifest,
+    pub(crate) ledgers: Ledgers,
+    narrate: Narrate<'a>,
+}
+
+impl<'a> Cut<'a> {
+    /// Long jobs tell `narrate` how far they are.
+    pub fn open(archive: &'a Archive, name: CutName, narrate: Narrate<'a>) -> Result<Self> {
+        let (manifest, mut ledgers) = (archive.manifest(name)?, Ledgers::default());
+        ensure!(!manifest.hosts.is_empty(), "the backup is damaged: it has no hosts");
+        for (&host, log) in &manifest.logs {
+            let ledger = Ledger::decode(archive.read(&log.ledger)?);
+            let ledger = ledger.with_context(|| format!("cannot read host {host}'s ledger"))?;
+            for (server, stream) in ledger.streams() {
+                let mut runs = log.streams.get(server).into_iter().flatten();
+                let follow =
+                    |lsn, run: &Run| (run.first..run.next).contains(&lsn).then_some(run.next);
+                ensure!(
+                    runs.try_fold(stream.tail, follow) == Some(stream.next),
+                    "the backup is damaged: it lacks records of {server:?} on host {host}"
+                );
+            }
+            ledgers.0.insert(host, ledger);
+        }
+        Ok(Self { archive, manifest, ledgers, narrate })
+    }
+
+    /// What it is made of.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// The hosts on which a server of this name has records.
+    pub fn hosts_of(&self, server: &str) -> Vec<HostId> {
+        let has_it = |it: &Ledger| it.stream(server).is_some_and(|it| it.tail < it.next);
+        self.ledgers.0.iter().filter(|(_, it)| has_it(it)).map(|(&host, _)| host).collect()
+    }
+
+    /// Reads all that a restore would.
+    pub fn verify(&self) -> Result<()> {
+        self.configs()?;
+        let progress = Progress::new("verified", self.manifest.bytes(), self.narrate);
+        in_parallel(&Vec::from_iter(self.ledgers.0.keys()), |&&host| {
+            self.all_records(host).try_for_each(|run| run.map(|it| progress.add(bytes_of(&it))))
+        })
+    }
+
+    /// The cluster as it was, from which a new one can be founded.
+    pub fn into_remains(self) -> Result<Remains<Self>> {
+        let members = self.manifest.hosts.iter().map(|it| Member {
+            state: if it.is_removed { State::Removed } else { State::Active },
+            is_unsettled: it.is_unsettled,
+            ..it.member.clone()
+        });
+        Ok(Remains::new(Cluster::found(members.collect()), self.configs()?, self))
+    }
+
+    fn configs(&self) -> Result<BTreeMap<HostId, PathBuf>> {
+        let hosts = (0..).zip(&self.manifest.hosts);
+        let pieces = hosts.filter_map(|(host, it)| Some((host, it.config.as_ref()?)));
+        pieces
+            .map(|(host, it)| self.archive.read(it).map(|_| (host, self.archive.path(it))))
+            .collect()
+    }
+
+    /// Stands for this cut's data, wherever the backup is kept.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        let ledgers = self.manifest.logs.values().flat_map(|log| log.ledger.sha256);
+        certificate::fingerprint(&Vec::from_iter(ledgers))
+    }
+
+    /// A server's records from `from` on, a run at a time.
+    pub(crate) fn records(
+        &self,
+        host: HostId,
+        server: &str,
+        from: Lsn,
+    ) -> impl Iterator<Item = Result<Vec<Data>>> {
+        let runs = self.manifest.logs[&host].streams.get(server).into_iter().flatten();
+        runs.filter(move |run| from < run.next).map(move |run| {
+            let mut records = Copies::decode(self.archive.read(&run.piece)?)?.records;
+            let names = records.iter().map(|it| (it.server.as_str(), it.lsn));
+            ensure!(
+                names.eq((run.first..run.next).map(|lsn| (server, lsn))),
+                "the backup is damaged: piece {} holds other records than its cut says",
+                run.piece.name()
+            );
+            records.retain(|it| from <= it.lsn);
+            Ok(records)
+        })
+    }
+
+    fn all_records(&self, host: HostId) -> impl Iterator<Item = Result<Vec<Data>>> {
+        let streams = self.ledgers.0[&host].streams().iter();
+        streams.flat_map(move |(server, stream)| self.records(host, server, stream.tail))
+    }
+
+    fn write_log(&self, config: &Config, directory: &Path, progress: &Progress) -> Result<()> {
+        let (mut files, failure) = (FreshFiles::new(directory), RefCell::new(Ok(())));
+        replica::restore(config, &mut files, &self.ledgers, |group| {
+            let runs = self.all_records(group);
+            let runs = runs.map_while(|run| run.map_err(|it| failure.replace(Err(it))).ok());
+            runs.inspect(|records| progress.add(bytes_of(records))).flatten()
+        })?;
+        failure.into_inner()?;
+        Ok(files.finish()?)
+    }
+}
+
+impl Logs for Cut<'_> {
+    fn has(&self, host: HostId) -> bool {
+        self.ledgers.0.contains_key(&host)
+    }
+
+    fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()> {
+        let replicas = hosts.first().map_or(0, |(it, _)| it.placement.guardians(0).len() + 1);
+        let progress =
+            Progress::new("wrote", self.manifest.bytes() * replicas as u64, self.narrate);
+        in_parallel(hosts, |(config, directory)| {
+            let written = self.write_log(config, directory, &progress);
+            written.with_context(|| format!("cannot make the log of host {}", config.host))
+        })
+    }
+}
+
+fn bytes_of(records: &[Data]) -> u64 {
+    records.iter().map(|it| it.encoded_len() as u64).sum()
+}
