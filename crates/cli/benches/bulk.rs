@@ -1,8 +1,10 @@
 //! What bulk data does to small commits, and how fast a host with 1 GB of state comes back.
 //!
-//! `cargo bench --bench bulk` needs 15 GB under TMPDIR, which should be a real disk.
+//! `cargo bench --bench bulk` needs 15 GB under TMPDIR, which should be a real disk. With `-- backups` it measures
+//! a backup and a restore instead, and needs 6 GB. The backup goes under BACKUP_DIR, or else TMPDIR.
 
 use std::{
+    path::Path,
     pin::pin,
     sync::Arc,
     time::{Duration, Instant},
@@ -13,7 +15,7 @@ use amalgam::{
     store::{self, Access, Durability},
 };
 use amalgam_lab::{
-    cluster::{LocalCluster, Spec},
+    cluster::{Hosts, LocalCluster, Spec},
     faults::Fault,
 };
 use anyhow::{Result, ensure};
@@ -37,7 +39,10 @@ const ROWS_PER_CALL: u32 = 1000;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     // `cargo test --all-targets` runs this too, without the flag.
-    if std::env::args().any(|argument| argument == "--bench") {
+    let is_given = |word| std::env::args().any(|argument| argument == word);
+    if is_given("--bench") && is_given("backups") {
+        backups().await?;
+    } else if is_given("--bench") {
         large_files().await?;
         small_rows().await?;
     }
@@ -52,27 +57,73 @@ struct Bench {
 
 async fn large_files() -> Result<()> {
     println!("1 GB in {FILES} files");
-    let bench = Bench::start().await?;
-    let idle = async {
-        sleep(Duration::from_secs(5)).await;
-        Ok(())
-    };
-    bench.measure("nothing", LADEN, idle).await?;
-    let content = &vec![7; FILE_BYTES];
-    let uploads = async {
-        for name in &(0..FILES).map(|file| file.to_string()).collect::<Vec<_>>() {
-            let upload = |txn| async move { files::upload(&txn, LADEN, name, content).await };
-            bench.host.transact(upload).await?;
-        }
-        Ok(())
-    };
-    bench.measure("the uploads", LADEN, uploads).await?;
+    let bench = Bench::start(None).await?;
+    bench.measure("nothing", LADEN, idle(5)).await?;
+    bench.measure("the uploads", LADEN, bench.upload_files()).await?;
     bench.crash_and_wipe("files", &format!("read {} 1000", FILES - 1)).await
+}
+
+async fn idle(seconds: u64) -> Result<()> {
+    sleep(Duration::from_secs(seconds)).await;
+    Ok(())
+}
+
+/// Without checkpoints, so that the log has just the 1 GB.
+async fn backups() -> Result<()> {
+    let bench = Bench::start(Some(1 << 40)).await?;
+    bench.upload_files().await?;
+    let place = std::env::var_os("BACKUP_DIR").map_or_else(std::env::temp_dir, Into::into);
+    let (vault, restored) = (tempfile::tempdir_in(place)?, tempfile::tempdir()?);
+    let amalgam = async |line: &str, directory: &Path| {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_amalgam"));
+        command.args(line.split(' ')).arg(vault.path()).arg("--dir").arg(directory);
+        let output = command.output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    };
+    let fleet = bench.cluster.directory();
+    for _ in 0..3 {
+        bench.measure("nothing", LADEN, idle(15)).await?;
+        for (name, line) in [("a backup", "backup --to"), ("unlimited", "backup --rate 9999 --to")]
+        {
+            std::fs::remove_dir_all(vault.path())?;
+            bench.measure(name, LADEN, amalgam(line, fleet)).await?;
+        }
+        let cuts = async {
+            for _ in 0..10 {
+                tokio::try_join!(amalgam("backup --to", fleet), idle(1))?;
+            }
+            Ok(())
+        };
+        bench.measure("ten cuts", LADEN, cuts).await?;
+    }
+    drop(bench);
+    for _ in 0..3 {
+        let (start, new) = (Instant::now(), restored.path().join("new"));
+        amalgam("restore", &new).await?;
+        let written = start.elapsed();
+        let hosts = Hosts::Existing((0..HOSTS).collect());
+        let cluster = LocalCluster::start(Spec { hosts, ..spec(&new) })?;
+        let host = Host::connect(cluster.socket(LADEN)).await?;
+        let read =
+            |txn: amalgam::Caller| async move { txn.call(LADEN, "files", "read 9 1000").await };
+        ensure!(host.transact(read).await?.starts_with(&[7]), "the data is gone");
+        println!("  a restore   {written:.1?}; the data is served after {:.1?}", start.elapsed());
+        drop(cluster);
+        std::fs::remove_dir_all(new)?;
+    }
+    Ok(())
+}
+
+fn spec(directory: &Path) -> Spec {
+    Spec::new(env!("CARGO_BIN_EXE_amalgam"), directory, HOSTS)
+        .service("files", ["freight", "files"])
+        .service("inventory", ["freight", "inventory"])
 }
 
 async fn small_rows() -> Result<()> {
     println!("1 GB in {ROWS} rows");
-    let bench = Bench::start().await?;
+    let bench = Bench::start(None).await?;
     let socket = bench.cluster.socket(LADEN);
     std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -105,11 +156,10 @@ async fn rows(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
 }
 
 impl Bench {
-    async fn start() -> Result<Self> {
+    async fn start(checkpoint_bytes: Option<u64>) -> Result<Self> {
         let directory = tempfile::tempdir()?;
-        let spec = Spec::new(env!("CARGO_BIN_EXE_amalgam"), directory.path(), HOSTS)
-            .service("files", ["freight", "files"])
-            .service("inventory", ["freight", "inventory"]);
+        let mut spec = spec(directory.path());
+        spec.settings.checkpoint_bytes = checkpoint_bytes;
         let cluster = Arc::new(LocalCluster::start(spec)?);
         let long = Duration::from_secs(300);
         let host = Host::connect(cluster.socket(LADEN + 1)).await?;
@@ -118,6 +168,15 @@ impl Bench {
             host: host.with_timeout(long).with_patience(long),
             _directory: directory,
         })
+    }
+
+    async fn upload_files(&self) -> Result<()> {
+        let content = &vec![7; FILE_BYTES];
+        for name in &(0..FILES).map(|file| file.to_string()).collect::<Vec<_>>() {
+            let upload = |txn| async move { files::upload(&txn, LADEN, name, content).await };
+            self.host.transact(upload).await?;
+        }
+        Ok(())
     }
 
     /// Times each fault until this request is answered with data.

@@ -1,0 +1,50 @@
+# Backups: one cut through all logs, while they run
+
+## The problem
+The only backup was a copy of all hosts' directories while all daemons were stopped. Copies of different times each hold half of some transactions.
+Hosts [notice that](comparing-logs.md), but cannot mend it.
+
+[The commit with one force](one-force.md) makes it harder. A participant's records may be only in memory when its transaction commits, and the birth host holds their redo only until it is released.
+So even "read every ledger at about the same time" can find a commit whose redo is in neither.
+
+## How to cut
+| option | verdict |
+| --- | --- |
+| Stop all commits for a moment | Simple, but the pause is as long as the slowest host's answer, and a command that dies leaves the fleet waiting |
+| Cut by commit time | Outcomes are one bit each, and a checkpoint mixes commits into chunks that the daemon cannot read |
+| A cut number that each host keeps for good, in every batch and message | Our first design. Not built: see below |
+| **Markers during the cut only, with a round before and a round after** | Chosen. Nothing is stored but one record, and a cluster that takes no cut pays nothing |
+
+A host logs `Cut`, and from then on sends a marker ahead of every message. Whoever gets a marker logs its own `Cut` first. This is Chandy and Lamport's snapshot.
+Messages in flight need no recording, since the commit protocol survives their loss. The logs up to those records are a state that a power loss could have left, so ordinary recovery restores it.
+
+Lazy entries turned out to need no rule. A decision before the cut rests on returns that were sent before the participant's cut. Their records precede its `Cut` in the same log, and that record is forced.
+A release before the cut rests on an end that was logged before the cut, for the same reason.
+
+**Why not the lasting number.** It was to travel with the watermarks, once for each link. But a link can break with that message unread, and the core learns of the break only after it has sent more on the next link.
+So the number would have to go with every message for ever. A guardian that restarts would also have to recover it from every ledger on its disk, before it answers for a dead host.
+Both serve only to let a cut survive a restart within its few milliseconds. Taking another cut is cheaper: the first round *arms* all hosts, and the last asks whether each has kept its memory since.
+
+**A host that is down** has no `Cut` record. Its log cannot move while a guardian leads the group, so the guardian's ledger is used, if a majority confirms the same term after the cut.
+A message from any host that is not armed spoils the cut, since it may pass on a later commit without a marker.
+
+**A second check** uses the watermarks: the command refuses a cut in which one ledger has seen a batch that another lacks. It shares no code with the markers.
+
+## How to keep the records until they are read
+A small store moves its tail every 256 kB, so in a busy fleet some tail moves during every copy.
+
+| option | verdict |
+| --- | --- |
+| Take a new cut when a record has gone | Never ends in a large fleet |
+| Ask for no checkpoints meanwhile | A server may move its tail unasked |
+| Hold back `Tail` records | Changes what a server's force promises |
+| **Let the tail move, and keep the records in the index** | Chosen. The log is the same with and without a backup, the cleaner needs no change, and it works on a guardian too |
+
+## What may be reused
+"A server and an LSN name the same bytes for ever" is false after the last resort, or after all directories were put back. Terms repeat then too.
+So a cut builds on the last one only if the new ledger's list of runs reaches the old one's watermark.
+
+## One service under another name
+A client could not write those records, since they name transactions that have ended, and a store's chunks name both LSNs and transactions. So the daemon imports them under their old numbers,
+and the command settles the open ones from the birth hosts' ledgers. A part of a log is no state that the service was ever in, so the ledger marks the name until the last record is there.
+We did not build a restore over an existing service.
