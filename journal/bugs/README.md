@@ -512,7 +512,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | Once guardians probed for themselves, one that had voted for a loser probed it for 590 ms, and ignored its new trials meanwhile | the simulator, seed 9083 | the presumed leader's own trial shows that it does not lead |
 | A host said that its disk was full for ever. Short of space, the cleaner began a pass on every turn, and took what the last had written for garbage. It ran 11 MB ahead of the disk, in memory, so the spares that end a shortage were never there | seed 6140237, one in 264,000; it takes many groups on small segments | in a shortage a pass waits until the last one's segment is reused, and the disk has answered any request for room that is due (`replica/cleaner.rs`) |
 | A daemon panicked when a validation waited for a host that was not on its map yet. A call had gone on to it from a host that knew it, and its voucher came back to the root | seed 7342707 | such a host counts as down, so the transaction aborts (`peers.rs`) |
-| An apprentice whose first pull was cut short kept the records that it had fetched until the group next changed. It had no entries, and so passed for one that was already dismissed | seed 7389748 | they go 10 s after the last invitation, since no handover can name it (`replica/group/apprentice.rs`) |
+| An apprentice whose first pull was cut short kept the records that it had fetched until the group next changed. It had no entries, and so passed for one that was already dismissed | seed 7389748 | they go 10 s after the last invitation, since no handover can name it (`replica/group/learner.rs`) |
 | A newcomer that was down for its own move and the next took itself for a lost disk, since only one roster named its ticket. With a dead ward and one disk really lost, the group stalled for good | seed 7487741 | every roster names the ticket of each seat ([changing-members.md](../changing-members.md#a-newcomer-that-sleeps), as is the next) |
 | An old copy of a host pulled the log and its successor got the seat, so that was a lost disk. The simulator did not count it, lost another beside a removed host, and blamed the group for a stall that safety demands | seed 7250015 | it counts such a newcomer until it has caught up. The hosts are unchanged |
 | An added host opened before its slowest guardian had the new map, so that guardian counted as a lost disk. One more bad disk and a pause then stalled the group, with a commit in doubt | the simulator, seed 7085307 | the founder waits for all its guardians, for at most the grace. Trusting the latecomer's empty log instead would be unsafe: the others cannot tell it from a wiped one |

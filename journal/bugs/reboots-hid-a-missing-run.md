@@ -13,7 +13,7 @@ So it did if the fourth rebooted between hearing them and being heard, or if the
 
 ## The fix
 Each replica keeps with its promises the spans of incarnations that it has *skipped* since it last passed the gate, and the earlier runs that it has *met* in each seat since that seat was last current.
-Answers at the gate carry both. A disk without proof that has skipped a run which anybody has met is behind (`replica/group/runs.rs`).
+Answers at the gate carry both. A disk without proof that has skipped a run which anybody has met is behind (`replica/group/recovery/evidence.rs`).
 
 One such disk is not counted if the seats are odd, or just after a reopening. There it would make a majority with laggards or newcomers, and one bad disk must need no operator.
 

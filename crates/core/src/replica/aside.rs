@@ -142,7 +142,7 @@ impl Replicas {
     /// Drops those that hold nothing which this disk does not hold again.
     pub(super) fn drop_needless_copies(&mut self) {
         let is_needless = |copy: &Group| {
-            let mut replicas = self.groups.iter().filter(|it| !it.is_apprentice());
+            let mut replicas = self.groups.iter().filter(|it| !it.is_learner());
             copy.store.promises.aside.as_ref().is_some_and(|aside| aside.excess.is_none())
                 && replicas.any(|it| {
                     it.store.group == copy.roster().group && it.is_caught_up(&self.shared.disk)

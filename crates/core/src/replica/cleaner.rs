@@ -158,8 +158,8 @@ impl Cleaner {
 
     pub fn flush(&mut self, groups: &mut [Group], turn: &mut Turn) {
         self.set_reserve(groups, turn);
-        // Nobody sends records to an apprentice unasked, or ever to a copy that is set aside.
-        let is_whole = |group: &Group| group.is_apprentice() || !group.needs_holes();
+        // Nobody sends records to a learner unasked, or ever to a copy that is set aside.
+        let is_whole = |group: &Group| group.is_learner() || !group.needs_holes();
         turn.disk.first_hole.take_if(|_| groups.iter().all(is_whole));
         let has_written = self.plan_save(groups, turn);
         if self

@@ -66,7 +66,7 @@ impl Replicas {
         summary.kept_bytes = Some(self.kept_bytes).filter(|&bytes| bytes > 0);
         summary.log_bytes = (disk.log.segments().count() * disk.limits.frame_bytes) as u64;
         summary.live_bytes = self.groups.iter().map(|group| group.store.live_bytes()).sum();
-        let seated = self.groups.iter().filter(|group| !group.is_apprentice());
+        let seated = self.groups.iter().filter(|group| !group.is_learner());
         report.replicas = seated.map(|group| group.inspect(disk, &self.shared.directory)).collect();
         if question.streams {
             report.streams = streams(&self.groups[OWN].store.ledger);

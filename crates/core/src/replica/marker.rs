@@ -70,7 +70,7 @@ impl Replicas {
         // A run without a current replica has promised nothing, and may have had a log that was erased.
         let is_short = |it: &Marker| (end.segment, end.offset) < (it.segment, it.offset);
         let is_shown =
-            |it: &Group| (!it.store.promises.rebuilding || it.is_salvaged()) && !it.is_halted;
+            |it: &Group| (!it.store.promises.rebuilding || it.is_salvaged()) && !it.is_halted();
         if let Some(&Marker { segment, offset, ref current, ref former, .. }) = marker {
             let with_end =
                 |it: &Mark| Mark { end: it.end.or(Some(Place { segment, offset })), ..*it };
@@ -151,7 +151,7 @@ impl Replicas {
 
     fn start_replicas(&mut self, now: Time, recalled: Recalled, out: &mut Outbox) {
         let turn = &mut self.shared.turn(now, out);
-        for group in self.groups.iter_mut().filter(|it| !it.is_halted) {
+        for group in self.groups.iter_mut().filter(|it| !it.is_halted()) {
             let mut marks = recalled.marker.iter().flat_map(|it| &it.current);
             if recalled.old.contains(&group.store.group) {
                 group.give_up_disk(turn);
@@ -194,7 +194,7 @@ impl Replicas {
         if self.groups[OWN].mark(disk).is_some() {
             // If it takes such a seat again, that may be with a lower incarnation.
             let has_seat =
-                |group| self.groups.iter().any(|it| it.store.group == group && !it.is_apprentice());
+                |group| self.groups.iter().any(|it| it.store.group == group && !it.is_learner());
             marks.retain(|mark| has_seat(mark.group));
         }
     }
@@ -203,12 +203,12 @@ impl Replicas {
     /// driver stores that too, so that the next start is a replacement as well.
     pub fn is_replacement(&self) -> bool {
         self.put_off.as_ref().is_some_and(|it| it.is_replacement)
-            || self.groups.iter().any(Group::is_replacement)
+            || self.groups.iter().any(|group| group.run.is_replacement())
     }
 
     /// It stops since a newer copy holds its seat in a later term. A new start would only push that
     /// one out, so no supervisor should make one.
     pub fn is_superseded(&self) -> bool {
-        self.groups[OWN].is_superseded()
+        self.groups[OWN].run.is_superseded
     }
 }

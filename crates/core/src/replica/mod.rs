@@ -71,7 +71,7 @@ use crate::{
 };
 
 /// A replica's place in its group: the ward or its executor first, then the guardians. One past the last
-/// stands for an apprentice.
+/// stands for a learner.
 type Seat = usize;
 
 const WARD: Seat = 0;
@@ -267,7 +267,7 @@ impl Replicas {
     }
 
     fn is_every_member(&self, is_good: fn(&Group, &Disk) -> bool) -> bool {
-        let mut members = self.groups.iter().filter(|group| !group.is_apprentice());
+        let mut members = self.groups.iter().filter(|group| !group.is_learner());
         self.unchecked.is_empty() && members.all(|group| is_good(group, &self.shared.disk))
     }
 
@@ -359,7 +359,7 @@ impl Replicas {
     }
 
     fn flush_replicas(&mut self, now: Time, out: &mut Outbox) {
-        self.dismiss_apprentices(now, out);
+        self.dismiss_learners(now, out);
         self.drop_needless_copies();
         self.outbid_rivals(now, out);
         std::mem::take(&mut self.stalled_reads).into_iter().for_each(|read| self.start_read(read));

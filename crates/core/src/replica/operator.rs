@@ -59,9 +59,9 @@ impl Replicas {
         let report = |group: &Group| Report {
             roster: group.roster().clone(),
             standing: group.standing(),
-            is_apprentice: group.is_apprentice(),
+            is_apprentice: group.is_learner(),
             caught_up: group.is_caught_up(&self.shared.disk),
-            is_replacement: group.is_replacement(),
+            is_replacement: group.run.is_replacement(),
             is_behind: group.is_behind(),
             has_rival: group.rival_heard_at().is_some(),
             lacks_records: group.store.lacks_records(),
@@ -156,7 +156,7 @@ impl Replicas {
         }
         self.has_forerunner &= !word.old_machines_are_off;
         let turn = &mut self.shared.turn(now, out);
-        let members = self.groups.iter_mut().filter(|group| !group.is_halted);
+        let members = self.groups.iter_mut().filter(|group| !group.is_halted());
         members.map(|group| usize::from(group.assure(word, turn))).sum()
     }
 
@@ -167,7 +167,7 @@ impl Replicas {
             // Its replicas do not know yet whether they are replacements. The operator says it again.
             return;
         }
-        let is_meant = |it: &&mut Group| it.roster().epoch == epoch && !it.is_halted;
+        let is_meant = |it: &&mut Group| it.roster().epoch == epoch && !it.is_halted();
         if let Some(group) = find(&mut self.groups, group).filter(is_meant) {
             let word = Assurance { no_disk_was_restored: true, old_machines_are_off: false };
             group.assure(word, &mut self.shared.turn(now, out));
@@ -176,7 +176,7 @@ impl Replicas {
 
     /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.
     pub fn state(&self, group: HostId) -> Option<ReplicaState> {
-        let group = self.groups.iter().find(|it| it.store.group == group && !it.is_apprentice())?;
+        let group = self.groups.iter().find(|it| it.store.group == group && !it.is_learner())?;
         Some(group.state(&self.shared.disk, &self.shared.directory, self.writer.run()))
     }
 

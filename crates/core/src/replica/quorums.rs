@@ -65,6 +65,11 @@ impl Quorums {
         quorums
     }
 
+    /// So many of a replica's peers include one of every majority. A replica that is alone needs none.
+    pub fn overlap_of_others(self) -> usize {
+        self.overlap.min(self.replicas - 1)
+    }
+
     /// Whether a recovery can do without some replica. Such a group goes by the count of answers alone.
     /// A smaller one also weighs evidence of bad disks, and takes a census.
     pub fn recovers_by_count(self) -> bool {

@@ -9,7 +9,11 @@ use amalgam_wire::{
 };
 use rand::Rng;
 
-use super::{Event, OWN, Replicas, Shared, Standing, find, group::Group, store::Store};
+use super::{
+    Event, OWN, Replicas, Shared, Standing, find,
+    group::{Condition, Group},
+    store::Store,
+};
 use crate::{Fatal, Outbox, Output, State, Time};
 
 fn letter(group: HostId, epoch: u64, body: impl Into<Body>) -> GroupMessage {
@@ -155,11 +159,13 @@ impl Replicas {
         while let Some(group) = self.unchecked.pop() {
             self.roster(group).inspect(|roster| self.conform(now, roster, out));
         }
-        if !self.groups[OWN].is_halted && self.groups.iter().any(|group| group.is_set_back) {
+        if !self.groups[OWN].is_halted()
+            && self.groups.iter().any(|group| group.condition == Condition::RolledBack)
+        {
             self.stop_as_set_back(now, out);
         }
         for at in 0..self.groups.len() {
-            if self.groups[at].is_overruled {
+            if self.groups[at].condition == Condition::Overruled {
                 let excess = Some("its group has committed other entries in the place of its own");
                 self.void(now, at, self.groups[at].roster().clone(), excess, out);
             }
@@ -169,13 +175,13 @@ impl Replicas {
     /// Every replica on the machine has forgotten what it promised, and so have the host's servers.
     fn stop_as_set_back(&mut self, now: Time, out: &mut Outbox) {
         let turn = &mut self.shared.turn(now, out);
-        for group in self.groups.iter_mut().filter(|group| !group.is_apprentice()) {
+        for group in self.groups.iter_mut().filter(|group| !group.is_learner()) {
             group.distrust(turn);
         }
         self.groups.iter_mut().for_each(|group| group.halt(turn));
     }
 
-    pub(super) fn dismiss_apprentices(&mut self, now: Time, out: &mut Outbox) {
+    pub(super) fn dismiss_learners(&mut self, now: Time, out: &mut Outbox) {
         let grace = self.shared.directory.grace;
         let is_due = |group: &Group| group.dismissal_at(grace).is_some_and(|due| due <= now);
         while let Some(at) = self.groups.iter().position(is_due) {
@@ -231,7 +237,7 @@ impl Replicas {
         let (replica, host) = (&self.groups[at], self.shared.directory.host);
         let old = replica.roster();
         let is_refuted = self.shared.directory.is_refuted(old);
-        if old.epoch >= roster.epoch && !is_refuted || replica.is_halted {
+        if old.epoch >= roster.epoch && !is_refuted || replica.is_halted() {
             return;
         }
         let has_survived = roster.founded == old.epoch + 1
@@ -275,7 +281,7 @@ impl Replicas {
             return self.groups[OWN].halt(&mut self.shared.turn(now, out));
         }
         // The others may still know the void replica's incarnation, and would take it for a rival's.
-        let namesake = if self.groups[at].is_apprentice() { OWN } else { at };
+        let namesake = if self.groups[at].is_learner() { OWN } else { at };
         let incarnation = self.groups[namesake].established_incarnation();
         // So they may its origin, which its next resumption would take for another copy's.
         let origin = self.groups[at].own_origin();
@@ -316,8 +322,8 @@ impl Replicas {
         }
         // Its own replica may be the one that is being made anew.
         let has_forerunner =
-            self.has_forerunner && !self.groups.get(OWN).is_some_and(Group::is_upgraded);
-        if has_forerunner || self.groups.iter().any(Group::is_replacement) {
+            self.has_forerunner && !self.groups.get(OWN).is_some_and(|own| own.run.is_upgraded);
+        if has_forerunner || self.groups.iter().any(|group| group.run.is_replacement()) {
             group.begin_as_replacement(turn);
         }
         turn.out.count(if is_member { "replicas_made_late" } else { "apprentices" });

@@ -20,7 +20,10 @@ use amalgam_wire::{
 use bytes::Bytes;
 use prost::Message;
 
-use super::{Event, LINGER, Ticket, Turn, group::Group};
+use super::{
+    Event, LINGER, Ticket, Turn,
+    group::{Condition, Group},
+};
 use crate::{Fatal, Output, Time};
 
 /// How long a record that is no part of a commit waits for a force. A scan may look for it, or it may
@@ -223,10 +226,12 @@ impl Writer {
     /// Reports what the group has achieved.
     pub fn observe(&mut self, group: &mut Group, turn: &mut Turn) {
         let last_batch = group.store.last_batch;
-        if !group.is_set_back && self.has_forgotten(last_batch, group.store.last_batch_checksum) {
+        if group.condition < Condition::RolledBack
+            && self.has_forgotten(last_batch, group.store.last_batch_checksum)
+        {
             group.note_set_back(turn);
         }
-        if group.is_set_back || group.is_halted {
+        if group.condition >= Condition::RolledBack {
             return self.close(turn);
         }
         if last_batch.run == self.run {

@@ -36,7 +36,7 @@ impl Answers {
 impl Group {
     /// When it last sent something, as the leader, that a majority has answered.
     pub fn answered(&self, now: Time) -> Option<Time> {
-        let leader = self.leader.as_ref()?;
+        let leader = self.role.leader()?;
         if self.seats() == 1 { Some(now) } else { leader.answers.latest }
     }
 
@@ -45,6 +45,6 @@ impl Group {
     }
 
     pub fn is_polling(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.answers.round.is_some())
+        self.role.leader().is_some_and(|leader| leader.answers.round.is_some())
     }
 }

@@ -38,7 +38,7 @@ pub struct Backfill {
     turns: u64,
     /// How many failures it had at the last of those turns.
     turned_after: u32,
-    /// Whom it asks. An apprentice may ask only who invites it, and otherwise has nobody.
+    /// Whom it asks. A learner may ask only who invites it, and otherwise has nobody.
     holder: Option<Seat>,
     is_waiting: bool,
     /// Requests in vain since the last records came.
@@ -100,7 +100,7 @@ impl Group {
             self.start_backfill(holder, turn);
         }
         // The log's reserve is for winning space back, and the host has work of its own to do.
-        let gives_way = self.is_apprentice() && turn.disk.log.is_short_of_space();
+        let gives_way = self.is_learner() && turn.disk.log.is_short_of_space();
         let Some(backfill) = &mut self.backfill else { return };
         backfill.follow_first_gap(&self.store);
         if gives_way {
@@ -162,7 +162,7 @@ impl Group {
             turn.out.count("fetches_in_vain");
             let lacking = [self.seat].into_iter().chain((!may_have_another).then_some(from));
             backfill.lacking.extend(lacking.filter(|&seat| seat != WARD));
-            if !may_have_another && backfill.lacking.len() >= self.answers_needed() {
+            if !may_have_another && backfill.lacking.len() >= self.quorums.overlap_of_others() {
                 self.take_spares(turn);
             }
             self.try_next_holder(turn.now);
@@ -176,16 +176,16 @@ impl Group {
     fn pass_over_server(&mut self) {
         let tries = 2 * self.others().count() as u32;
         let is_due = |it: &Backfill| it.failures.saturating_sub(it.turned_after) >= tries;
-        // A leader would take an apprentice's changing questions for progress.
-        if !self.is_apprentice() && self.backfill.as_ref().is_some_and(is_due) {
+        // A leader would take a learner's changing questions for progress.
+        if !self.is_learner() && self.backfill.as_ref().is_some_and(is_due) {
             self.store.turn_to_gaps(None);
         }
     }
 
     /// Those that lack the record meet every majority. So if another had been committed under the name
-    /// of a spare, one of them would have it. The ward's word does not count: it may have been set back.
+    /// of a spare, one of them would have it. The ward's word does not count: it may have been rolled back.
     fn take_spares(&mut self, turn: &mut Turn) {
-        if !self.is_apprentice() && self.store.fill_from_spares(turn.now, turn.disk) {
+        if !self.is_learner() && self.store.fill_from_spares(turn.now, turn.disk) {
             self.backfill.iter_mut().for_each(|it| {
                 (it.lacking, it.failures, it.turned_after) = (BTreeSet::new(), 0, 0)
             });
@@ -203,18 +203,18 @@ impl Group {
 
     fn holder_after(&self, seat: Seat) -> Option<Seat> {
         let next = self.others().find(|&other| other > seat).or(self.others().next());
-        next.filter(|_| !self.is_apprentice())
+        next.filter(|_| !self.is_learner())
     }
 
     fn end_backfill(&mut self, turn: &mut Turn) {
         let Some(Backfill { holder, .. }) = self.backfill.take() else { return };
         // A tail may have closed the last gap, and this frame says that its entry is applied.
         self.store.write_promises(turn.disk);
-        self.filled_with = self.store.written;
+        self.post.backfill_frame = self.store.written;
         turn.out.count("backfills");
-        if self.is_apprentice() {
+        if self.is_learner() {
             holder.into_iter().for_each(|leader| self.tell_ready(leader, turn));
-        } else if self.gate.is_none() {
+        } else if self.role.votes() {
             self.others().for_each(|seat| self.send(seat, CaughtUp::default(), turn));
         }
     }

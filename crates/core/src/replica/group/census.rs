@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use amalgam_wire::{
     HostId,
-    replica::{AskEpoch, GroupMessage, Involvement, SameEpoch},
+    replica::{AskEpoch, GroupMessage, Involvement, Roster, SameEpoch},
 };
 use rand::Rng;
 
@@ -37,23 +37,60 @@ const PANEL_HOSTS_MAX: usize = 12;
 pub struct Census {
     id: u64,
     /// The other hosts that have this epoch as the group's latest.
-    witnesses: BTreeSet<HostId>,
-    /// What any of them has told of.
+    agreeing: BTreeSet<HostId>,
+    /// The reopenings that any of them has told of.
     involvement: Option<Involvement>,
-    rounds: u32,
-    is_reported: bool,
+    pub rounds: u32,
     /// Set while somebody waits for it.
     pub ask_at: Option<Time>,
 }
 
 impl Census {
-    pub fn rounds(&self) -> u32 {
-        self.rounds
+    /// A member's answer to a recovery says as much.
+    pub fn note_same_epoch(&mut self, host: HostId) {
+        self.agreeing.insert(host);
     }
 
-    /// True the first time.
-    pub fn note_reported(&mut self) -> bool {
-        !std::mem::replace(&mut self.is_reported, true)
+    pub fn note_involvement(&mut self, told: Option<Involvement>) {
+        self.involvement = self.involvement.into_iter().chain(told).reduce(merge);
+    }
+
+    /// How many more hosts must agree. The members alone are not enough, unless the fleet is so small that one
+    /// dead host would leave no other.
+    pub fn lacking(&self, roster: &Roster, directory: &Directory) -> usize {
+        let (panel, unheard) = self.panel_and_unheard(roster, directory);
+        let quorum = panel.len().min(panel.len().div_ceil(2) + 1);
+        let strangers =
+            |hosts: &[HostId]| hosts.iter().filter(|it| !roster.members.contains(it)).count();
+        let lacks_stranger = strangers(&panel) > 1 && strangers(&unheard) == strangers(&panel);
+        quorum.saturating_sub(panel.len() - unheard.len()).max(lacks_stranger.into())
+    }
+
+    /// Some of the hosts that it waits for, as many as would do.
+    pub fn awaited(&self, roster: &Roster, directory: &Directory) -> Vec<HostId> {
+        let (_, mut unheard) = self.panel_and_unheard(roster, directory);
+        unheard.truncate(self.lacking(roster, directory));
+        unheard
+    }
+
+    fn panel_and_unheard(&self, roster: &Roster, at: &Directory) -> (Vec<HostId>, Vec<HostId>) {
+        let panel = census_panel(&at.map, roster.group);
+        let is_unheard = |host: &HostId| *host != at.host && !self.agreeing.contains(host);
+        let unheard = panel.iter().copied().filter(is_unheard).collect();
+        (panel, unheard)
+    }
+
+    fn ask(&mut self, roster: &Roster, turn: &mut Turn) {
+        if self.rounds == 0 {
+            self.id = turn.rng.random();
+            turn.out.count("censuses");
+        }
+        self.rounds = self.rounds.saturating_add(1);
+        self.ask_at = Some(turn.now + backoff(self.rounds).max(turn.answer_time));
+        let (epoch, body) = (Some(roster.epoch), Some(AskEpoch { id: self.id }.into()));
+        let question = GroupMessage { group: roster.group, epoch, body, ..Default::default() };
+        let (_, unheard) = self.panel_and_unheard(roster, turn.directory);
+        unheard.into_iter().for_each(|host| turn.out.send(host, question.clone()));
     }
 }
 
@@ -83,83 +120,38 @@ fn lot(copyset: HostId, host: HostId) -> u64 {
 }
 
 impl Group {
-    /// Any answer at the gate says as much.
-    pub(super) fn note_witness(&mut self, host: HostId) {
-        self.census.witnesses.insert(host);
-    }
-
-    pub(super) fn note_involvement(&mut self, told: Option<Involvement>) {
-        self.census.involvement = self.census.involvement.into_iter().chain(told).reduce(merge);
-    }
-
     /// The other survivors of reopenings in which it may have made promises that it has forgotten. An
     /// entry of a later term settles those, since its leader had the vote of a survivor that remembered.
     pub(super) fn fellow_survivors(&self, directory: &Directory) -> impl Iterator<Item = Seat> {
         let in_map = directory.involvement(self.roster(), directory.host);
         let involvement = self.census.involvement.into_iter().chain(in_map).reduce(merge);
-        let unsettled = involvement.filter(|it| !self.is_current && self.last().term <= it.term);
+        let unsettled =
+            involvement.filter(|it| !self.run.is_up_to_date && self.last().term <= it.term);
         self.others().filter(move |seat| unsettled.is_some_and(|it| it.seats >> seat & 1 == 1))
     }
 
     pub fn handle_same_epoch(&mut self, from: HostId, answer: SameEpoch, turn: &mut Turn) {
         if self.census.ask_at.is_some() && answer.id == self.census.id {
-            self.note_involvement(answer.involvement);
-            self.note_witness(from);
-            if self.witnesses_lacking(turn.directory) == 0 {
+            self.census.note_involvement(answer.involvement);
+            self.census.note_same_epoch(from);
+            if self.census.lacking(self.roster(), turn.directory) == 0 {
                 self.census.ask_at = None;
                 self.resume_move(turn.now);
             }
         }
     }
 
-    /// How many more hosts must confirm its epoch. The members alone are not enough, unless the fleet is
-    /// so small that one dead host would leave no other.
-    pub(super) fn witnesses_lacking(&self, directory: &Directory) -> usize {
-        let panel = census_panel(&directory.map, self.store.group);
-        let (hosts, members) = (panel.into_iter(), &self.roster().members);
-        let has_spoken = |it: &HostId| *it == directory.host || self.census.witnesses.contains(it);
-        let quorum = (hosts.clone().count().div_ceil(2) + 1).min(hosts.clone().count());
-        let mut strangers = hosts.clone().filter(|host| !members.contains(host));
-        let lacks_stranger = strangers.clone().count() > 1 && !strangers.any(|it| has_spoken(&it));
-        quorum.saturating_sub(hosts.filter(has_spoken).count()).max(lacks_stranger.into())
-    }
-
-    /// Some of the hosts that it waits for, as many as would do.
-    pub(super) fn unheard(&self, directory: &Directory) -> Vec<HostId> {
-        let is_unheard = |it: &HostId| *it != directory.host && !self.census.witnesses.contains(it);
-        let panel = census_panel(&directory.map, self.store.group);
-        panel.into_iter().filter(is_unheard).take(self.witnesses_lacking(directory)).collect()
-    }
-
-    /// True once it is complete. Until then it is called again whenever `ask_at` comes.
+    /// True once it is complete, or if none is needed. Until then it is called again whenever `ask_at` comes.
     pub(super) fn take_census(&mut self, turn: &mut Turn) -> bool {
-        if turn.directory.disks_are_never_restored || self.quorums.recovers_by_count() {
-            return true;
-        }
-        let is_due = self.census.ask_at.is_none_or(|due| due <= turn.now);
-        let lacking = self.witnesses_lacking(turn.directory);
-        if lacking == 0 {
+        let is_complete = self.quorums.recovers_by_count()
+            || turn.directory.disks_are_never_restored
+            || self.census.lacking(self.roster(), turn.directory) == 0;
+        if is_complete {
             self.census.ask_at = None;
-        } else if is_due {
-            self.ask_panel(turn);
+        } else if self.census.ask_at.is_none_or(|due| due <= turn.now) {
+            self.census.ask(&self.store.promises.roster, turn);
+            self.warn_if_stalled(self.census.rounds, turn.directory);
         }
-        lacking == 0
-    }
-
-    fn ask_panel(&mut self, turn: &mut Turn) {
-        let (group, epoch, census) = (self.store.group, self.roster().epoch, &mut self.census);
-        if census.rounds == 0 {
-            census.id = turn.rng.random();
-            turn.out.count("censuses");
-        }
-        census.rounds = census.rounds.saturating_add(1);
-        census.ask_at = Some(turn.now + backoff(census.rounds).max(turn.answer_time));
-        let mut asked = census_panel(&turn.directory.map, group);
-        asked.retain(|host| *host != turn.directory.host && !census.witnesses.contains(host));
-        for host in asked {
-            let body = Some(AskEpoch { id: census.id }.into());
-            turn.out
-                .send(host, GroupMessage { group, epoch: Some(epoch), body, ..Default::default() });
-        }
+        is_complete
     }
 }

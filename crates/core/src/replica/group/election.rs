@@ -167,11 +167,10 @@ impl Election {
 
 impl Group {
     pub fn doubt(&mut self, turn: &mut Turn) {
-        // Nothing happens in a new group until its founder has passed the gate, and written.
-        let may_take_over =
-            self.seat != WARD && !self.is_apprentice() && self.node.last().index > 0;
+        // Nothing happens in a new group until its founder has recovered, and written.
+        let may_take_over = self.seat != WARD && !self.is_learner() && self.node.last().index > 0;
         let (now, election) = (turn.now, &mut self.election);
-        if self.leader.is_some() {
+        if self.role.leader().is_some() {
             if election.content_until <= now {
                 // If a later term has begun, the answers will say so.
                 election.content_until = now + RETRY.max(turn.answer_time);
@@ -184,7 +183,7 @@ impl Group {
 
     /// Whether its leader has shown it a majority within `span`. It also asks again, but does not campaign.
     pub(super) fn check_on_leader(&mut self, span: Duration, turn: &Turn) -> bool {
-        if self.seat == WARD || self.leader.is_some() {
+        if self.seat == WARD || self.is_leader() {
             return false;
         }
         self.suspect_leader(turn);
@@ -213,7 +212,7 @@ impl Group {
         self.election.doubt.take_if(|doubt| doubt.until <= now);
         if let Some(doubt) = self.election.doubt.as_mut().filter(|doubt| doubt.probe_at <= now) {
             doubt.probe_at = now + backoff(self.election.attempts / 2).max(turn.answer_time);
-            if self.gate.is_none() && self.election.presumed != self.seat {
+            if self.role.votes() && self.election.presumed != self.seat {
                 self.send(self.election.presumed, Probe::default(), turn);
             }
         }
@@ -247,7 +246,7 @@ impl Group {
     /// Whoever raised the term may have restarted since, so every guardian does this. A leader does
     /// it with its polls.
     fn remind_ward(&mut self, turn: &mut Turn) {
-        let follows = self.seat != WARD && self.gate.is_none() && self.leader.is_none();
+        let follows = self.seat != WARD && self.role.votes() && !self.is_leader();
         let election = &mut self.election;
         if !follows || election.ward_term >= self.node.term() {
             election.remind_at = None;
@@ -264,7 +263,7 @@ impl Group {
         let Election { doubt, campaign_at, .. } = &self.election;
         let is_wanted = doubt.as_ref().is_some_and(|doubt| *campaign_at < doubt.campaigns_until);
         let wants_to_lead = self.seat == WARD || is_wanted;
-        let is_free = self.leader.is_none() && self.gate.is_none() && self.pull.is_none();
+        let is_free = !self.is_leader() && self.role.votes() && self.copying.pull.is_none();
         (wants_to_lead && is_free).then_some(*campaign_at)
     }
 
@@ -274,7 +273,7 @@ impl Group {
         let is_rival = from != WARD && from != self.election.presumed;
         if is_rival
             && self.trusts_leader(turn)
-            && !(planted!("guardian-believes-a-rival") && self.leader.is_none())
+            && (self.is_leader() || !planted!("guardian-believes-a-rival"))
         {
             return false;
         }
@@ -294,7 +293,7 @@ impl Group {
 
     /// Guardians who were asked together lose patience together, give or take a moment.
     fn trusts_leader(&mut self, turn: &Turn) -> bool {
-        match self.leader {
+        match self.role.leader() {
             Some(_) => !self.has_lost_majority(),
             None => {
                 self.seat != WARD && turn.now + FIRST_TRIAL < self.suspect_leader(turn).confirmed_at

@@ -1,5 +1,5 @@
-//! A machine that is set back to a snapshot with its memory has forgotten promises, but has not
-//! started, and so passes no gate. The others' messages give it away, and it then counts as a lost disk.
+//! A machine that is rolled back to a snapshot with its memory has forgotten promises, but has not
+//! started, and so does not recover. The others' messages give it away, and it then counts as a lost disk.
 //!
 //! - **A leader** finds a follower's log ahead of its own in its own term, or forked from it. No follower
 //!   takes a second entry for one place from one leader. Unless there are one or three replicas, every
@@ -9,8 +9,8 @@
 //! The leader may have written to its own disk and a laggard's before it was found out, or killed. Of the
 //! two branches at most one has a commit, and the longer need not be that one. So a candidate does not
 //! count the vote of a replica on the other branch. Whoever wins then holds every commit, and its later
-//! term replaces the other branch, as in Raft. Only the ward writes records, so a fork that it meets at
-//! the gate is its own doing. It takes whichever branch enough of its guardians vouch for.
+//! term replaces the other branch, as in Raft. Only the ward writes records, so a fork that it meets while
+//! it recovers is its own doing. It takes whichever branch enough of its guardians vouch for.
 //!
 //! A branch has no commit if so many guardians hold the other that no quorum is left. A ward that holds such a branch
 //! gives it up, and a ward that meets one counts its holders' votes after all.
@@ -19,7 +19,7 @@ use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Position, Sn
 use bytes::Bytes;
 use prost::{Message, encoding};
 
-use super::{Group, Leader};
+use super::{Condition, Group, Leader};
 use crate::replica::{
     Seat, Turn, WARD,
     consensus::{end_of, points_of},
@@ -28,6 +28,22 @@ use crate::replica::{
 
 /// The number of the field `heard` in a batch.
 const HEARD_TAG: u32 = 3;
+
+/// What a replica knows of the branches of its group's log, in this epoch.
+pub struct Branches {
+    /// By seat, where the others last said that their logs end.
+    pub ends: Vec<Option<Point>>,
+    /// The last term in which this run led. A term's number may come up again in the next epoch.
+    pub wrote_in: Option<u64>,
+    /// The end of another branch, which is known to hold no commit beyond the fork.
+    refuted: Option<Point>,
+}
+
+impl Branches {
+    pub fn new(seats: usize) -> Self {
+        Self { ends: vec![None; seats], wrote_in: None, refuted: None }
+    }
+}
 
 /// What the ward of three replicas knows of their [trails](crate::replica::store::trails).
 #[derive(Default)]
@@ -41,17 +57,17 @@ pub struct Marks {
 impl Group {
     /// Notes where another replica's log ends. False if it has an entry which this run wrote and has forgotten.
     pub(super) fn note_end(&mut self, from: Seat, end: Point, turn: &mut Turn) -> bool {
-        self.ends[from] = Some(end);
+        self.branches.ends[from] = Some(end);
         // A log that ends in an earlier term has not forgotten this one. A later leader has replaced it.
         let last = self.node.last();
         let is_ahead = end.position.term == last.term && end.position.index > last.index;
         let is_unknown = is_ahead || self.node.forks_from(end);
-        if self.wrote_in == Some(end.position.term) && is_unknown {
+        if self.branches.wrote_in == Some(end.position.term) && is_unknown {
             self.note_set_back(turn);
         }
         let forked = self.others().filter(|&seat| self.is_forked_from(seat));
         self.leave_branch_if_outnumbered(forked.count(), turn);
-        !self.is_set_back
+        self.condition < Condition::RolledBack
     }
 
     /// With so many guardians on one side of a fork, the other side has had no quorum, and can get none.
@@ -59,18 +75,22 @@ impl Group {
         guardians > self.seats() - self.quorums.commit
     }
 
-    /// A ward can change branch only at the gate, so one that is past it stops.
+    /// A ward can change branch only while it recovers, so one that has recovered stops.
     fn leave_branch_if_outnumbered(&mut self, opponents: usize, turn: &mut Turn) {
         let is_lost = self.is_decisive(opponents) && !planted!("ward-stays-on-a-lost-branch");
-        if is_lost && self.seat == WARD && self.gate.is_none() && !self.is_set_back {
+        if is_lost
+            && self.seat == WARD
+            && self.role.votes()
+            && self.condition < Condition::RolledBack
+        {
             self.note_set_back(turn);
         }
     }
 
     /// Only the longer of two logs can tell, so it may be a pull that brings a fork to light.
     pub(super) fn look_for_fork(&mut self, turn: &mut Turn) {
-        if self.gate.is_some() && self.others().any(|seat| self.is_forked_from(seat)) {
-            self.gate.iter_mut().for_each(|gate| gate.has_met_fork = true);
+        if self.is_recovering() && self.others().any(|seat| self.is_forked_from(seat)) {
+            self.role.recovery_mut().into_iter().for_each(|it| it.tally.has_met_fork = true);
             self.may_change_branch(turn);
         }
     }
@@ -81,13 +101,13 @@ impl Group {
         if self.seats() == 3 {
             tracing::error!(group, "COMMITS MAY BE LOST, since this log has only three replicas");
         }
-        self.is_set_back = true;
+        self.condition = self.condition.max(Condition::RolledBack);
         turn.out.count("set_backs");
     }
 
-    /// From now on its log vouches for nothing, until it has passed the gate as a lost disk does.
+    /// From now on its log vouches for nothing, until it has recovered as a lost disk does.
     pub fn distrust(&mut self, turn: &mut Turn) {
-        self.is_current = false;
+        self.run.is_up_to_date = false;
         self.store.end_salvage();
         self.give_up_disk(turn);
     }
@@ -95,15 +115,15 @@ impl Group {
     /// Whether that replica is on another branch, which may be the one with a commit. Only the longer
     /// of two logs can tell.
     pub(super) fn is_forked_from(&self, seat: Seat) -> bool {
-        self.ends[seat].is_some_and(|end| {
+        self.branches.ends[seat].is_some_and(|end| {
             end.position.term == self.node.last().term
-                && self.refuted != Some(end)
+                && self.branches.refuted != Some(end)
                 && end.position.index > self.node.committed()
                 && self.node.forks_from(end)
         })
     }
 
-    /// Whether a replica at the gate must not count that one's answer, and may take its branch instead.
+    /// Whether a recovering replica must not count that one's answer, and may take its branch instead.
     pub(super) fn could_change_to(&self, seat: Seat) -> bool {
         self.store.promises.rebuilding && self.is_forked_from(seat)
     }
@@ -151,7 +171,7 @@ impl Group {
     /// A guardian that is back from beyond its trail may just have helped to commit, so its mark cannot wait for work.
     pub(super) fn note_acknowledged(&mut self, from: Seat, turn: &mut Turn) {
         let may_fork = !turn.directory.machines_are_never_set_back && self.seats() == 3;
-        let Some(leader) = self.leader.as_mut().filter(|_| may_fork && self.seat == WARD) else {
+        let Some(leader) = self.role.leader_mut().filter(|_| may_fork && self.seat == WARD) else {
             return;
         };
         leader.marks.due |= 1 << from;
@@ -167,7 +187,7 @@ impl Group {
 
     /// Adds the marks that are due to the batch of the next entry, if there is room for them.
     pub(super) fn mark_heard(&mut self, batch: &mut Bytes, turn: &Turn) {
-        let Some(Leader { marks, .. }) = &mut self.leader else { return };
+        let Some(Leader { marks, .. }) = self.role.leader_mut() else { return };
         let bytes = batch.len() + encoding::uint32::encoded_len(HEARD_TAG, &marks.due);
         if marks.due == 0 || handover::is_batch_of_one(batch) || !turn.disk.fits(bytes) {
             return;
@@ -193,9 +213,9 @@ impl Group {
                 return true;
             }
         }
-        // It has never promised anything of that branch, so the gate need not match it.
+        // It has never promised anything of that branch, so its recovery need not match it.
         let last = self.node.last();
-        self.gate.iter_mut().for_each(|gate| gate.lower(holder, last));
+        self.role.recovery_mut().into_iter().for_each(|it| it.tally.lower(holder, last));
         false
     }
 
@@ -206,7 +226,7 @@ impl Group {
         if self.seat != WARD || !is_open || fork.index <= tail.commit {
             return false;
         }
-        let beyond_fork = || self.ends.iter().flatten().filter(|end| end.position >= fork);
+        let beyond_fork = || self.branches.ends.iter().flatten().filter(|end| end.position >= fork);
         if self.node.is_worse_than(tail) {
             let theirs = beyond_fork().filter(|&&end| points_of(tail).any(|it| it == end)).count();
             self.leave_branch_if_outnumbered(theirs, turn);
@@ -216,14 +236,14 @@ impl Group {
         let is_refuted = self.is_decisive(beyond_fork().filter(is_ours).count())
             && !planted!("even-split-stalls");
         if is_refuted {
-            self.refuted = points_of(tail).last();
+            self.branches.refuted = points_of(tail).last();
         }
         is_refuted
     }
 
     /// A guardian may hold one of the two copies that are left of a commit, and so keeps its branch.
     fn may_change_branch(&mut self, turn: &mut Turn) -> bool {
-        if self.seat == WARD && self.gate.is_some() && !self.store.promises.rebuilding {
+        if self.seat == WARD && self.is_recovering() && !self.store.promises.rebuilding {
             let group = self.store.group;
             tracing::error!(group, "this machine was set back before it started, and wrote on");
             turn.out.count("forks_met_at_the_gate");

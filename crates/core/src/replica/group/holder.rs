@@ -20,26 +20,21 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 pub struct KeptCopy {
     id: u64,
     copy: Whole,
-    expires_at: Time,
-}
-
-impl KeptCopy {
-    pub fn expires_at(&self) -> Time {
-        self.expires_at
-    }
+    pub expires_at: Time,
 }
 
 impl Group {
     pub(super) fn serve_pull(&mut self, from: Seat, request: Pull, turn: &mut Turn) {
         let Pull { id, applied, offset } = request;
-        let copy = match self.kept_copies[from].take_if(|kept| kept.id == id) {
-            Some(kept) => kept.copy,
+        let kept = self.copying.kept.extract_if(from..=from, |_, kept| kept.id == id).next();
+        let copy = match kept {
+            Some((_, kept)) => kept.copy,
             None if offset > 0 || self.store.promises.rebuilding && !self.is_salvaged() => return,
             None => Whole::of(&self.copy_log(applied)),
         };
         let part = copy.part(offset, turn.disk.limits.chunk_bytes);
         if part.bytes.len() < copy.len() {
-            self.kept_copies[from] = Some(KeptCopy { id, copy, expires_at: turn.now + KEPT_FOR });
+            self.copying.kept.insert(from, KeptCopy { id, copy, expires_at: turn.now + KEPT_FOR });
         }
         self.send(from, Pulled { id, part }, turn);
     }
@@ -63,12 +58,6 @@ impl Group {
         let trails = self.store.trails();
         let applied = trails.is_some().then(|| self.store.applied_point());
         Fetched { id, has_all_at, applied, trails, ..Fetched::default() }
-    }
-
-    pub(super) fn expire_copies(&mut self, now: Time) {
-        for kept in &mut self.kept_copies {
-            kept.take_if(|kept| kept.expires_at <= now);
-        }
     }
 
     fn copy_log(&self, applied: u64) -> LogCopy {

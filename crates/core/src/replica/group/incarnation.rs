@@ -1,38 +1,31 @@
-//! Incarnations, which tell the runs of a replica apart.
+//! Incarnations, which tell apart the runs of a replica, and decide between two instances of one host.
 //!
-//! Every message carries the newest incarnation that its sender knows for each seat. Whoever learns
-//! of a newer one refuses the older from then on, and voids what it had said.
+//! Every message carries the newest incarnation that its sender knows for each seat. Whoever learns of a newer
+//! one refuses the older from then on, and discards what that had said.
 //!
-//! A run in service that hears of a higher incarnation in its own seat has a *rival*. That may be its
-//! successor, but also a copy that knocked once and died. The host's own group decides which:
-//! - A successor has been noted by enough replicas to overlap every majority. So the run stops when
-//!   that many refuse it or stay silent, or when one that refuses it has reached a later term. If the
-//!   rival is dead after all, the next run outbids it.
-//! - If a majority still follows it, it outbids the rival and passes the gate again. A live rival may
-//!   get through in between, but can do nothing without winning a term, and the gate shows that term.
-//!   So the run stops if the term has changed, and also if it is outbid in turn.
+//! A run in service that hears of a higher incarnation in its own seat has a *rival*. That may be its successor,
+//! or an instance that asked to recover once and died. The host's own group decides which:
 //!
-//! The live rival is then the successor, and must not take that bid for a successor of its own. So the
-//! number shows what it is: a start takes an even count, and a bid the odd one just above its rival's.
-//! A run that finds a bid against itself answers it at once, with an even count.
+//! - **The run stops** if replicas that overlap every majority refuse it or stay silent, or if one refuses it in a
+//!   later term. If the rival is dead after all, the next start outbids it.
+//! - **It outbids the rival** and recovers again, if a majority still follows it. A live rival can do nothing
+//!   without winning a term. So the run stops if its recovery finds a later term, or if it is outbid in turn.
+//! - **A guardian waits** while its host's own group has no majority, or until the operator says that the rival is off.
 //!
-//! A guardian whose own group has no majority cannot ask. It outbids on the operator's word, or after a while
-//! where no disk is ever restored. To its group that is one more start, and a live successor only bids again.
-//! With the defaults each bid makes a replacement, so an old copy would keep its successor at the gate.
+//! A live rival must not take such a bid for a successor of its own. So a start takes an even count, and a bid
+//! the odd one just above its rival's. A run that finds a bid against itself answers at once, with an even count.
 //!
-//! A start that finds its [marker](crate::replica::marker) *resumes*: it keeps its forerunner's count,
-//! and only raises the random bits. So an old copy that restarts still ranks below its successor. If it
-//! hears of one in a later term it stops for good, and otherwise it starts over, as a replacement.
-//!
-//! A later term may also be a guardian's. So only a copy that has passed the gate counts as a successor,
-//! and every message says which of the ward's last did. Whoever knows of a successor's term knows that too.
+//! A start that finds its [marker](crate::replica::marker) *resumes*: it keeps the last run's count, and raises only
+//! the random bits. So an old instance that restarts still ranks below its successor. If it hears of one in a later
+//! term it stops for good, and otherwise it starts over as a replacement. A later term may also be a guardian's, so
+//! only an instance that has recovered counts as a successor. Every message says which of the ward's last did.
 
 use std::time::Duration;
 
 use amalgam_wire::replica::{Body, Holding, Outdated};
 use rand::Rng;
 
-use super::{Gate, Group, RETRY, backoff, gate::SILENCE_TIMEOUT, post::Word};
+use super::{Group, Occasion, RETRY, backoff, post::Word, recovery::SILENCE_TIMEOUT};
 use crate::{
     Fatal, Time,
     replica::{
@@ -52,7 +45,7 @@ const RESUMPTION_STEP_MAX: u64 = 255;
 /// A later clock counts as this one, in the year 2109, so that there is always a higher incarnation.
 const CLOCK_MS_MAX: u64 = NUMBER_MAX >> RANDOM_BITS >> 1;
 
-/// So often a run may find at the gate that it is outbid, before it begins to pause between bids.
+/// So often a run may find in a recovery that it is outbid, before it begins to pause between bids.
 const PROMPT_BIDS: u32 = 3;
 
 /// An incarnation without its random bits.
@@ -69,8 +62,8 @@ fn bid_against(rival: u64) -> u64 {
     (count_of(rival) + 1) | 1
 }
 
-/// Another copy of this host, with a higher incarnation in this group.
-pub struct Rival {
+/// Another instance of this host, with a higher incarnation in this group.
+struct Rival {
     incarnation: u64,
     heard_at: Time,
     known_to: Vec<Seat>,
@@ -80,16 +73,17 @@ pub struct Rival {
     tick_at: Option<Time>,
 }
 
-/// How often a run has been outbid before it passed the gate.
 #[derive(Default)]
-pub struct Bids {
-    count: u32,
-    next_at: Time,
+pub struct Rivalry {
+    rival: Option<Rival>,
+    /// How often it has been outbid while it recovered, and when it may bid again.
+    bids: u32,
+    next_bid_at: Time,
 }
 
-impl Rival {
+impl Rivalry {
     pub fn wake_at(&self) -> Option<Time> {
-        self.tick_at
+        self.rival.as_ref()?.tick_at
     }
 }
 
@@ -131,11 +125,11 @@ impl Group {
                 }
                 Some(_)
                     if self.is_own()
-                        && self.is_resuming()
+                        && self.resumed_from().is_some()
                         && !self.is_successor(in_service, term) =>
                 {
                     turn.out.count("resumptions_given_up");
-                    self.note_other_copy(turn);
+                    self.note_other_instance(turn);
                     self.start_over(count, turn);
                 }
                 Some(_) => self.note_rival(from, term, higher, in_service, turn),
@@ -161,27 +155,26 @@ impl Group {
         let next = known + turn.rng.random_range(1..=RESUMPTION_STEP_MAX);
         let is_same_log = known.abs_diff(marked) <= RESUMPTION_STEP_MAX;
         if is_same_log && count_of(next) == count_of(known) && !self.store.promises.rebuilding {
-            self.is_current = true;
-            self.take_incarnation(next, Gate::resumed(self.seats(), known), turn);
+            self.run.is_up_to_date = true;
+            self.take_incarnation(next, Occasion::Resumed(known), turn);
             turn.out.count("resumptions");
         }
     }
 
-    /// Another copy may have drawn the same count and nearly the same random bits, so that a resumption has
-    /// stepped over it. The run then starts over as if that copy ranked higher, and says whether it did.
+    /// Another instance may have drawn the same count and nearly the same random bits, so that a resumption has
+    /// stepped over it. The run then starts over as if that instance ranked higher, and says whether it did.
     ///
-    /// The origin shows such a copy however many steps ago it was passed. The forerunner shows only the last
-    /// step, but is also known to a replica at which that copy never knocked.
+    /// The origin shows such an instance however many steps ago it was passed. The forerunner shows only the last
+    /// step, but is also known to a replica which that instance never asked.
     pub(super) fn notes_skipped_run(&mut self, holding: &Holding, turn: &mut Turn) -> bool {
         let own = self.store.promises.incarnations[self.seat];
         let (forerunner, origin) = (holding.forerunners.get(self.seat), holding.your_origin());
         let is_foreign = origin > self.origin_in(self.seat) && count_of(origin) == count_of(own);
-        let has_skipped = self.gate.as_ref().is_some_and(|gate| {
-            gate.is_resumed() && is_foreign || forerunner.is_some_and(|&it| gate.has_skipped(it))
-        });
+        let has_skipped =
+            self.resumed_from().is_some_and(|from| is_foreign || forerunner > Some(&from));
         if has_skipped {
             turn.out.count("resumptions_given_up");
-            self.note_other_copy(turn);
+            self.note_other_instance(turn);
             self.start_over(start_above(own, turn.now), turn);
         }
         has_skipped
@@ -223,12 +216,12 @@ impl Group {
     }
 
     pub fn rival_heard_at(&self) -> Option<Time> {
-        self.rival.as_ref().map(|rival| rival.heard_at)
+        self.rivalry.rival.as_ref().map(|rival| rival.heard_at)
     }
 
-    /// Goes back to the gate, with an incarnation above its rival's, if it has one.
+    /// Recovers again, with an incarnation above its rival's, if it has one.
     pub fn outbid_rival(&mut self, turn: &mut Turn) {
-        let Some(rival) = self.rival.take() else { return };
+        let Some(rival) = self.rivalry.rival.take() else { return };
         let group = self.store.group;
         tracing::warn!(group, "another copy of this host has knocked, but has not replaced it");
         turn.out.count("rivals_outbid");
@@ -238,7 +231,7 @@ impl Group {
     /// A replica that stays silent may have noted the rival too, so in the end it counts as refusing.
     pub(super) fn tick_rival(&mut self, turn: &mut Turn) {
         let is_due = |rival: &&mut Rival| rival.tick_at.is_some_and(|due| due <= turn.now);
-        let Some(rival) = self.rival.as_mut().filter(is_due) else { return };
+        let Some(rival) = self.rivalry.rival.as_mut().filter(is_due) else { return };
         rival.waited += RETRY;
         rival.tick_at = Some(turn.now + RETRY);
         if rival.waited < SILENCE_TIMEOUT || planted!("rival-never-ruled-out") {
@@ -250,18 +243,19 @@ impl Group {
         } else if turn.directory.disks_are_never_restored {
             self.outbid_rival(turn);
         } else {
-            self.rival.iter_mut().for_each(|rival| rival.tick_at = None);
+            self.rivalry.rival.iter_mut().for_each(|rival| rival.tick_at = None);
         }
     }
 
     /// Whether it is a guardian that has long been kept out by a rival.
     pub(super) fn awaits_own_group(&self) -> bool {
-        self.rival.as_ref().is_some_and(|rival| rival.tick_at.is_none())
+        self.rivalry.rival.as_ref().is_some_and(|rival| rival.tick_at.is_none())
     }
 
     /// Stops a ward that has outbid a rival too late, and says whether it did.
     pub(super) fn stop_if_succeeded(&mut self, turn: &mut Turn) -> bool {
         let is_succeeded = self
+            .run
             .outbid_in
             .is_some_and(|term| term < self.node.term() && !planted!("outbid-too-late"));
         if is_succeeded {
@@ -271,12 +265,13 @@ impl Group {
     }
 
     pub(super) fn incarnate_once(&mut self, turn: &mut Turn) {
-        if self.gate.as_ref().is_some_and(Gate::needs_incarnation) {
+        if self.role.recovery().is_some_and(|it| it.occasion == Occasion::Start) {
             let known = self.store.promises.incarnations[self.seat];
             // A founder says that no run came before those on its disk, whichever machine it is on.
-            let claims_all_runs = !self.is_replacement || self.store.promises.founding;
-            self.found = (self.is_recovered && claims_all_runs).then_some(known);
-            self.incarnate(start_above(known, turn.now), Gate::first(self.seats()), turn);
+            let claims_all_runs = !self.run.is_replacement() || self.store.promises.founding;
+            self.earlier_runs.found =
+                (self.earlier_runs.were_in_epoch && claims_all_runs).then_some(known);
+            self.incarnate(start_above(known, turn.now), Occasion::First, turn);
         }
     }
 
@@ -284,35 +279,37 @@ impl Group {
         self.store.group == self.store.promises.host
     }
 
-    fn is_resuming(&self) -> bool {
-        self.gate.as_ref().is_some_and(Gate::is_resumed)
+    /// The incarnation from which it has resumed, while it recovers.
+    fn resumed_from(&self) -> Option<u64> {
+        let Occasion::Resumed(from) = self.role.recovery()?.occasion else { return None };
+        Some(from)
     }
 
     /// A higher incarnation with this run's own count has resumed from its marker, on this very machine.
-    /// So the machine was set back, and there is no other to leave the host to.
+    /// So the machine was rolled back, and there is no other to leave the host to.
     fn is_successor(&self, in_service: u64, term: u64) -> bool {
         let own = self.store.promises.incarnations[self.seat];
         term > self.node.term() && count_of(in_service) > count_of(own)
     }
 
-    /// Copies that meet at the gate would outbid each other as fast as the other disks can note it, and
+    /// Instances that recover at once would outbid each other as fast as the other disks can note it, and
     /// leave those no time for anything else. A refusal that it ignores is as good as lost, and comes again.
     fn raise_bid(&mut self, count: u64, turn: &mut Turn) {
-        if turn.now < self.bids.next_at {
+        if turn.now < self.rivalry.next_bid_at {
             return turn.out.count("bids_put_off");
         }
-        self.bids.count = self.bids.count.saturating_add(1);
-        if let Some(repeats) = self.bids.count.checked_sub(PROMPT_BIDS) {
+        self.rivalry.bids = self.rivalry.bids.saturating_add(1);
+        if let Some(repeats) = self.rivalry.bids.checked_sub(PROMPT_BIDS) {
             let pause = backoff(repeats).mul_f32(turn.rng.random_range(1.0..2.0));
-            self.bids.next_at = turn.now + pause;
+            self.rivalry.next_bid_at = turn.now + pause;
         }
         self.start_over(count, turn);
     }
 
     /// A run that it does not know of has held its seat, and may have made promises there.
     fn start_over(&mut self, count: u64, turn: &mut Turn) {
-        self.is_current = false;
-        self.incarnate(count, Gate::first(self.seats()), turn);
+        self.run.is_up_to_date = false;
+        self.incarnate(count, Occasion::First, turn);
     }
 
     /// If a term has begun since this run last led, it cannot show that nobody has succeeded it.
@@ -322,16 +319,16 @@ impl Group {
         !planted!("bid-replaces")
             && self.is_own()
             && is_bid
-            && self.led_in.is_none_or(|led| led >= term.max(self.node.term()))
+            && self.run.led_in.is_none_or(|led| led >= term.max(self.node.term()))
     }
 
     /// A run that has never led has nothing that could be stale, so any term will do for it.
     fn return_to_gate(&mut self, count: u64, turn: &mut Turn) {
-        self.outbid_in = self.led_in.filter(|_| self.is_own());
-        (self.rival, self.is_current) = (None, false);
-        self.note_other_copy(turn);
+        self.run.outbid_in = self.run.led_in.filter(|_| self.is_own());
+        (self.rivalry.rival, self.run.is_up_to_date) = (None, false);
+        self.note_other_instance(turn);
         self.node.stand_down(self.node.term());
-        self.incarnate(count, Gate::again(self.seats()), turn);
+        self.incarnate(count, Occasion::Again, turn);
         self.settle(turn);
     }
 
@@ -343,7 +340,7 @@ impl Group {
         in_service: u64,
         turn: &mut Turn,
     ) {
-        let rival = self.rival.get_or_insert(Rival {
+        let rival = self.rivalry.rival.get_or_insert(Rival {
             incarnation,
             heard_at: turn.now,
             known_to: Vec::new(),
@@ -355,41 +352,41 @@ impl Group {
             rival.known_to.push(from);
         }
         let is_replaced = planted!("one-word-replaces") && !rival.known_to.is_empty()
-            || rival.known_to.len() >= self.answers_needed()
+            || rival.known_to.len() >= self.quorums.overlap_of_others()
             || term > self.node.term()
-            || self.gate.is_some();
+            || self.is_recovering();
         if self.is_own() && is_replaced {
-            self.is_superseded |= self.is_successor(in_service, term);
+            self.run.is_superseded |= self.is_successor(in_service, term);
             self.stop_as_replaced(turn);
         }
     }
 
     /// The next start can outbid a forgotten run, if it finds this replica on the disk.
     fn stop_as_replaced(&mut self, turn: &mut Turn) {
-        self.note_other_copy(turn);
-        let frame = self.post.promises_frame.filter(|_| self.gate.is_some());
+        self.note_other_instance(turn);
+        let frame = self.post.promises_frame.filter(|_| self.is_recovering());
         self.post.hold(frame, Word::Stop(Fatal::Replaced), turn);
     }
 
-    fn incarnate(&mut self, count: u64, gate: Gate, turn: &mut Turn) {
+    fn incarnate(&mut self, count: u64, occasion: Occasion, turn: &mut Turn) {
         let random = turn.rng.random_range(0..1 << (RANDOM_BITS - 1));
         let incarnation = count << RANDOM_BITS | random;
-        // A run that returns to the gate has been in service, and its rival has not.
-        if !gate.is_again() {
+        // A run that recovers again has been in service, and its rival has not.
+        if occasion == Occasion::First {
             self.note_skipped(incarnation);
         }
         self.set_origin(self.seat, incarnation);
-        self.take_incarnation(incarnation, gate, turn);
-        // One that is current on the operator's word gets here too. A mark ahead of its disk would make that an old one.
-        self.current_with = self.store.written;
+        self.take_incarnation(incarnation, occasion, turn);
+        // One that is up to date on the operator's word gets here too. A mark ahead of its disk would make that an old one.
+        self.run.up_to_date_frame = self.store.written;
     }
 
-    fn take_incarnation(&mut self, incarnation: u64, gate: Gate, turn: &mut Turn) {
+    fn take_incarnation(&mut self, incarnation: u64, occasion: Occasion, turn: &mut Turn) {
         let in_service = self.ward_in_service();
         self.store.promises.incarnations[self.seat] = incarnation;
         self.note_in_service(in_service);
         self.write_promises(turn);
-        (self.gate, self.pull, self.census) = (Some(gate), None, Default::default());
+        self.begin_recovery(occasion);
     }
 
     fn ward_in_service(&self) -> u64 {
@@ -404,42 +401,24 @@ impl Group {
 
     fn learn(&mut self, told: &[u64], in_service: u64, turn: &mut Turn) {
         let (in_service, mut has_learnt) = (in_service.max(self.ward_in_service()), false);
-        for (seat, (&told, &known)) in
-            told.iter().zip(&self.store.promises.incarnations).enumerate()
-        {
-            if told != known {
-                self.forerunners[seat] = self.forerunners[seat].max(told.min(known));
-            }
-        }
+        self.note_earlier_runs(told);
         for seat in self.others() {
-            let known = self.store.promises.incarnations[seat];
-            if told[seat] > known {
-                self.note_met(seat, known);
+            if told[seat] > self.store.promises.incarnations[seat] {
                 self.store.promises.incarnations[seat] = told[seat];
                 self.forget(seat, turn.now);
                 has_learnt = true;
-            } else if told[seat] < known && self.gate.is_some() {
-                self.note_met(seat, told[seat]);
             }
         }
         self.note_in_service(in_service);
         if has_learnt {
-            // Without a commit to show, only these can give a restored founder away.
-            let are_proof =
-                self.applied_in_epoch().is_none() && self.forerunners.iter().any(|&it| it != 0);
-            self.store.promises.forerunners =
-                if are_proof { self.forerunners.clone() } else { Vec::new() };
             self.write_promises(turn);
         }
     }
 
     /// Voids all that an earlier incarnation in this seat has said.
     fn forget(&mut self, seat: Seat, now: Time) {
-        let needs_fresh_answers = self.needs_fresh_answers();
-        if let Some(gate) = &mut self.gate {
-            gate.note_restart(seat, needs_fresh_answers, now);
-        }
-        if let Some(leader) = &mut self.leader {
+        self.void_answers_for_restart(seat, now);
+        if let Some(leader) = self.role.leader_mut() {
             leader.forget(seat);
             if !planted!("old-acks-count") {
                 self.node.forget(seat);
@@ -448,7 +427,6 @@ impl Group {
         if self.node.role() == Role::Candidate {
             self.node.stand_down(self.node.term());
         }
-        self.pull.take_if(|pull| pull.holder == seat);
-        self.kept_copies[seat] = None;
+        self.copying.forget(seat);
     }
 }

@@ -26,8 +26,8 @@ impl Group {
             backfilling: Some(self.has_passed_gate(disk) && !self.is_caught_up(disk)),
             rebuilding: Some(self.store.promises.rebuilding),
             quorum: Some(self.quorums.commit as u32),
-            leads: self.leader.is_some(),
-            followers: self.others().filter(|_| self.leader.is_some()).map(follower).collect(),
+            leads: self.is_leader(),
+            followers: self.others().filter(|_| self.is_leader()).map(follower).collect(),
         }
     }
 }

@@ -96,7 +96,7 @@ impl Leader {
 impl Group {
     /// Begins a round of polls, and returns its number.
     pub fn poll_all(&mut self, turn: &mut Turn) -> u64 {
-        let Some(leader) = &mut self.leader else { return 0 };
+        let Some(leader) = self.role.leader_mut() else { return 0 };
         leader.round += 1;
         let round = leader.round;
         leader.answers.note_polled(round, turn.now);
@@ -112,20 +112,20 @@ impl Group {
     pub fn check_followers(&mut self, turn: &mut Turn) {
         self.poll_all(turn);
         let asked = self.asked();
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         leader.checked = asked;
         self.others().for_each(|seat| _ = self.send_gathered(seat, turn));
     }
 
     /// The followers that still owe something for that.
     pub fn unanswered(&self) -> impl Iterator<Item = Seat> {
-        let checked = self.leader.as_ref().map(|leader| leader.checked).unwrap_or_default();
+        let checked = self.role.leader().map(|leader| leader.checked).unwrap_or_default();
         self.others().filter(move |&seat| !self.reached_by(seat).covers(checked))
     }
 
     /// The latest round that a majority has answered.
     pub fn confirmed_round(&self) -> u64 {
-        let Some(leader) = &self.leader else { return 0 };
+        let Some(leader) = self.role.leader() else { return 0 };
         let rounds =
             || self.others().map(|seat| leader.followers[seat].round).chain([leader.round]);
         let is_confirmed =
@@ -134,13 +134,13 @@ impl Group {
     }
 
     fn asked(&self) -> Progress {
-        let round = self.leader.as_ref().map_or(0, |leader| leader.round);
-        let lazy_after = self.leader.as_ref().and_then(|leader| leader.lazy_after);
+        let round = self.role.leader().map_or(0, |leader| leader.round);
+        let lazy_after = self.role.leader().and_then(|leader| leader.lazy_after);
         Progress { index: lazy_after.unwrap_or(self.node.last().index), round }
     }
 
     fn reached_by(&self, seat: Seat) -> Progress {
-        let round = match &self.leader {
+        let round = match self.role.leader() {
             Some(leader) if seat != self.seat => leader.followers[seat].round,
             _ => self.asked().round,
         };
@@ -153,7 +153,7 @@ impl Group {
 
     /// Whether a replica has the entries up to `index`, and all records that they left to be kept.
     pub(super) fn holds_through(&self, seat: Seat, index: u64) -> bool {
-        match &self.leader {
+        match self.role.leader() {
             Some(_) if seat == self.seat => !self.store.lacks_records(),
             Some(leader) => leader.followers[seat].holds_through >= index,
             None => false,
@@ -178,7 +178,7 @@ impl Group {
 
     pub(super) fn tick_leader(&mut self, turn: &mut Turn) {
         for seat in self.others() {
-            let asked = self.leader.as_ref().and_then(|leader| leader.thrift.asked_of(seat));
+            let asked = self.role.leader().and_then(|leader| leader.thrift.asked_of(seat));
             if self.reached_by(seat).covers(asked.unwrap_or(self.asked())) {
                 self.update_if_due(seat, turn);
             } else {
@@ -188,7 +188,7 @@ impl Group {
     }
 
     fn update_if_due(&mut self, seat: Seat, turn: &mut Turn) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[seat];
         follower.retry_at = None;
         if self.node.is_level(seat) && follower.round == leader.round {
@@ -204,7 +204,7 @@ impl Group {
     }
 
     fn retry_if_due(&mut self, seat: Seat, turn: &mut Turn) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[seat];
         follower.update_at = None;
         if *follower.retry_at.get_or_insert(turn.now + RETRY.max(turn.answer_time)) > turn.now {
@@ -223,7 +223,7 @@ impl Group {
     }
 
     pub(super) fn handle_appended(&mut self, from: Seat, appended: Appended, turn: &mut Turn) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[from];
         let matched_before = self.node.matched(from);
         if appended.hint.is_none()
@@ -246,7 +246,7 @@ impl Group {
     }
 
     pub(super) fn handle_polled(&mut self, from: Seat, polled: Polled, turn: &mut Turn) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[from];
         follower.round = follower.round.max(polled.round.min(leader.round));
         let silences = std::mem::take(&mut follower.silences);
@@ -270,7 +270,7 @@ impl Group {
         if (is_mute || turn.disk.is_blocked(turn.now)) && !planted!("stuck-leader-stays") {
             return turn.out.count("probes_left_for_the_disk");
         }
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[from];
         follower.silences = 0;
         follower.awaits_round.get_or_insert(leader.round + 1);
@@ -279,7 +279,7 @@ impl Group {
 
     /// A follower has just become able to follow.
     pub(super) fn welcome(&mut self, seat: Seat, turn: &mut Turn) {
-        let Some(leader) = &mut self.leader else { return };
+        let Some(leader) = self.role.leader_mut() else { return };
         let follower = &mut leader.followers[seat];
         (follower.silences, follower.retry_at) = (0, None);
         self.node.locate(seat);
@@ -287,11 +287,11 @@ impl Group {
     }
 
     pub(super) fn absence(&self, seat: Seat) -> Duration {
-        self.leader.as_ref().map_or(Duration::ZERO, |leader| leader.followers[seat].absence)
+        self.role.leader().map_or(Duration::ZERO, |leader| leader.followers[seat].absence)
     }
 
     pub(super) fn note_present(&mut self, seat: Seat) {
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = self.role.leader_mut() {
             leader.followers[seat].absence = Duration::ZERO;
         }
     }
@@ -301,11 +301,11 @@ impl Group {
     }
 
     fn silences(&self, seat: Seat) -> u32 {
-        self.leader.as_ref().map_or(0, |leader| leader.followers[seat].silences)
+        self.role.leader().map_or(0, |leader| leader.followers[seat].silences)
     }
 
     pub(super) fn poll(&mut self, seat: Seat, turn: &mut Turn) {
-        let Some(leader) = &self.leader else { return };
+        let Some(leader) = self.role.leader() else { return };
         let commit = self.node.committed().min(self.node.matched(seat));
         let has_probe = leader.followers[seat].awaits_round.map(|_| true);
         let round_trip_ms = self.election.distance_to_tell().filter(|_| self.seat == WARD);
@@ -316,7 +316,7 @@ impl Group {
     fn answer_probes(&mut self, turn: &mut Turn) {
         let confirmed = self.confirmed_round();
         for seat in self.others() {
-            let Some(leader) = &mut self.leader else { return };
+            let Some(leader) = self.role.leader_mut() else { return };
             if leader.followers[seat].awaits_round.take_if(|round| *round <= confirmed).is_some() {
                 self.send(seat, InCharge {}, turn);
             }
@@ -382,6 +382,6 @@ impl Group {
 
     /// A guardian that leads has one entry to commit, and needs everybody for it.
     fn thrift(&mut self) -> Option<&mut Thrift> {
-        self.leader.as_mut().filter(|_| self.seat == WARD).map(|leader| &mut leader.thrift)
+        self.role.leader_mut().filter(|_| self.seat == WARD).map(|leader| &mut leader.thrift)
     }
 }

@@ -5,11 +5,11 @@
 //!
 //! It is *mended* once its log is no worse than the one that it had, if it knows where that ended and
 //! has lost no promise. It is then what it would be had it started without damage and
-//! [pulled](super::pull), and the gate takes it for that. If an entry is on no disk, none gets that far.
+//! [pulled](super::pull), and its recovery takes it for that. If an entry is on no disk, none gets that far.
 
 use amalgam_wire::replica::{Append, Fetch, Rebuilding, Salvage};
 
-use super::{Group, gate::Answer};
+use super::{Group, recovery::Answer};
 use crate::replica::{Seat, Turn};
 
 impl Group {
@@ -19,7 +19,7 @@ impl Group {
 
     /// Whether the cleaner must stop short of a hole for its sake.
     pub fn needs_holes(&self) -> bool {
-        self.store.has_holes() || self.is_salvaged() && !self.is_whole_elsewhere
+        self.store.has_holes() || self.is_salvaged() && !self.copying.is_whole_elsewhere
     }
 
     /// A pull waits for room, and the cleaner for the pull. The answer to any fetch says if a replica has every record.
@@ -33,7 +33,7 @@ impl Group {
     pub(super) fn note_has_all_at(&mut self, index: Option<u64>, turn: &Turn) {
         let Some(Salvage { end }) = self.store.promises.salvage else { return };
         let known = [end, self.store.last_loose(), Some(self.node.last())].into_iter().flatten();
-        self.is_whole_elsewhere |=
+        self.copying.is_whole_elsewhere |=
             turn.disk.needs_room() && index >= known.map(|it| it.index).max();
     }
 
@@ -59,7 +59,7 @@ impl Group {
             self.settle(turn);
         }
         if former_end.is_some_and(|it| it <= self.node.last() || planted!("mended-too-soon")) {
-            // The gate must know if its former log lacked a commit, which the pulls would hide.
+            // Its recovery must know if its former log lacked a commit, which the pulls would hide.
             if former_end < self.applied_in_epoch() {
                 self.store.promises.was_behind = Some(true);
             }

@@ -1,42 +1,39 @@
-//! One replica of one group. Messages come in by [`route`] and leave by [`post`], and this file keeps
-//! Raft, the disk and the ledger in step. The others each add one protocol:
+//! One replica of one group: a Raft node, its log on the disk, and the ledger that the log adds up to.
 //!
-//! - [`gate`]: what it must hear after a start, before it may vote or acknowledge;
-//! - [`incarnation`]: telling its runs apart, and what it does when it hears of a rival;
-//! - [`runs`]: showing that a disk lacks a run of its own;
-//! - [`census`]: asking the fleet whether its epoch has ended;
-//! - [`proof`]: what the machine or the operator can tell it of its disk and its forerunner;
-//! - [`fork`]: a machine that was set back with its memory, and what it wrote since;
-//! - [`election`]: when it campaigns, and whom it hears out;
-//! - [`leader`]: retries, and polls that show a leader to be in charge;
-//! - [`answers`]: when a majority last answered it;
-//! - [`witness`]: holding entries in memory as proof for other hosts;
-//! - [`thrift`]: asking only a majority promptly;
-//! - [`pull`] and [`holder`]: copying a better log from another replica;
-//! - [`backfill`]: fetching afterwards the records that such a copy only names;
-//! - [`mending`]: piecing a log together from damaged disks;
-//! - [`mover`], [`apprentice`] and [`succession`]: giving a seat to another host;
-//! - [`survivor`]: doing that without a majority, at the operator's orders;
-//! - [`sounding`]: finding out whether the last resort is needed.
+//! A group keeps the log of one host, its *ward*, which has the first *seat* and normally leads. The other members
+//! are its *guardians*, and lead only to settle what a silent ward has left open. The members are fixed for an *epoch*.
+//! A replica is in one [`Role`], and [`Quorums`] says how many replicas each step needs.
+//!
+//! Messages come in by [`route`] and leave by [`post`]. This file keeps Raft, the disk and the ledger in step.
+//!
+//! | unlike in plain Raft | see |
+//! | --- | --- |
+//! | a disk may have gone back in time | [`recovery`], [`run`], [`census`] |
+//! | two instances of a host may run | [`incarnation`] |
+//! | a machine may be rolled back with its memory | [`fork`], [`witness`] |
+//! | an idle group is silent, and a busy one asks only a quorum | [`election`], [`leader`], [`answers`], [`thrift`] |
+//! | a replica catches up without a leader | [`pull`], [`backfill`], [`holder`], [`mending`] |
+//! | each change of members begins an epoch | [`mover`], [`learner`], [`succession`] |
+//! | an operator can go on without a majority | [`survivor`], [`sounding`] |
 
 mod answers;
-mod apprentice;
 mod backfill;
 mod census;
 mod election;
 mod fork;
-mod gate;
 mod holder;
 mod incarnation;
 mod inspect;
 mod leader;
+mod learner;
 mod mending;
 mod mover;
 mod post;
-mod proof;
 mod pull;
+mod recovery;
+mod role;
 mod route;
-mod runs;
+mod run;
 mod sounding;
 mod succession;
 mod survivor;
@@ -55,26 +52,28 @@ use self::{
     backfill::Backfill,
     census::Census,
     election::Election,
-    gate::Gate,
-    holder::KeptCopy,
-    incarnation::{Bids, Rival},
+    fork::Branches,
+    incarnation::Rivalry,
     leader::Leader,
     mover::Mover,
     post::Post,
-    pull::Pull,
+    pull::Copying,
+    recovery::{EarlierRuns, Occasion, Recovery},
+    role::Role,
+    run::Run,
     sounding::Sounding,
     witness::Witness,
 };
-pub use self::{census::census_panel, incarnation::count_of};
+pub use self::{census::census_panel, incarnation::count_of, role::Condition};
 use super::{
     Event, Quorums, Seat, Standing, Turn, WARD,
-    consensus::{Node, Role},
+    consensus::{self, Node},
     directory::Directory,
     directory::is_sensible,
     disk::Disk,
     store::{Store, handover},
 };
-use crate::{Fatal, Output, Time, log::Location};
+use crate::{Fatal, Output, Time};
 
 /// How long an answer is awaited before the question is first repeated.
 const RETRY: Duration = Duration::from_millis(50);
@@ -86,76 +85,31 @@ fn backoff(repeats: u32) -> Duration {
 
 pub struct Group {
     pub store: Store,
-    seat: Seat,
     pub quorums: Quorums,
+    pub condition: Condition,
+    pub run: Run,
+    seat: Seat,
+    role: Role,
     node: Node,
     post: Post,
-    /// Until it has passed.
-    gate: Option<Gate>,
-    census: Census,
-    /// It was in this epoch when the host started, which may have been from a backup.
-    is_recovered: bool,
-    /// Its own incarnation as that start found it, until it has passed. Not if another copy would explain later ones.
-    found: Option<u64>,
-    /// By seat, the latest incarnation that is known to have come before the present one.
-    forerunners: Vec<u64>,
-    /// The last frame that it had written when it passed.
-    passed_with: Option<Location>,
-    /// This run has been past the gate of an epoch that had not ended, or has its marker's or the
-    /// operator's word for its disk. So it holds all that it has promised, even while it is at a gate.
-    is_current: bool,
-    /// The group has committed something else in the place of entries that this replica has applied.
-    pub is_overruled: bool,
-    /// It has found that its machine was set back while it ran.
-    pub is_set_back: bool,
-    /// By seat, where the others last said that their logs end.
-    ends: Vec<Option<Point>>,
-    /// The end of another branch, which is known to hold no commit beyond the fork.
-    refuted: Option<Point>,
     /// By seat, how many more bytes of records the others last said that their disks could hold.
     rooms: Vec<u64>,
-    /// It does nothing: it is set aside, or the host is about to stop.
-    pub is_halted: bool,
-    /// The frame from which on that is true of its disk too.
-    current_with: Option<Location>,
-    /// Another copy of this host may run, and some member may not have heard of this one.
-    is_replacement: bool,
-    /// It is one only since its log is from before machines were noted, and nobody has named another.
-    is_upgraded: bool,
-    /// The operator has said that no other copy runs.
-    is_alone: bool,
-    /// It stops since a newer copy holds its seat in a later term.
-    is_superseded: bool,
-    rival: Option<Rival>,
-    bids: Bids,
-    /// The last term in which this run led.
-    led_in: Option<u64>,
-    /// The same, within this epoch. A term's number may come up again in the next.
-    wrote_in: Option<u64>,
-    /// As `led_in`, while a ward that has outbid a rival is at the gate.
-    outbid_in: Option<u64>,
-    election: Election,
-    /// While the operator asks for the last resort.
-    sounding: Option<Sounding>,
-    /// While it leads.
-    leader: Option<Leader>,
-    witness: Witness,
-    pull: Option<Pull>,
-    next_pull_at: Time,
+
+    // The state of the protocols that outlast a change of role.
     backfill: Option<Backfill>,
-    /// The last frame that it had written when it last came to lack no record.
-    filled_with: Option<Location>,
-    /// It was salvaged, its disk needs room, and another replica has all that its holes took.
-    is_whole_elsewhere: bool,
-    /// For each seat that is pulling from here.
-    kept_copies: Vec<Option<KeptCopy>>,
+    branches: Branches,
+    census: Census,
+    copying: Copying,
+    earlier_runs: EarlierRuns,
+    election: Election,
     mover: Mover,
-    /// When an apprentice last heard that it is wanted.
-    invited_at: Time,
+    rivalry: Rivalry,
+    sounding: Option<Sounding>,
+    witness: Witness,
 }
 
 impl Group {
-    /// Starts at the gate, unless it has no seat.
+    /// It begins by recovering, unless it has no seat.
     pub fn new(store: Store, disk: &Disk, directory: &Directory, now: Time) -> Self {
         let members = &store.promises.roster.members;
         let seat = members.iter().position(|&host| host == store.promises.host);
@@ -173,69 +127,64 @@ impl Group {
         node.stand_down(store.promises.term);
         // Votes are not written down, and an earlier run may have cast this one.
         node.spend_vote();
-        let mut forerunners = store.promises.forerunners.clone();
-        forerunners.resize(members.len(), 0);
         Self {
-            seat,
             quorums,
+            condition: if store.promises.aside.is_some() {
+                Condition::Halted
+            } else {
+                Condition::Sound
+            },
+            run: Run::default(),
+            seat,
+            role: match seat < members.len() {
+                true => Role::Recovering(Recovery::new(Occasion::Start, quorums, seat)),
+                false => Role::Learner { invited_at: now },
+            },
             node,
-            post: Post::default(),
-            gate: (seat < members.len()).then(|| Gate::new(members.len())),
-            census: Census::default(),
-            is_recovered: false,
-            found: None,
-            forerunners,
-            passed_with: None,
-            is_current: false,
-            is_overruled: false,
-            is_set_back: false,
-            ends: vec![None; members.len()],
-            refuted: None,
+            post: Post::new(store.written),
             rooms: vec![u64::MAX; members.len()],
-            is_halted: store.promises.aside.is_some(),
-            current_with: None,
-            is_replacement: false,
-            is_upgraded: false,
-            is_alone: false,
-            is_superseded: false,
-            rival: None,
-            bids: Bids::default(),
-            led_in: None,
-            wrote_in: None,
-            outbid_in: None,
-            election: Election::default(),
-            sounding: None,
-            leader: None,
-            witness: Witness::default(),
-            pull: None,
-            next_pull_at: Time::default(),
             backfill: None,
-            is_whole_elsewhere: false,
-            filled_with: store.written,
-            kept_copies: (0..=members.len()).map(|_| None).collect(),
+            branches: Branches::new(members.len()),
+            census: Census::default(),
+            copying: Copying::default(),
+            earlier_runs: EarlierRuns::new(store.promises.forerunners.clone(), members.len()),
+            election: Election::default(),
             mover: Mover::default(),
-            invited_at: now,
+            rivalry: Rivalry::default(),
+            sounding: None,
+            witness: Witness::default(),
             store,
         }
     }
 
+    /// For a replica that the host's start has found on the disk.
     pub fn recovered(store: Store, disk: &Disk, directory: &Directory, now: Time) -> Self {
-        Self { is_recovered: true, ..Self::new(store, disk, directory, now) }
+        let mut group = Self::new(store, disk, directory, now);
+        group.earlier_runs.were_in_epoch = true;
+        group
     }
 
     /// The term in which this replica leads and has applied an entry of its own.
     pub fn open_term(&self) -> Option<u64> {
         let term = self.node.term();
-        (self.leader.is_some() && self.store.applied.term == term).then_some(term)
+        (self.is_leader() && self.store.applied.term == term).then_some(term)
     }
 
-    /// Such a copy has no seat, and so passes for an apprentice too.
+    /// Such a copy has no seat, and so passes for a learner too.
     pub fn is_aside(&self) -> bool {
         self.store.promises.aside.is_some()
     }
 
     pub fn is_leader(&self) -> bool {
-        self.leader.is_some()
+        self.role.leader().is_some()
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.condition == Condition::Halted
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.role.recovery().is_some()
     }
 
     pub fn roster(&self) -> &Roster {
@@ -256,9 +205,9 @@ impl Group {
 
     /// Not while it holds a handover: a later epoch may have begun, and this disk have forgotten it.
     pub fn has_passed_gate(&self, disk: &Disk) -> bool {
-        self.gate.is_none()
+        !self.is_recovering()
             && (!self.store.has_handover() || planted!("good-disk-past-a-handover"))
-            && disk.is_durable(self.passed_with)
+            && disk.is_durable(self.post.recovery_frame)
     }
 
     /// Its disk is as good as any.
@@ -266,7 +215,10 @@ impl Group {
         let is_filled = !self.store.lacks_records() && self.backfill.is_none()
             || planted!("gaps-count-as-caught-up");
         let is_checked = !self.store.awaits_index();
-        self.has_passed_gate(disk) && is_checked && is_filled && disk.is_durable(self.filled_with)
+        self.has_passed_gate(disk)
+            && is_checked
+            && is_filled
+            && disk.is_durable(self.post.backfill_frame)
     }
 
     /// The room that enough of the others have to make a majority with this one.
@@ -285,7 +237,7 @@ impl Group {
     pub fn standing(&self) -> Standing {
         if self.store.promises.rebuilding {
             Standing::Rebuilding
-        } else if self.gate.is_some() {
+        } else if self.is_recovering() {
             Standing::AtGate
         } else if self.has_lost_majority() {
             Standing::NoMajority
@@ -310,7 +262,7 @@ impl Group {
         }
         let before = self.node.last().index;
         let points = self.node.propose(batches);
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = self.role.leader_mut() {
             leader.answers.note_proposed(self.node.last().index, turn.now);
             leader.lazy_after = is_lazy.then_some(leader.lazy_after.unwrap_or(before));
         }
@@ -324,7 +276,7 @@ impl Group {
     pub fn handle_link_lost(&mut self, peer: HostId, turn: &mut Turn) {
         let Some(seat) = self.seat_of(peer) else { return };
         self.election.note_link_lost(turn.now, seat);
-        if self.leader.is_some() {
+        if self.is_leader() {
             self.node.throttle(seat);
         }
     }
@@ -338,7 +290,7 @@ impl Group {
 
     pub fn handle_synced(&mut self, turn: &mut Turn) {
         self.post.release(turn);
-        if self.leader.is_some()
+        if self.is_leader()
             && let Some(index) = self.store.durable_index(turn.disk)
         {
             self.node.note_durable(self.seat, index);
@@ -348,15 +300,15 @@ impl Group {
 
     /// Fires timers.
     pub fn flush(&mut self, turn: &mut Turn) {
-        if self.is_halted {
+        if self.is_halted() {
             return;
         }
         self.tick_backfill(turn);
-        if self.is_apprentice() {
+        if self.is_learner() {
             return self.tick_pull(turn);
         }
         self.tick_mending(turn);
-        self.tick_gate(turn);
+        self.tick_recovery(turn);
         self.tick_rival(turn);
         self.tick_pull(turn);
         self.tick_election(turn);
@@ -364,26 +316,40 @@ impl Group {
         self.tick_mover(turn);
         self.tick_leader(turn);
         self.tick_thrift(turn);
-        self.expire_copies(turn.now);
+        self.copying.kept.retain(|_, kept| turn.now < kept.expires_at);
+        self.assert_invariants();
+    }
+
+    /// A replica that broke one of these could lose a commit, so it had better stop its host.
+    fn assert_invariants(&self) {
+        let (promises, raft) = (&self.store.promises, self.node.role());
+        assert_eq!(promises.roster.members[self.seat], promises.host, "it is in its own seat");
+        assert_eq!(promises.incarnations.len(), self.seats(), "each seat has an incarnation");
+        assert_eq!(self.is_leader(), raft == consensus::Role::Leader, "it leads just if Raft does");
+        assert!(self.store.applied.index <= self.node.committed(), "only commits are applied");
+        if self.role.votes() {
+            assert!(!promises.rebuilding, "a lost disk has no vote");
+        } else {
+            assert_eq!(raft, consensus::Role::Follower, "a recovering replica does not campaign");
+        }
     }
 
     pub fn wake_at(&self, disk: &Disk) -> Option<Time> {
         let timers = [
-            self.gate.as_ref().and_then(Gate::wake_at),
-            self.census.ask_at.filter(|_| self.gate.is_some()),
-            self.rival.as_ref().and_then(Rival::wake_at),
-            self.pull.as_ref().map(Pull::wake_at),
+            self.role.recovery().and_then(|recovery| recovery.ask_at),
+            self.census.ask_at.filter(|_| self.is_recovering()),
+            self.rivalry.wake_at(),
+            self.copying.wake_at(),
             self.backfill.as_ref().and_then(|backfill| backfill.wake_at(&self.store, disk)),
             self.election_wake_at(),
             self.sounding.as_ref().map(|sounding| sounding.call_at),
-            self.leader.as_ref().and_then(Leader::wake_at),
-            self.kept_copies.iter().flatten().map(KeptCopy::expires_at).min(),
+            self.role.leader().and_then(Leader::wake_at),
         ];
-        timers.into_iter().flatten().min().filter(|_| !self.is_halted)
+        timers.into_iter().flatten().min().filter(|_| !self.is_halted())
     }
 
     fn seats(&self) -> usize {
-        self.roster().members.len()
+        self.quorums.replicas
     }
 
     fn others(&self) -> impl Iterator<Item = Seat> + use<> {
@@ -422,17 +388,14 @@ impl Group {
             self.store.promises.amnesic = false;
             self.write_promises(turn);
         }
-        if self.node.role() != Role::Leader {
-            self.leader = None;
-        } else if self.leader.is_none() {
-            self.leader = Some(Leader::new(self.seats(), self.quorums.commit));
-            self.led_in = Some(self.node.term());
-            self.wrote_in = self.led_in;
-            self.election.note_won(self.seat, self.node.term());
-            turn.out.count(if self.seat == WARD { "elections" } else { "takeovers" });
+        match (&self.role, self.node.role() == consensus::Role::Leader) {
+            (Role::Follower, true) => self.begin_to_lead(turn),
+            (Role::Leader(_), false) => self.role = Role::Follower,
+            (Role::Learner { .. } | Role::Recovering(_), true) => unreachable!("it has no vote"),
+            _ => {}
         }
         let round = self.confirmed_round();
-        if let Some(leader) = &mut self.leader {
+        if let Some(leader) = self.role.leader_mut() {
             leader.answers.note_answered(self.node.committed(), round);
         }
         if self.store.applied.index < self.node.committed() {
@@ -441,6 +404,14 @@ impl Group {
         for (to, body) in self.node.take_messages() {
             self.send_thriftily(to, body, turn);
         }
+    }
+
+    fn begin_to_lead(&mut self, turn: &mut Turn) {
+        let term = self.node.term();
+        self.role = Role::Leader(Box::new(Leader::new(self.seats(), self.quorums.commit)));
+        (self.run.led_in, self.branches.wrote_in) = (Some(term), Some(term));
+        self.election.note_won(self.seat, term);
+        turn.out.count(if self.seat == WARD { "elections" } else { "takeovers" });
     }
 
     fn apply(&mut self, turn: &mut Turn) {
@@ -455,7 +426,7 @@ impl Group {
         self.node.shrink(limits.window_bytes, limits.laggard_window_bytes);
         if self.store.applied.term > term_before {
             self.election.note_term_closed();
-            if self.leader.is_some() {
+            if self.is_leader() {
                 // Others wait for this one commit: it settles all that earlier terms left open.
                 self.node.announce_commit();
                 self.mend(turn);

@@ -1,6 +1,6 @@
 //! Giving a seat to another host, or adding a seat, one at a time, by whoever leads.
 //!
-//! The newcomer first copies the log as an [`apprentice`](super::apprentice). When it is nearly
+//! The newcomer first copies the log as a [`learner`](super::learner). When it is nearly
 //! level, the leader holds back new entries for a moment. Once the newcomer and a majority have every
 //! entry and every record, the leader proposes a *handover*: the next roster, and the last entry of
 //! this epoch that can ever be applied. Then a majority of the new members holds the whole log, and
@@ -9,7 +9,7 @@
 //! The leader may be lost before it says that the handover is committed, and with a dead leaver nobody
 //! can be elected. So it stores that entry before it sends it. Followers that have taken it in its own term,
 //! and are one short of a majority, then know that it is committed. That stays true whatever becomes of them,
-//! so they write it down, and may say so after a restart, from the gate, and even from an old disk.
+//! so they write it down, and may say so after a restart, while they recover, and even from an old disk.
 //!
 //! Nobody would notice a dead guardian of an idle group, so the leader polls a few times in each
 //! period of grace.
@@ -87,11 +87,11 @@ impl Move {
 
 impl Group {
     pub fn look_at(&self) -> Option<Time> {
-        self.mover.look_at.filter(|_| !self.is_halted)
+        self.mover.look_at.filter(|_| !self.is_halted())
     }
 
     pub fn moving(&self) -> Option<&Move> {
-        self.leader.as_ref()?.moving.as_ref()
+        self.role.leader()?.moving.as_ref()
     }
 
     /// Whether the ward may propose records.
@@ -242,10 +242,10 @@ impl Group {
         let needs_leader = roster.members[WARD] != roster.group
             || self.store.has_handover()
             || turn.directory.seat_to_vacate(roster).is_some();
-        if self.leader.is_some() {
+        if self.is_leader() {
             self.mend(turn);
             self.poll_all(turn);
-        } else if needs_leader && self.gate.is_none() {
+        } else if needs_leader && self.role.votes() {
             self.doubt(turn);
         }
     }
@@ -275,14 +275,14 @@ impl Group {
     }
 
     fn moving_mut(&mut self) -> Option<&mut Move> {
-        self.leader.as_mut()?.moving.as_mut()
+        self.role.leader_mut()?.moving.as_mut()
     }
 
     /// Invites the first of the candidates that has not failed before.
     fn begin_move(&mut self, seat: Seat, candidates: Vec<HostId>, turn: &Turn) -> Option<()> {
         let failed_at = |host: &HostId| self.mover.passed_over.iter().position(|it| it == host);
         let newcomer = candidates.into_iter().min_by_key(failed_at)?;
-        self.leader.as_mut()?.moving = Some(Move {
+        self.role.leader_mut()?.moving = Some(Move {
             seat,
             newcomer,
             invite_at: turn.now,
@@ -356,7 +356,7 @@ impl Group {
     }
 
     fn end_move(&mut self) -> Option<Move> {
-        self.leader.as_mut()?.moving.take()
+        self.role.leader_mut()?.moving.take()
     }
 
     fn hand_over(&mut self, ticket: u64, turn: &mut Turn) {
@@ -382,10 +382,10 @@ impl Group {
 
     pub(super) fn handle_has_handover(&mut self, from: Seat, turn: &mut Turn) {
         let last = self.node.last();
-        if self.ends[from].is_some_and(|end| end.position > last) {
+        if self.branches.ends[from].is_some_and(|end| end.position > last) {
             return self.start_pull(from, turn);
         }
-        if !self.take_handover(turn) || self.ends[from] != Some(self.node.end()) {
+        if !self.take_handover(turn) || self.branches.ends[from] != Some(self.node.end()) {
             return;
         }
         if self.mover.holders.insert((last, from)) {
@@ -408,7 +408,7 @@ impl Group {
     pub(super) fn take_handover(&mut self, turn: &mut Turn) -> bool {
         let end = Some(self.node.end());
         let is_news = self.store.promises.handover_taken != end;
-        if is_news && self.gate.is_none() && !self.is_apprentice() && self.has_leaders_handover() {
+        if is_news && self.role.votes() && !self.is_learner() && self.has_leaders_handover() {
             self.store.promises.handover_taken = end;
             self.write_promises(turn);
         }
@@ -431,7 +431,7 @@ impl Group {
             false => next.leaving_leader.is_none_or(|then| then == now),
         };
         // The others would not notice that the leaver has restarted, so it takes no part.
-        self.wrote_in != Some(term)
+        self.branches.wrote_in != Some(term)
             && stays(self.seat)
             && self.store.promises.incarnations.iter().enumerate().all(is_same_run)
     }

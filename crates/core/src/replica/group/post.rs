@@ -21,6 +21,10 @@ pub struct Post {
     pub term_frame: Option<Location>,
     /// The frame that holds the present term and incarnations.
     pub promises_frame: Option<Location>,
+    /// The last frame that the replica had written when it finished its recovery.
+    pub recovery_frame: Option<Location>,
+    /// The same, when it last came to lack no record.
+    pub backfill_frame: Option<Location>,
     held: Vec<(Option<Location>, Word)>,
 }
 
@@ -32,6 +36,10 @@ pub enum Word {
 }
 
 impl Post {
+    pub fn new(written: Option<Location>) -> Self {
+        Self { backfill_frame: written, ..Self::default() }
+    }
+
     pub fn hold(&mut self, frame: Option<Location>, word: Word, turn: &mut Turn) {
         if turn.disk.is_durable(frame) {
             word.give(turn.out);
@@ -60,6 +68,9 @@ impl Word {
 impl Group {
     pub(super) fn send(&mut self, to: Seat, body: impl Into<Body>, turn: &mut Turn) {
         let mut body = body.into();
+        let counts_in_a_quorum =
+            matches!(body, Body::Appended(_) | Body::Ballot(_) | Body::Polled(_));
+        assert!(self.role.votes() || !counts_in_a_quorum, "only a voter votes or acknowledges");
         if let Body::Appended(appended) = &mut body {
             appended.lacks_records = self.store.lacks_records().then_some(true);
         }
@@ -99,7 +110,7 @@ impl Group {
             Body::Append(_) => self.post.term_frame,
             Body::Holding(_) | Body::Pulled(_) => self.post.promises_frame,
             // The next run must know of this incarnation if anybody else does.
-            _ if self.gate.is_some() => self.post.promises_frame,
+            _ if self.is_recovering() => self.post.promises_frame,
             _ => None,
         }
     }

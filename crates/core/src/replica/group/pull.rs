@@ -1,4 +1,4 @@
-//! Catching up without a leader: for a replica at the gate, a follower behind the leader's window,
+//! Catching up without a leader: for a recovering replica, a follower behind the leader's window,
 //! and a candidate whose log is too short to win.
 //!
 //! The puller asks for the holder's log. That is just entries if the holder still has all that are
@@ -16,13 +16,13 @@
 //! A copy whose committed entries contradict the puller's shows that one of the two stems from more bad
 //! disks than a group survives. The two must not be spliced, so the puller starts again from nothing.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::replica::{self, CaughtUp, LogCopy, Point, Position, Pulled};
 use prost::Message;
 use rand::Rng;
 
-use super::Group;
+use super::{Condition, Group, holder::KeptCopy};
 use crate::{
     Time,
     ledger::Ledger,
@@ -50,19 +50,37 @@ pub struct Pull {
     awaited_until: Time,
 }
 
-impl Pull {
-    pub fn wake_at(&self) -> Time {
-        self.awaited_until
+/// Copies of the log that are on their way to this replica, or from it.
+#[derive(Default)]
+pub struct Copying {
+    pub pull: Option<Pull>,
+    next_pull_at: Time,
+    /// For each seat that is pulling from here.
+    pub kept: BTreeMap<Seat, KeptCopy>,
+    /// It was salvaged, its disk needs room, and another replica has all that its holes took.
+    pub is_whole_elsewhere: bool,
+}
+
+impl Copying {
+    pub fn wake_at(&self) -> Option<Time> {
+        let expiries = self.kept.values().map(|kept| kept.expires_at);
+        expiries.chain(self.pull.as_ref().map(|pull| pull.awaited_until)).min()
+    }
+
+    /// That seat has a new incarnation.
+    pub fn forget(&mut self, seat: Seat) {
+        self.pull.take_if(|pull| pull.holder == seat);
+        self.kept.remove(&seat);
     }
 }
 
 impl Group {
     pub(super) fn start_pull(&mut self, holder: Seat, turn: &mut Turn) {
-        if self.pull.is_some() {
+        if self.copying.pull.is_some() {
             return;
         }
-        let start_at = std::mem::replace(&mut self.next_pull_at, turn.now + PULL_INTERVAL);
-        self.pull = Some(Pull {
+        let start_at = std::mem::replace(&mut self.copying.next_pull_at, turn.now + PULL_INTERVAL);
+        self.copying.pull = Some(Pull {
             holder,
             id: turn.rng.random(),
             assembly: Assembly::default(),
@@ -81,7 +99,8 @@ impl Group {
 
     pub(super) fn tick_pull(&mut self, turn: &mut Turn) {
         let hopes_for_a_tail = self.hopes_for_a_tail(turn);
-        let Some(pull) = self.pull.as_mut().filter(|it| it.awaited_until <= turn.now) else {
+        let Some(pull) = self.copying.pull.as_mut().filter(|it| it.awaited_until <= turn.now)
+        else {
             return;
         };
         let (holder, id) = (pull.holder, pull.id);
@@ -90,9 +109,9 @@ impl Group {
             return self.ask_if_hole_can_go(holder, turn);
         }
         if pull.requests == REQUESTS_MAX {
-            self.pull = None;
-            if let Some(gate) = &mut self.gate {
-                gate.ask_again(holder, turn.now);
+            self.copying.pull = None;
+            if let Some(recovery) = self.role.recovery_mut() {
+                recovery.ask_again(holder, turn.now);
             }
             return turn.out.count("pulls_abandoned");
         }
@@ -107,7 +126,7 @@ impl Group {
         let Pulled { id, part } = pulled;
         let is_awaited =
             |it: &&mut Pull| (it.holder, it.id, it.assembly.offset()) == (from, id, part.offset);
-        let Some(pull) = self.pull.as_mut().filter(is_awaited) else { return };
+        let Some(pull) = self.copying.pull.as_mut().filter(is_awaited) else { return };
         (pull.requests, pull.awaited_until) = (0, Time::default());
         if let Some(copy) = pull.assembly.add(&part).and_then(|whole| LogCopy::decode(whole).ok()) {
             self.finish_pull(from, copy, turn);
@@ -115,9 +134,11 @@ impl Group {
     }
 
     fn finish_pull(&mut self, holder: Seat, copy: LogCopy, turn: &mut Turn) {
-        self.pull = None;
+        self.copying.pull = None;
         let tail = &copy.tail;
-        self.note_copy(holder, consensus::end_of(tail), turn.now);
+        if let Some(recovery) = self.role.recovery_mut() {
+            recovery.note_copy(holder, consensus::end_of(tail), turn.now);
+        }
         // The reserve allows for a few entries.
         let (bytes, allowed) = (self.room_for(&copy), turn.disk.limits.frame_bytes / 2);
         let pays_for_itself = |turn: &Turn| {
@@ -127,7 +148,7 @@ impl Group {
         let fits = tail.entries.iter().all(|entry| turn.disk.fits(entry.batch.len()))
             && (turn.disk.ask_for_room(bytes.saturating_sub(allowed)) || pays_for_itself(turn));
         if !fits && turn.disk.is_full(turn.now) {
-            self.next_pull_at = turn.now + FULL_DISK_INTERVAL;
+            self.copying.next_pull_at = turn.now + FULL_DISK_INTERVAL;
         }
         self.ask_if_hole_can_go(holder, turn);
         if self.node.is_worse_than(tail) && self.node.is_overruled_by(tail, tail.commit) {
@@ -140,14 +161,14 @@ impl Group {
                 return self.note_overruled(turn);
             }
             self.adopt(copy, turn);
-            if self.is_overruled {
+            if self.condition == Condition::Overruled {
                 return;
             }
             self.start_backfill(holder, turn);
         }
-        if self.is_apprentice() {
+        if self.is_learner() {
             self.tell_ready(holder, turn);
-        } else if self.gate.is_none() {
+        } else if self.role.votes() {
             self.election.note_pulled(turn.now);
             self.others().for_each(|seat| self.send(seat, CaughtUp::default(), turn));
         }
@@ -195,11 +216,11 @@ impl Group {
         if !self.node.adopt(tail) {
             return self.note_overruled(turn);
         }
-        turn.out.count(if self.gate.is_some() { "gate_copies" } else { "pulls" });
+        turn.out.count(if self.is_recovering() { "gate_copies" } else { "pulls" });
     }
 
     pub(super) fn note_overruled(&mut self, turn: &mut Turn) {
-        self.is_overruled = true;
+        self.condition = self.condition.max(Condition::Overruled);
         turn.out.count("replicas_overruled");
     }
 }

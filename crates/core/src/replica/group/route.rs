@@ -8,7 +8,7 @@ use amalgam_wire::{
     replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
 };
 
-use super::Group;
+use super::{Condition, Group};
 use crate::{
     Time,
     replica::{Seat, Turn, WARD, consensus::NUMBER_MAX},
@@ -22,7 +22,7 @@ impl Group {
         else {
             return;
         };
-        if self.is_halted
+        if self.is_halted()
             || epoch != self.roster().epoch
             || incarnations.len() != self.seats()
             || incarnations.iter().chain([&term]).any(|&number| number >= NUMBER_MAX)
@@ -30,8 +30,8 @@ impl Group {
             return;
         }
         let Some(from) = self.seat_of(from) else { return self.hear_newcomer(from, body, turn) };
-        if self.is_apprentice() {
-            return self.handle_as_apprentice(from, term, body, turn);
+        if self.is_learner() {
+            return self.handle_as_learner(from, term, body, turn);
         }
         let in_service = ward_in_service.unwrap_or(incarnations[WARD]);
         if self.admit(from, term, &incarnations, in_service, &body, turn)
@@ -91,9 +91,9 @@ impl Group {
             Body::Fetched(fetched) => self.handle_fetched(from, fetched, turn),
             Body::HasHandover(_) => self.handle_has_handover(from, turn),
 
-            // The rest is said within one term, by replicas that have passed the gate.
+            // The rest is said within one term, by replicas that have recovered.
             _ if term < self.node.term() => self.send(from, Outdated {}, turn),
-            _ if self.gate.is_some() => {}
+            _ if self.is_recovering() => {}
             Body::Appended(_) | Body::Polled(_) if self.is_masked(from) => {}
             Body::Append(append) => self.handle_append(from, append, turn),
             Body::Appended(appended) => self.handle_appended(from, appended, turn),
@@ -135,7 +135,7 @@ impl Group {
         if self.node.is_overruled_by(&append, u64::MAX) {
             return self.note_overruled(turn);
         }
-        if !self.is_overruled {
+        if self.condition == Condition::Sound {
             self.take_append(from, append, turn);
         }
     }

@@ -44,8 +44,8 @@ impl Group {
     /// Whether the group may still work. If so, it is finding that out.
     pub fn sound_out(&mut self, turn: &mut Turn) -> bool {
         // A leader that lacks nothing goes by its polls.
-        let polls = self.leader.is_some() && !self.store.lacks_records();
-        if polls || self.is_apprentice() || self.is_halted {
+        let polls = self.is_leader() && !self.store.lacks_records();
+        if polls || self.is_learner() || self.is_halted() {
             return false;
         }
         self.sounding.take_if(|it| it.until <= turn.now);
@@ -65,15 +65,15 @@ impl Group {
         self.others().for_each(|seat| self.send(seat, Probe { is_roll_call: Some(true) }, turn));
     }
 
-    /// For a replica that is past the gate. The caller may reach nobody else, so it passes on its leader's word.
+    /// For a replica that has recovered. The caller may reach nobody else, so it passes on its leader's word.
     pub(super) fn answer_roll_call(&mut self, from: Seat, turn: &mut Turn) {
         let is_led = self.check_on_leader(2 * CALL_EVERY, turn).then_some(true);
         self.send(from, CaughtUp { is_whole: Some(!self.store.lacks_records()), is_led }, turn);
     }
 
-    /// An answer counts in any term, and at the gate too.
+    /// An answer counts in any term, and during a recovery too.
     pub(super) fn note_roll(&mut self, from: Seat, body: &Body) {
-        let (votes, majority) = (self.gate.is_none(), self.quorums.majority);
+        let (votes, majority) = (self.role.votes(), self.quorums.majority);
         let Some(Sounding { roll, .. }) = &mut self.sounding else { return };
         match body {
             Body::InCharge(_) => roll.is_led = true,

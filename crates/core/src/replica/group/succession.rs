@@ -1,4 +1,4 @@
-//! From one epoch to a later one. To Raft and the gate each epoch is a group of its own, whose log
+//! From one epoch to a later one. To Raft and to recovery, each epoch is a group of its own, whose log
 //! begins with all that the earlier ones committed. So entering one is much like a start.
 
 use amalgam_wire::{
@@ -6,7 +6,7 @@ use amalgam_wire::{
     replica::{Founding, Point, Promises, Roster},
 };
 
-use super::{Gate, Group, post::Word};
+use super::{Condition, Group, Occasion, post::Word};
 use crate::{
     Fatal, Output,
     replica::{Seat, Turn, WARD},
@@ -37,7 +37,7 @@ impl Group {
         }
         let old = &self.store.promises;
         let is_ticketed = roster.ticket == old.ticket || roster.tickets.contains(&old.ticket);
-        let rebuilding = old.rebuilding || old.amnesic || self.is_apprentice() && !is_ticketed;
+        let rebuilding = old.rebuilding || old.amnesic || self.is_learner() && !is_ticketed;
         let mut incarnations = roster.incarnations.clone();
         for (seat, host) in old.roster.members.iter().enumerate() {
             if is_next && roster.members.get(seat) == Some(host) {
@@ -76,7 +76,11 @@ impl Group {
             rebuilding,
             ..Promises::default()
         };
+        let is_newcomer = self.is_learner() && !rebuilding && !self.earlier_runs.were_in_epoch;
         self.begin_epoch(promises, incarnation, turn);
+        if let Some(recovery) = self.role.recovery_mut().filter(|_| is_newcomer) {
+            recovery.waive_count();
+        }
         turn.out.count("epochs_entered");
         turn.out.add("epochs_skipped", (!is_next).into());
     }
@@ -89,7 +93,7 @@ impl Group {
         }
         self.store.promises.incarnations[self.seat] = incarnation;
         self.write_promises(turn);
-        self.gate = Some(Gate::again(self.seats()));
+        self.begin_recovery(Occasion::Again);
     }
 
     /// The last resort: this log is declared to be the group's, all of it, with these members.
@@ -140,7 +144,7 @@ impl Group {
 
     /// Does nothing more, and stops the host once the next start would find all that this one knows.
     pub fn halt(&mut self, turn: &mut Turn) {
-        if !std::mem::replace(&mut self.is_halted, true) {
+        if std::mem::replace(&mut self.condition, Condition::Halted) != Condition::Halted {
             self.node.stand_down(self.node.term());
             self.settle(turn);
             self.write_promises(turn);
@@ -150,14 +154,12 @@ impl Group {
 
     /// The incarnation of a run that has been in service, and so must stop if there is a later one.
     pub fn established_incarnation(&self) -> Option<u64> {
-        let is_established = self.gate.as_ref().is_none_or(Gate::is_again);
-        let own = self.store.promises.incarnations.get(self.seat);
-        own.copied().filter(|_| is_established)
+        let occasion = self.role.recovery().map(|recovery| recovery.occasion);
+        self.incarnation().filter(|_| !matches!(occasion, Some(Occasion::Start | Occasion::First)))
     }
 
     fn begin_epoch(&mut self, mut promises: Promises, of_host: Option<u64>, turn: &mut Turn) {
-        let established =
-            if self.is_apprentice() { of_host } else { self.established_incarnation() };
+        let established = if self.is_learner() { of_host } else { self.established_incarnation() };
         let known = self.store.promises.incarnations.get(self.seat).copied();
         let seat = promises.roster.members.iter().position(|&host| host == promises.host);
         let own = &mut promises.incarnations[seat.unwrap_or(WARD)];
@@ -165,22 +167,15 @@ impl Group {
         self.store.enter(promises, turn.disk);
         *self = Self {
             witness: self.witness,
-            is_current: self.is_current,
-            current_with: self.current_with,
-            is_replacement: self.is_replacement,
-            is_upgraded: self.is_upgraded,
-            is_alone: self.is_alone,
-            is_superseded: self.is_superseded,
-            led_in: self.led_in,
-            outbid_in: self.outbid_in,
+            run: self.run,
             ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.directory, turn.now)
         };
         (self.post.term_frame, self.post.promises_frame) = (self.store.written, self.store.written);
         if established.is_some() {
-            self.gate = Some(Gate::again(self.seats()));
+            self.begin_recovery(Occasion::Again);
         } else {
             // The roster may have raised its incarnation, and no mark may be ahead of the disk.
-            self.current_with = self.store.written;
+            self.run.up_to_date_frame = self.store.written;
         }
         self.report_advance(turn);
     }

@@ -4,9 +4,9 @@
 use amalgam_wire::replica::{Append, Proposal, ReopeningOrder, ReplicaState, Roster, Step};
 use bytes::Bytes;
 
-use super::{Gate, Group};
+use super::Group;
 use crate::replica::{
-    Seat, Turn,
+    Turn,
     consensus::NUMBER_MAX,
     directory::{Directory, bare, is_sensible},
     disk::Disk,
@@ -23,7 +23,7 @@ impl Group {
             last: self.node.last(),
             handover: self.store.handover(),
             rebuilding: self.store.promises.rebuilding,
-            at_gate: self.gate.is_some(),
+            at_gate: self.is_recovering(),
             lacks_records: self.store.lacks_records(),
             on_disk: disk.is_durable(self.store.written),
             is_never_set_back: Some(directory.machines_are_never_set_back),
@@ -38,12 +38,12 @@ impl Group {
         };
         let is_current =
             epoch == self.roster().epoch && (self.node.term()..NUMBER_MAX).contains(&term);
-        if !is_current || self.is_apprentice() {
+        if !is_current || self.is_learner() {
             return;
         }
         if runs_vouched_for.contains(&run) && self.may_be_vouched_for() {
-            // The next epoch's gates would otherwise wait for a missing member that keeps its seat.
-            self.note_current();
+            // The next epoch's recoveries would otherwise wait for a missing member that keeps its seat.
+            self.run.note_up_to_date(self.store.written);
         }
         if term > self.node.term() {
             self.node.stand_down(term);
@@ -58,42 +58,6 @@ impl Group {
             Step::Propose(proposal) => self.append_handover(proposal, turn),
         }
         self.settle(turn);
-    }
-
-    /// Whether the group was reopened, and this replica has logged nothing since.
-    pub(super) fn is_just_reopened(&self) -> bool {
-        let Roster { epoch, founded, after, survivors, .. } = self.roster();
-        epoch == founded && !survivors.is_empty() && self.last() == *after
-    }
-
-    fn has_survived(&self, seat: Seat) -> bool {
-        self.roster().survivors.contains(&self.roster().members[seat])
-    }
-
-    /// The first of the other members to be rebuilt needs the answer of every survivor.
-    pub(super) fn note_answered(&mut self, to: Seat, turn: &mut Turn) {
-        let is_new = self.store.promises.first_answered.get(to).is_none_or(|&it| it == 0);
-        if is_new && self.is_just_reopened() && self.has_survived(self.seat) {
-            let (seats, promises) = (self.seats(), &mut self.store.promises);
-            promises.first_answered.resize(seats, 0);
-            promises.first_answered[to] = promises.incarnations[to];
-            self.write_promises(turn);
-        }
-    }
-
-    /// Whether no member can have been rebuilt since a reopening, so that nothing has been committed.
-    /// Only the survivors show logs, and none has answered an earlier run of the others.
-    pub(super) fn is_unused_since_reopening(&self, gate: &Gate) -> bool {
-        let is_as_reopened = |seat: Seat| match self.has_survived(seat) {
-            true => gate.last_of(seat).is_some(),
-            false if gate.first_answered[seat] == u64::MAX => true,
-            // One that was removed is not waited for, and cannot say that it is still being rebuilt.
-            false => {
-                (seat == self.seat || gate.has_answered(seat))
-                    && gate.first_answered[seat] >= self.store.promises.incarnations[seat]
-            }
-        };
-        self.is_just_reopened() && (0..self.seats()).all(is_as_reopened)
     }
 
     fn append_handover(

@@ -100,7 +100,7 @@ impl Group {
 
     /// A follower has acknowledged something in this term, and its log ends here.
     pub(super) fn note_memory(&mut self, from: Seat, end: Option<Point>, lost_term: Option<u64>) {
-        if let Some(leader) = &mut self.leader
+        if let Some(leader) = self.role.leader_mut()
             && end.is_some_and(|end| end.position.term == self.node.term())
             && leader.roll.remember_from.iter().all(|&(seat, _)| seat != from)
         {
@@ -111,7 +111,8 @@ impl Group {
 
     /// Whether this seat's replica has said that it lost no entry of that term. The ward proposes its own again.
     pub fn remembers(&self, seat: Seat, term: u64) -> bool {
-        let mut answers = self.leader.iter().flat_map(|leader| &leader.roll.remember_from);
+        let mut answers =
+            self.role.leader().into_iter().flat_map(|leader| &leader.roll.remember_from);
         seat == WARD || answers.any(|&(known, from)| known == seat && from <= term)
     }
 
@@ -131,15 +132,18 @@ impl Group {
     }
 
     pub fn set_masking(&mut self, masks_restarts: bool) {
-        self.leader.iter_mut().for_each(|leader| leader.roll.masks_restarts = masks_restarts);
+        self.role
+            .leader_mut()
+            .into_iter()
+            .for_each(|leader| leader.roll.masks_restarts = masks_restarts);
     }
 
     pub(super) fn is_masked(&self, seat: Seat) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.roll.masked >> seat & 1 == 1)
+        self.role.leader().is_some_and(|leader| leader.roll.masked >> seat & 1 == 1)
     }
 
     pub fn masks_any(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.roll.masked != 0)
+        self.role.leader().is_some_and(|leader| leader.roll.masked != 0)
     }
 
     /// Whether a quorum answers without the seats that are masked.
@@ -151,7 +155,7 @@ impl Group {
 
     pub fn unmask(&mut self, turn: &mut Turn) {
         let masked = Vec::from_iter(self.others().filter(|&seat| self.is_masked(seat)));
-        self.leader.iter_mut().for_each(|leader| leader.roll.masked = 0);
+        self.role.leader_mut().into_iter().for_each(|leader| leader.roll.masked = 0);
         masked.into_iter().for_each(|seat| self.welcome(seat, turn));
         self.settle(turn);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use amalgam_wire::replica::{Body, Ready};
 
-use super::Group;
+use super::{Group, Role};
 use crate::{
     Time,
     replica::{Seat, Turn},
@@ -23,30 +23,28 @@ const RESPITE: Duration = Duration::from_secs(10);
 const ENGAGEMENT: Duration = Duration::from_secs(1);
 
 impl Group {
-    pub fn is_apprentice(&self) -> bool {
-        self.seat == self.seats()
+    pub fn is_learner(&self) -> bool {
+        matches!(self.role, Role::Learner { .. })
     }
 
     pub fn is_engaged(&self, now: Time) -> bool {
-        self.is_apprentice() && !self.is_aside() && now.since(self.invited_at) < ENGAGEMENT
+        self.invited_at().is_some_and(|at| now.since(at) < ENGAGEMENT)
+    }
+
+    fn invited_at(&self) -> Option<Time> {
+        let Role::Learner { invited_at } = self.role else { return None };
+        (!self.is_aside()).then_some(invited_at)
     }
 
     /// When its copy is dropped, unless it has been invited again or given a seat.
     pub fn dismissal_at(&self, grace: Duration) -> Option<Time> {
-        // No handover names an apprentice that has gaps, unless they are only of this start's making.
+        // No handover names a learner that has gaps, unless they are only of this start's making.
         let has_gaps = self.store.lacks_records() && !self.store.awaits_index();
         let wait = if has_gaps { RESPITE } else { grace + RESPITE };
-        let is_dismissible = self.is_apprentice() && !self.is_aside() && self.node.last().index > 0;
-        is_dismissible.then(|| self.invited_at + wait)
+        self.invited_at().filter(|_| self.node.last().index > 0).map(|at| at + wait)
     }
 
-    pub(super) fn handle_as_apprentice(
-        &mut self,
-        from: Seat,
-        term: u64,
-        body: Body,
-        turn: &mut Turn,
-    ) {
+    pub(super) fn handle_as_learner(&mut self, from: Seat, term: u64, body: Body, turn: &mut Turn) {
         if term > self.node.term() {
             self.node.stand_down(term);
         }
@@ -54,7 +52,7 @@ impl Group {
             // The leader then tries another host, and this half of a copy is soon dismissed.
             Body::Invite(_) if turn.disk.log.is_short_of_space() && self.store.lacks_records() => {}
             Body::Invite(invite) => {
-                self.invited_at = turn.now;
+                self.role = Role::Learner { invited_at: turn.now };
                 // A tail among those entries may close a gap that nobody could fill any more.
                 invite.applied.inspect(|&applied| self.node.commit_through(applied));
                 // A copy is written in one go, and must not keep the host's own decisions from the disk.
@@ -74,7 +72,8 @@ impl Group {
     pub(super) fn tell_ready(&mut self, to: Seat, turn: &mut Turn) {
         // The message waits for the entries that this writes.
         self.settle(turn);
-        let last = (self.pull.is_none() && !self.store.lacks_records()).then(|| self.node.last());
+        let last =
+            (self.copying.pull.is_none() && !self.store.lacks_records()).then(|| self.node.last());
         self.send(to, Ready { ticket: self.store.promises.ticket, last }, turn);
     }
 }
