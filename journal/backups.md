@@ -44,6 +44,11 @@ A small store moves its tail every 256 kB, so in a busy fleet some tail moves du
 "A server and an LSN name the same bytes for ever" is false after the last resort, or after all directories were put back. Terms repeat then too.
 So a cut builds on the last one only if the new ledger's list of runs reaches the old one's watermark.
 
+## PostgreSQL
+The rows are not in the log, so the database needs a point of its own that fits the cut. Every transaction in the cut is prepared there before the host takes the cut.
+So any point will do that comes after the cut, and before the first commit that the service hears of later. The daemon's notice has that place among the outcomes, and the adapter holds commits back until `pg_create_restore_point` returns.
+Recovering to the cut's time would not do, since commits on both sides of the cut are a few microseconds apart.
+
 ## One service under another name
 A client could not write those records, since they name transactions that have ended, and a store's chunks name both LSNs and transactions. So the daemon imports them under their old numbers,
 and the command settles the open ones from the birth hosts' ledgers. A part of a log is no state that the service was ever in, so the ledger marks the name until the last record is there.

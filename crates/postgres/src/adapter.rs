@@ -29,6 +29,7 @@ use crate::{
     pool::Pool,
     promises::Promises,
     reasons::Place,
+    restore_points::RestorePoints,
     watch::Watch,
 };
 
@@ -126,6 +127,7 @@ pub struct Postgres {
     pub(crate) adapter: Arc<Adapter>,
     handler: Handler,
     serials: AtomicU64,
+    restore_points: RestorePoints,
     _tasks: [Task; 2],
 }
 
@@ -137,7 +139,13 @@ impl Postgres {
             Task::spawn(async move { janitor::run(&swept).await }),
             Task::spawn(async move { watched.watch.run(&watched).await }),
         ];
-        Self { adapter, handler, serials: AtomicU64::new(0), _tasks }
+        Self {
+            adapter,
+            handler,
+            serials: AtomicU64::new(0),
+            restore_points: RestorePoints::default(),
+            _tasks,
+        }
     }
 
     fn join(&self, txn: &Caller) -> Arc<Part> {
@@ -158,6 +166,7 @@ impl From<Visit<Postgres>> for Sql {
 
 impl Server for Postgres {
     const PREPARES_WHEN_ASKED: bool = true;
+    const MARKS_CUTS: bool = true;
 
     async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
         let part = self.join(&txn);
@@ -199,6 +208,9 @@ impl Server for Postgres {
     }
 
     async fn end(&self, txn: TxnId, committed: bool) {
+        if committed {
+            self.restore_points.wait_until_made().await;
+        }
         // It may have both: an earlier run's vote, and a part from a late call to this run.
         self.adapter.promises.end_inherited(txn, committed);
         let part = lock(&self.adapter.parts).remove(&txn);
@@ -213,6 +225,10 @@ impl Server for Postgres {
 
     async fn refresh_waits(&self) {
         self.adapter.watch.refresh(&self.adapter).await;
+    }
+
+    fn mark_cut(&self, name: String) -> impl Future<Output = Result<()>> {
+        self.restore_points.make(&self.adapter.control, name)
     }
 
     async fn checkpoint(&self) -> Result<()> {

@@ -44,6 +44,7 @@ mod reach;
 mod reasons;
 mod recovery;
 mod report;
+mod restore_points;
 mod rivals;
 mod scans;
 mod settings;

@@ -41,6 +41,7 @@ impl Request {
                 check(*tag, "a token", token.len(), TOKEN_BYTES_MAX)?;
             }
             Self::Write(write) => check(0, "a record", write.data.len(), PAYLOAD_BYTES_MAX)?,
+            Self::CutMarked(it) => it.failure.iter_mut().for_each(|it| cut(it, TEXT_BYTES_MAX)),
             Self::Reply(reply) => reply.result.answer.iter_mut().for_each(Answer::bound),
             Self::Quit(Quit { abort, .. }) => {
                 if abort.reason() != Reason::Deadlock {

@@ -13,6 +13,7 @@ mod mixed_trees;
 mod moves;
 mod outsiders;
 mod proxy;
+mod restore_points;
 mod restored_log;
 mod rivals;
 mod roles;

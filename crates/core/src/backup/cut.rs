@@ -25,7 +25,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::{Answer, Progress};
+use super::{Answer, Progress, restore_points::RestorePoints};
 use crate::{
     Time,
     context::Context,
@@ -41,6 +41,7 @@ pub(super) struct Cut {
     pub id: u64,
     pub archive: u64,
     pub lapses_at: Time,
+    pub restore_points: RestorePoints,
     armed: BTreeSet<HostId>,
     stage: Stage,
     has_own_log: bool,
@@ -86,6 +87,7 @@ impl Cut {
             id,
             archive: arm.archive,
             lapses_at: cx.now + LEASE,
+            restore_points: RestorePoints::default(),
             armed: arm.hosts.into_iter().collect(),
             stage: Stage::Armed,
             has_own_log,
@@ -122,6 +124,7 @@ impl Cut {
         if self.has_own_log {
             cx.replicas.write(record::Cut { id: self.id }.into());
             cx.replicas.force();
+            self.restore_points = RestorePoints::ask(cx, self.id);
         }
     }
 
@@ -154,7 +157,12 @@ impl Cut {
                 .ok_or_else(|| "a group that it led has had an election".into()),
             Stage::Spoiled(by) => Err(format!("host {by} runs, but has not answered the backup")),
         };
-        let answer = is_done.map(|it| it.then(BackupReply::default)).transpose()?;
+        let restore_points = match self.stage {
+            Stage::Confirmed => self.restore_points.all()?,
+            _ => Vec::new(),
+        };
+        let reply = BackupReply { restore_points, ..BackupReply::default() };
+        let answer = is_done.map(|it| it.then_some(reply)).transpose()?;
         self.asker = None;
         Some((asker, answer))
     }

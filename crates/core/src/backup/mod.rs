@@ -5,19 +5,21 @@
 mod cut;
 mod import;
 mod ledgers;
+mod restore_points;
 
 use std::collections::VecDeque;
 
 use amalgam_wire::{
     HostId,
     backup::{BackupOrder, BackupReply, Step},
+    local::CutMarked,
     peer::Message,
     record::Data,
 };
 
 pub use self::ledgers::{Ledgers, Settlement};
 use self::{cut::Cut, import::Import};
-use crate::{Time, context::Context, txn::Table};
+use crate::{SessionId, Time, context::Context, txn::Table};
 
 /// Set in the tokens of a backup's reads, and in no server's.
 const READ_BIT: u64 = 1 << 63;
@@ -87,6 +89,12 @@ impl Backups {
         }
     }
 
+    pub fn handle_marked(&mut self, session: SessionId, marked: CutMarked) {
+        if let Some(cut) = &mut self.cut {
+            cut.restore_points.handle_marked(session, marked);
+        }
+    }
+
     /// Whether a read has this module's token.
     pub fn has_read(token: u64) -> bool {
         token & READ_BIT != 0
@@ -105,6 +113,7 @@ impl Backups {
 
     pub fn flush(&mut self, cx: &mut Context) {
         if let Some(cut) = &mut self.cut {
+            cut.restore_points.flush(cx.now);
             self.answers.extend(cut.poll_answer(cx));
             if cut.lapses_at <= cx.now || cx.replicas.do_pins_take_needed_room() {
                 cx.out.count("cuts_given_up");
@@ -121,7 +130,7 @@ impl Backups {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.cut.as_ref().map(|it| it.lapses_at)
+        self.cut.as_ref().map(|it| it.restore_points.wake_at().unwrap_or(it.lapses_at))
     }
 
     fn release(&mut self, cx: &mut Context) {

@@ -164,6 +164,7 @@ impl Host {
             Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),
             Request::Follow(follow) => self.succession.ask(cx, session, follow),
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
+            Request::CutMarked(marked) => self.backups.handle_marked(session, marked),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => streams.write(cx, txns, session, write)?,
             Request::Force(force) => streams.force(cx, session, force.tag)?,

@@ -26,6 +26,7 @@ impl Ledger {
             terms: stream.terms.values().copied().collect(),
             coordinator_log: stream.coordinator_log.then_some(true),
             restoring: stream.restoring,
+            marks_cuts: stream.marks_cuts.then_some(true),
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
@@ -63,7 +64,7 @@ impl Ledger {
     pub fn decode(bytes: Bytes) -> Option<Self> {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
-            let coordinator_log = stream.coordinator_log();
+            let (coordinator_log, marks_cuts) = (stream.coordinator_log(), stream.marks_cuts());
             let StreamImage { server, tail, next, bytes, kept_bytes, restoring, .. } = stream;
             let aborted = stream.aborted.into_iter().collect();
             let terms = stream.term_ends.into_iter().zip(stream.terms).collect();
@@ -78,6 +79,7 @@ impl Ledger {
                     terms,
                     coordinator_log,
                     restoring,
+                    marks_cuts,
                 },
             )
         });

@@ -47,6 +47,8 @@ pub struct Stream {
     pub terms: BTreeMap<Lsn, u64>,
     /// The server used the coordinator log when it last attached, so other hosts may hold more.
     pub coordinator_log: bool,
+    /// It kept state outside the log then, and marked the cuts of backups there.
+    pub marks_cuts: bool,
     /// Only some of its records have come from this backup so far.
     pub restoring: Option<u64>,
 }
@@ -101,6 +103,7 @@ impl Ledger {
                 Record::Enrolled(enrolled) => {
                     let stream = self.streams.entry(enrolled.server.clone()).or_default();
                     stream.coordinator_log = enrolled.coordinator_log;
+                    stream.marks_cuts = enrolled.marks_cuts();
                 }
                 &Record::Trust(Trust { birth, term: Some(term) }) => {
                     self.trusted.insert(birth, term);

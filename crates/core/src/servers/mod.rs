@@ -35,6 +35,7 @@ pub(crate) struct Server {
     pub can_bequeath: bool,
     pub can_interrupt: bool,
     pub coordinator_log: bool,
+    pub marks_cuts: bool,
     pub prepares_when_asked: bool,
     presence: Presence,
     /// For how many reasons it may not start again yet.
@@ -193,6 +194,7 @@ impl Servers {
         (server.can_bequeath, server.can_interrupt) =
             (attach.can_bequeath(), attach.can_interrupt());
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
+        server.marks_cuts = attach.marks_cuts();
         server.prepares_when_asked = attach.prepares_when_asked();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);

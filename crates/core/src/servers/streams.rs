@@ -195,7 +195,8 @@ impl Streams {
         // whether other hosts may hold its redo.
         let (server, coordinator_log) =
             (cx.servers[id].name.clone(), cx.servers[id].coordinator_log);
-        cx.replicas.write(Enrolled { server, coordinator_log }.into());
+        let marks_cuts = cx.servers[id].marks_cuts.then_some(true);
+        cx.replicas.write(Enrolled { server, coordinator_log, marks_cuts }.into());
         cx.servers.start_recovery(id);
         let then = AfterForce::Attached { tag, in_doubt: txns.joined_by(id) };
         self.forces.push(cx.replicas.force(), (session, then));

@@ -528,6 +528,7 @@ impl Stage {
             coordinator_log: Some(name.starts_with(STORE)),
             prepares_when_asked: (name != DATABASE).then_some(true),
             can_interrupt: Some(name.starts_with(STORE)),
+            marks_cuts: None,
         };
         self.ask(server, attach);
         server

@@ -16,6 +16,23 @@ pub struct Manifest {
     pub(crate) hosts: Vec<Host>,
     /// A host whose group was dissolved has none.
     pub(crate) logs: BTreeMap<HostId, Log>,
+    /// How many each log had.
+    pub replicas: u32,
+    /// One for each service that keeps state outside the log.
+    pub restore_points: Vec<RestorePoint>,
+}
+
+/// Where a service's outside state, such as a database, must be restored to.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct RestorePoint {
+    /// Where the service ran.
+    pub host: HostId,
+    /// Its name.
+    pub service: String,
+    /// The point's name, if it was made.
+    pub name: Option<String>,
+    /// Or else why not.
+    pub failure: Option<String>,
 }
 
 #[derive(Deserialize, Serialize)]

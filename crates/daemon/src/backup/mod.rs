@@ -8,8 +8,8 @@ mod restore;
 
 pub use archive::{Archive, CutName};
 pub(crate) use archive::{PIECE_BYTES, Writer};
-pub use manifest::Manifest;
 pub(crate) use manifest::{Host, Log, Piece, Run};
+pub use manifest::{Manifest, RestorePoint};
 pub use progress::Narrate;
 pub(crate) use progress::Progress;
 pub use restore::Cut;

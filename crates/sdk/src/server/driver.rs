@@ -4,7 +4,7 @@ use std::{convert::Infallible, path::Path, sync::Arc, task::Poll};
 
 use amalgam_wire::{
     Style, TxnId,
-    local::{Attach, Bequeath, Notice, Ready, Welcome},
+    local::{Attach, Bequeath, CutMarked, MarkCut, Notice, Ready, Welcome},
 };
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
@@ -43,6 +43,7 @@ impl<S: Server> Door<Visit<S>> {
                 coordinator_log,
                 prepares_when_asked: Some(S::PREPARES_WHEN_ASKED),
                 can_interrupt: coordinator_log,
+                marks_cuts: Some(S::MARKS_CUTS),
             };
             let attached = match socket.run_until(link.ask(attach)).await? {
                 Notice::Attached(attached) => attached,
@@ -111,6 +112,15 @@ async fn run<'a, S: Server>(
                     handlers.run(server.bequeath(txn, committed, heir));
                 }
                 Notice::CheckpointWanted(_) => handlers.run(checkpoint(&**server)),
+                Notice::MarkCut(MarkCut { name }) => {
+                    let link = link.clone();
+                    handlers.run(server.mark_cut(name.clone()).map(move |marked| {
+                        link.send(CutMarked {
+                            name,
+                            failure: marked.err().map(|it| it.to_string()),
+                        })
+                    }));
+                }
                 Notice::Deadlock(notice) => {
                     // An earlier notice may have ended a wait, and the answer must show that.
                     handlers.poll(context);

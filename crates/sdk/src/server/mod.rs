@@ -61,6 +61,13 @@ pub trait Server: Send + Sync {
     /// `journal/bugs/set-back-host-undoes-an-unread-offer.md`.
     const PREPARES_WHEN_ASKED: bool = false;
 
+    /// Whether the server implements [`Self::mark_cut`].
+    ///
+    /// State outside the log can then be restored to the same moment as the cluster. It is off because a
+    /// backup holds all of a server whose state is in its log. Turn it on if the outside state has
+    /// backups of its own that can go back to a named point. See `journal/backups.md`.
+    const MARKS_CUTS: bool = false;
+
     /// Answers a call. Once [`Self::end`] is due for the transaction, this takes no further step. With
     /// the coordinator log it may be stopped some time before `end`, and the locks must stay until then.
     fn handle(&self, txn: Caller, request: Bytes) -> impl Future<Output = Result<Bytes>> + Send;
@@ -128,6 +135,12 @@ pub trait Server: Send + Sync {
         _heir: TxnId,
     ) -> impl Future<Output = ()> + Send {
         self.end(txn, committed)
+    }
+
+    /// A backup has cut the log. Mark this moment in the outside state, under this name. No commit whose
+    /// [`Self::end`] is called after this may be applied there before the mark is made.
+    fn mark_cut(&self, _name: String) -> impl Future<Output = Result<()>> + Send {
+        async { Err(crate::Error::rejected("the server makes no marks")) }
     }
 
     /// The server's records take too much room: write a checkpoint, force it, and move the tail.

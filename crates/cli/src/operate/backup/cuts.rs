@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use amalgam_daemon::backup::{Archive, CutName, Manifest};
+use amalgam_daemon::backup::{Archive, CutName, Manifest, RestorePoint};
 use anyhow::{Context, Error, Result, bail};
 use jiff::{Span, SpanRelativeTo, Timestamp};
 use serde::Serialize;
@@ -59,11 +59,17 @@ pub struct Summary {
     cut: u64,
     time: Timestamp,
     bytes: u64,
+    restore_points: Vec<RestorePoint>,
 }
 
 impl Summary {
     pub fn new(name: CutName, manifest: &Manifest) -> Result<Self> {
-        Ok(Self { cut: name.number, time: name.time.try_into()?, bytes: manifest.bytes() })
+        Ok(Self {
+            cut: name.number,
+            time: name.time.try_into()?,
+            bytes: manifest.bytes(),
+            restore_points: manifest.restore_points.clone(),
+        })
     }
 
     /// Prints either the words, or a line of JSON with the fields of `more` too.
@@ -78,7 +84,14 @@ impl Summary {
         if json {
             return print_line(serde_json::to_string(&Line { summary: self, more })?);
         }
-        print_line(words)
+        print_line(words)?;
+        self.restore_points.iter().try_for_each(|RestorePoint { host, service, name, failure }| {
+            let point = match (name, failure.as_deref().unwrap_or_default()) {
+                (Some(name), _) => format!("has the restore point {}", text::name(name)),
+                (None, why) => format!("has NO restore point: {}", text::name(why)),
+            };
+            print_line(format!("  the database of {service:?} on host {host} {point}"))
+        })
     }
 }
 

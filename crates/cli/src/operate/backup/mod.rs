@@ -92,13 +92,13 @@ fn take_cuts(args: &Args, to: &Path) -> Result<ExitCode> {
     }
     loop {
         let began = Instant::now();
-        take_cut(args, &mut backup)?;
-        let Some(interval) = args.every else { return Ok(ExitCode::SUCCESS) };
+        let code = take_cut(args, &mut backup)?;
+        let Some(interval) = args.every else { return Ok(code) };
         thread::sleep(interval.saturating_sub(began.elapsed()));
     }
 }
 
-fn take_cut(args: &Args, backup: &mut Backup) -> Result<()> {
+fn take_cut(args: &Args, backup: &mut Backup) -> Result<ExitCode> {
     let taken = backup.take(Duration::from_secs(args.timeout.into()))?;
     let summary = Summary::new(taken.name, &taken.manifest)?;
     let mut words = format!("Took {summary}. {} were new.", text::size(taken.copied_bytes));
@@ -114,7 +114,8 @@ fn take_cut(args: &Args, backup: &mut Backup) -> Result<()> {
             narrate(&format!("deleted {}", text::count(deleted as u32, "old cut")));
         }
     }
-    Ok(())
+    let is_whole = taken.manifest.restore_points.iter().all(|it| it.name.is_some());
+    Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn list(backup: &Path, json: bool) -> Result<ExitCode> {

@@ -75,6 +75,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
+    let replicas = args.replicas.unwrap_or(cut.manifest().replicas);
     let remains = cut.into_remains()?;
     let mut sites = remains.sites();
     let moved = match args.machines.is_empty() {
@@ -82,7 +83,6 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
         false => machine_sites(&args.machines, sites.len(), args.port)?,
     };
     move_to(&mut sites, moved);
-    let replicas = args.replicas.unwrap_or(remains.replicas());
     let cluster = remains.place(&sites, replicas)?;
     let hosts = remains.found(&args.dir, cluster, None)?;
 

@@ -22,7 +22,8 @@ use crate::{
 /// About one batch of the log, so that commits wait for little.
 const ORDER_BYTES: usize = 256 << 10;
 
-/// The PostgreSQL adapter's log begins with this, followed by its identity in the database.
+/// The PostgreSQL adapter's log begins with this, followed by its identity in the database. An adapter of an
+/// earlier release shows in no other way that its data is elsewhere.
 const POSTGRES_HEADERS: [&[u8]; 2] = [b"postgres/", b"postgres "];
 
 impl Fleet {
@@ -42,8 +43,8 @@ impl Fleet {
         for records in cut.records(old_host, old_name, stream.tail) {
             let is_header = |it: &Data| POSTGRES_HEADERS.iter().any(|to| it.data.starts_with(to));
             ensure!(
-                !records?.iter().any(is_header) || stream.coordinator_log,
-                "{old_name:?} keeps its data in PostgreSQL. A copy of its log would act for it there"
+                !stream.marks_cuts && (!records?.iter().any(is_header) || stream.coordinator_log),
+                "{old_name:?} keeps its data outside the log, where a copy would act in its name"
             );
         }
 

@@ -16,7 +16,7 @@ use std::{
 use amalgam_core::backup::Ledgers;
 use amalgam_wire::{
     HostId,
-    backup::{Arm, Confirm, Release, Take},
+    backup::{Arm, BackupReply, Confirm, Release, Take},
     fleet::State,
 };
 use anyhow::{Result, bail, ensure};
@@ -27,7 +27,7 @@ use self::{
 };
 use super::{Fleet, POLL_PAUSE};
 use crate::{
-    backup::{CutName, Host, Log, Manifest, Progress, Writer},
+    backup::{CutName, Host, Log, Manifest, Progress, RestorePoint, Writer},
     certificate, clock,
 };
 
@@ -95,10 +95,13 @@ impl Backup {
         let mut answering = Vec::from_iter(fleet.answering());
         let mut sources = on_each(&mut answering, |&mut host| Source::dial(fleet, host, cut))?;
         let time = SystemTime::now();
-        let copied = self.cut(&mut sources).and_then(|it| self.copy(&mut sources, &it));
+        let copied = self
+            .cut(&mut sources)
+            .and_then(|(ledgers, points)| Ok((self.copy(&mut sources, &ledgers)?, points)));
         // A host that does not hear this gives the cut up by itself.
         _ = on_each(&mut sources, |it| it.ask(Release {}));
-        let manifest = Manifest { hosts, logs: copied? };
+        let (logs, restore_points) = copied?;
+        let manifest = Manifest { hosts, logs, replicas: self.replicas(), restore_points };
         let is_present = |host| sources.iter().any(|it| it.host == host && it.has_own_log());
         Ok(Taken {
             name: self.writer.finish(&manifest, time)?,
@@ -122,10 +125,16 @@ impl Backup {
         hosts.collect()
     }
 
-    fn cut(&self, sources: &mut [Source]) -> Result<Ledgers> {
+    /// A fleet that is growing its groups counts as grown.
+    fn replicas(&self) -> u32 {
+        let replicas = self.fleet.replies.values().flatten().flat_map(|it| &it.answer.replicas);
+        replicas.map(|it| it.members.len() as u32).max().unwrap_or(1)
+    }
+
+    fn cut(&self, sources: &mut [Source]) -> Result<(Ledgers, Vec<RestorePoint>)> {
         self.arm(sources)?;
         on_each(sources, |it| it.ask(Take {}))?;
-        on_each(sources, |it| it.ask(Confirm {}))?;
+        let replies = on_each(sources, |it| Ok((it.host, it.ask(Confirm {})?)))?;
         let all = on_each(sources, Source::ledgers)?.into_iter().flatten();
         // A removed host's log never learns that an operator has accepted what it lost.
         let (present, removed): (_, BTreeMap<_, _>) =
@@ -135,8 +144,9 @@ impl Backup {
             let (host, witness) = (loss.lacking.host, loss.witness);
             bail!(Spoiled(format!("host {witness} has seen more of host {host} than the cut has")));
         }
+        let points = restore_points(&ledgers, &replies.into_iter().collect());
         ledgers.0.extend(removed);
-        Ok(ledgers)
+        Ok((ledgers, points))
     }
 
     /// Fails unless every log has a source.
@@ -178,6 +188,22 @@ impl Backup {
         })?;
         Ok(logs.into_iter().flatten().collect())
     }
+}
+
+fn restore_points(ledgers: &Ledgers, replies: &BTreeMap<HostId, BackupReply>) -> Vec<RestorePoint> {
+    let mut points = Vec::new();
+    for (&host, ledger) in &ledgers.0 {
+        let streams = ledger.streams().iter().filter(|(_, it)| it.marks_cuts && it.tail < it.next);
+        for (service, _) in streams {
+            let mut answers = replies.get(&host).into_iter().flat_map(|it| &it.restore_points);
+            let (name, failure) = match answers.find(|it| it.server == *service) {
+                Some(it) => (it.failure.is_none().then(|| it.name.clone()), it.failure.clone()),
+                None => (None, Some("the service was down, or did not answer".into())),
+            };
+            points.push(RestorePoint { host, service: service.clone(), name, failure });
+        }
+    }
+    points
 }
 
 /// All at once. Each runs to its end, also if another fails.

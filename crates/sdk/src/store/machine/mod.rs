@@ -134,6 +134,7 @@ impl Machine {
             coordinator_log: Some(coordinator_log),
             prepares_when_asked: Some(true),
             can_interrupt: Some(coordinator_log),
+            marks_cuts: None,
         };
         Self {
             durability,
