@@ -1,6 +1,6 @@
 //! Compiles the `.proto` files, with no need for `protoc`.
 
-const FILES: [&str; 3] = ["local.proto", "peer.proto", "record.proto"];
+const FILES: [&str; 4] = ["local.proto", "peer.proto", "record.proto", "store.proto"];
 const SHOWN_AS_JSON: &str =
     "Summary CopyAside ClosedServer Branch Member Subordinate Lock Claim Stream";
 const ENUMS_AS_WORDS: [(&str, &str); 4] = [

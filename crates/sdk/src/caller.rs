@@ -13,6 +13,7 @@ use crate::{
     Error, Result,
     link::{Link, lock, unexpected},
     owner::Deadline,
+    store::is_built_in,
     token::ReceivedDigest,
 };
 
@@ -158,7 +159,22 @@ impl Caller {
         service: &str,
         request: impl Into<Bytes>,
     ) -> Result<Bytes> {
-        let payload = within_limit(request.into())?;
+        let request = request.into();
+        if is_built_in(&request) {
+            return Err(Error::Refused(
+                "the request begins like one that is for a store itself".into(),
+            ));
+        }
+        self.call_unchecked(host, service, request).await
+    }
+
+    pub(crate) async fn call_unchecked(
+        &self,
+        host: HostId,
+        service: &str,
+        request: Bytes,
+    ) -> Result<Bytes> {
+        let payload = within_limit(request)?;
         let (txn, within, service) = (self.txn, self.within, service.to_owned());
         self.call_by(|tag| Call { tag, txn, host, service, payload, within }, true).await
     }

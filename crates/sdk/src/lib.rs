@@ -41,7 +41,7 @@ pub use bytes::Bytes;
 pub use self::{
     caller::Caller,
     error::{Error, Result},
-    owner::{DAEMON_WAIT_MAX, Host, RETRIES_QUEUED_MAX, Transaction},
+    owner::{DAEMON_WAIT_MAX, Host, Once, RETRIES_QUEUED_MAX, Transaction},
     server::Door,
     token::{DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER},
 };

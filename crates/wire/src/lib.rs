@@ -79,6 +79,10 @@ generated!(
     pub replica: group_message::Body, frame::Content, reopening_order::Step
 );
 generated!(
+    /// Requests that a store answers itself.
+    pub store
+);
+generated!(
     /// Waits, and the search for cycles among them.
     pub deadlock
 );

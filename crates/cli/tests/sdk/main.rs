@@ -10,6 +10,7 @@ mod guides;
 mod handlers;
 mod limits;
 mod long_work;
+mod once;
 mod oversize;
 mod owners;
 mod probe;

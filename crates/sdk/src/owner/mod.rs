@@ -1,6 +1,7 @@
 //! The owner's side: beginning transactions, ending them, and asking what became of them.
 
 mod deadline;
+mod once;
 mod transaction;
 
 use std::{
@@ -20,7 +21,7 @@ use tokio::{
 };
 
 pub(crate) use self::deadline::Deadline;
-pub use self::transaction::Transaction;
+pub use self::{once::Once, transaction::Transaction};
 use crate::{
     Caller, Error, Result,
     backoff::Backoff,

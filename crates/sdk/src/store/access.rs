@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::{Deref, RangeBounds},
     sync::{Arc, Mutex},
+    time::SystemTime,
 };
 
 use bytes::Bytes;
@@ -132,6 +133,11 @@ impl Access {
 
     fn scan_range(&self, range: KeyRange) -> Scan {
         Scan { access: self.clone(), cursor: Cursor::new(range), page: Page::default() }
+    }
+
+    /// Takes the place of the handler, for a request that is for the store itself.
+    pub(super) async fn answer(self, request: Bytes) -> Result<Bytes> {
+        self.run(|it| it.answer(SystemTime::now(), &request)).await
     }
 
     /// The handler is over, so what its tasks still wait for is withdrawn, and they wake to a refusal.

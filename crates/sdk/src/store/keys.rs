@@ -15,6 +15,10 @@ pub(super) const AFTER_RESERVED: &[u8] = b"\xffamalgan";
 pub(super) enum Space {
     /// The lock that stands for a transaction's ranges. It has no value.
     Scan = b's',
+    /// An idempotent request's result, by its key.
+    Result = b'r',
+    /// The same keys in order of expiry, with empty values.
+    Expiry = b'x',
 }
 
 impl Space {

@@ -13,6 +13,7 @@ mod counters;
 mod keys;
 mod machine;
 mod recovery;
+mod requests;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -37,6 +38,7 @@ pub use self::{
     counters::{Addition, CounterError},
     keys::KeyRange,
     machine::{Attempt, Cursor, Hurdle, Machine, Operation, Page, Step, Stop},
+    requests::is_built_in,
     values::Values,
 };
 use crate::{
@@ -194,6 +196,9 @@ impl<'a> Driver<'a> {
         let caller = Caller::for_handler(self.link.clone(), &invoke);
         let access = Access::new(caller.clone(), invoke.call, self.shared.clone());
         let reply = || match invoke.tag.zip(self.visitors.as_ref()) {
+            None if is_built_in(&invoke.payload) => {
+                access.clone().answer(invoke.payload).boxed().right_future()
+            }
             None => handler(access.clone(), invoke.payload).left_future(),
             Some((tag, visitors)) => visitors.admit(tag, access.clone()).right_future(),
         };

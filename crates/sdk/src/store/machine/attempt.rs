@@ -3,11 +3,15 @@
 use std::{
     convert::Infallible,
     ops::{Bound, RangeBounds},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use amalgam_wire::{Abort, TxnId};
+use amalgam_wire::{
+    Abort, TxnId,
+    store::{StoreReply, StoreRequest, store_request::Kind},
+};
 use bytes::Bytes;
+use prost::Message;
 
 use super::{Cursor, Hurdle, Machine, Operation, Page, Step};
 use crate::{
@@ -16,6 +20,7 @@ use crate::{
         Addition, CounterError, ENTRY_BYTES_MAX,
         counters::{COUNTER_BYTES_MAX, count_of},
         keys::RESERVED,
+        requests::{REPLY_PREFIX, REQUEST_PREFIX},
     },
 };
 
@@ -77,7 +82,11 @@ impl Attempt<'_> {
     /// Gives a key a value, or deletes it.
     pub fn put(&mut self, key: &Bytes, value: Option<&Bytes>) -> Result<(), Stop> {
         check_key(key)?;
-        check_size(key.len() + value.map_or(0, Bytes::len), ENTRY_BYTES_MAX)?;
+        check_size(
+            "a key and its value",
+            key.len() + value.map_or(0, Bytes::len),
+            ENTRY_BYTES_MAX,
+        )?;
         self.execute(Operation::Write(key.clone(), value.cloned()))?;
         self.has_changed = true;
         Ok(())
@@ -91,7 +100,7 @@ impl Attempt<'_> {
         bounds: impl RangeBounds<i64>,
     ) -> Result<bool, Stop> {
         check_key(key)?;
-        check_size(key.len() + COUNTER_BYTES_MAX, ENTRY_BYTES_MAX)?;
+        check_size("a key and its value", key.len() + COUNTER_BYTES_MAX, ENTRY_BYTES_MAX)?;
         let inclusive = |bound: Bound<&i64>, step, widest| match bound {
             Bound::Included(&bound) => Some(bound),
             Bound::Excluded(bound) => bound.checked_add(step),
@@ -119,7 +128,33 @@ impl Attempt<'_> {
         Ok(self.machine.scan(self.now, self.txn, cursor)?)
     }
 
-    fn execute(&mut self, operation: Operation) -> Result<Option<Bytes>, Stop> {
+    /// Answers a [request for the store itself](crate::store::is_built_in). `time` is by the machine's clock.
+    pub fn answer(&mut self, time: SystemTime, request: &[u8]) -> Result<Bytes, Stop> {
+        let unix_ms = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let kind =
+            request.strip_prefix(REQUEST_PREFIX).and_then(|it| StoreRequest::decode(it).ok()?.kind);
+        let mut reply = StoreReply::default();
+        match kind.ok_or_else(|| Stop::Rejected("this store knows no such request".into()))? {
+            Kind::FindResult(request) => reply.result = self.find_result(unix_ms, &request)?,
+            Kind::KeepResult(request) => self.keep_result(unix_ms, &request)?,
+        }
+        Ok([REPLY_PREFIX, &reply.encode_to_vec()].concat().into())
+    }
+
+    /// The last chance to wait, before the calls of [`Self::set_reserved`] that make up one change.
+    pub(super) fn prepare_to_write(&mut self) -> Result<(), Stop> {
+        self.machine.admit(self.txn, true)?;
+        Ok(self.machine.wait_for_log(self.txn)?)
+    }
+
+    /// Writes a reserved key that nobody else can have locked: it is new, or another key's lock covers it.
+    pub(super) fn set_reserved(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.machine.note_write(self.txn, &key, value);
+        assert!(self.machine.locks.try_acquire(self.txn, key, Mode::Exclusive), "it was free");
+        self.has_changed = true;
+    }
+
+    pub(super) fn execute(&mut self, operation: Operation) -> Result<Option<Bytes>, Stop> {
         self.machine.execute(self.now, self.txn, &operation).into_result()
     }
 }
@@ -132,9 +167,11 @@ pub(super) fn check_key(key: &[u8]) -> Result<(), Stop> {
     Ok(())
 }
 
-pub(super) fn check_size(bytes: usize, most: usize) -> Result<(), Stop> {
+pub(super) fn check_size(what: &str, bytes: usize, most: usize) -> Result<(), Stop> {
     if bytes > most {
-        return Err(Stop::Rejected(format!("{bytes} bytes are over the limit of {most}")));
+        return Err(Stop::Rejected(format!(
+            "{bytes} bytes are over the limit of {most} for {what}"
+        )));
     }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod operations;
+mod results;
 mod scans;
 
 use std::{
@@ -82,6 +83,8 @@ pub struct Machine {
     growth_bytes: u64,
     locks: LockTable,
     ranges: Ranges,
+    /// Where the search for expired results goes on.
+    next_expiry: Bytes,
     writer: Writer,
     requests: VecDeque<Request>,
     cleared: VecDeque<Hurdle>,
@@ -145,6 +148,7 @@ impl Machine {
             growth_bytes: 0,
             locks: LockTable::new(),
             ranges: Ranges::default(),
+            next_expiry: Bytes::new(),
             writer: Writer::default(),
             requests: [attach.into()].into(),
             cleared: VecDeque::new(),

@@ -183,7 +183,10 @@ impl Machine {
     }
 
     fn write<T>(&mut self, txn: TxnId, key: &Bytes, value: Option<Bytes>) -> Result<(), Step<T>> {
-        self.wait_for_log(txn)?;
+        self.wait_for_log(txn).map(|()| self.note_write(txn, key, value))
+    }
+
+    pub(super) fn note_write(&mut self, txn: TxnId, key: &Bytes, value: Option<Bytes>) {
         let part = self.parts.get_mut(&txn).expect("it was admitted");
         if self.durability == Durability::Recoverable {
             part.redo.unwritten.push(key, value.as_deref());
@@ -193,7 +196,6 @@ impl Machine {
         part.growth_bytes += growth_bytes;
         self.growth_bytes += growth_bytes;
         part.writes.insert(key.clone(), value);
-        Ok(())
     }
 
     fn put_in_escrow<T>(
@@ -225,7 +227,7 @@ impl Machine {
         }
     }
 
-    fn wait_for_log<T>(&mut self, txn: TxnId) -> Result<(), Step<T>> {
+    pub(super) fn wait_for_log<T>(&mut self, txn: TxnId) -> Result<(), Step<T>> {
         if !self.parts[&txn].redo.unwritten.is_full() {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! The machine against a log in memory, with every step under the test's control.
 
 mod counters;
+mod results;
 mod scans;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -1,0 +1,67 @@
+//! Idempotent requests.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    HostId,
+    store::{FindResult, KeepResult, store_request::Kind},
+};
+use bytes::Bytes;
+use sha2::{Digest, Sha256};
+
+use crate::{Caller, Host, Result};
+
+/// Names a request that must take effect once, however often it is sent. See [`Host::transact_once`].
+#[derive(Clone, Debug)]
+pub struct Once {
+    host: HostId,
+    store: String,
+    request: FindResult,
+    keep: Duration,
+}
+
+impl Once {
+    /// `key` is the client's name for the request, of 1 to 1,024 bytes. `at` is the recoverable store
+    /// that keeps the result, and must be the same for every try.
+    pub fn new(key: impl AsRef<[u8]>, at: (HostId, &str)) -> Self {
+        let request =
+            FindResult { key: Bytes::copy_from_slice(key.as_ref()), ..Default::default() };
+        Self { host: at.0, store: at.1.into(), request, keep: Duration::from_hours(24) }
+            .with_request("")
+    }
+
+    /// Says what is asked for, so that the same key with another request is rejected.
+    pub fn with_request(mut self, request: impl AsRef<[u8]>) -> Self {
+        self.request.fingerprint = Bytes::copy_from_slice(&Sha256::digest(request));
+        self
+    }
+
+    /// Keeps the result for this long, by the clock of the store's machine, instead of 24 hours.
+    pub fn with_keep(self, keep: Duration) -> Self {
+        Self { keep, ..self }
+    }
+}
+
+impl Host {
+    /// Like [`Self::transact`], and saves the result, of 256 KiB at most, in the same transaction. Until
+    /// that expires, a call with the same key gets it without running `work`, from any host and after
+    /// any crash. One that comes meanwhile waits. An error is not saved, since nothing was done.
+    pub async fn transact_once<F>(&self, once: &Once, work: impl Fn(Caller) -> F) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>>,
+    {
+        let (Once { host, store, request, keep }, work) = (once, &work);
+        self.transact(|txn| async move {
+            let found = txn.ask_store(*host, store, Kind::FindResult(request.clone())).await?;
+            if let Some(result) = found.result {
+                return Ok(result);
+            }
+            let result = work(txn.clone()).await?;
+            let keep_ms = keep.as_millis().try_into().unwrap_or(u64::MAX);
+            let keep = KeepResult { request: request.clone(), result: result.clone(), keep_ms };
+            txn.ask_store(*host, store, Kind::KeepResult(keep)).await?;
+            Ok(result)
+        })
+        .await
+    }
+}

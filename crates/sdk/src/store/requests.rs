@@ -1,0 +1,37 @@
+//! The caller's side of the requests that a store answers itself. `store.proto` defines them.
+
+use amalgam_wire::{
+    Abort, HostId, Reason,
+    store::{StoreReply, StoreRequest, store_request::Kind},
+};
+use prost::Message;
+
+use crate::{Caller, Result};
+
+pub(super) const REQUEST_PREFIX: &[u8] = b"\xffamalgam\xff?";
+pub(super) const REPLY_PREFIX: &[u8] = b"\xffamalgam\xff!";
+
+/// Whether a call's payload is for [the store itself](super::Attempt::answer), and not for its handler.
+pub fn is_built_in(payload: &[u8]) -> bool {
+    payload.starts_with(REQUEST_PREFIX)
+}
+
+impl Caller {
+    pub(crate) async fn ask_store(
+        &self,
+        host: HostId,
+        name: &str,
+        kind: Kind,
+    ) -> Result<StoreReply> {
+        let request = [REQUEST_PREFIX, &StoreRequest { kind: Some(kind) }.encode_to_vec()].concat();
+        let mut reply = self.call_unchecked(host, name, request.into()).await?;
+        let body = reply.starts_with(REPLY_PREFIX).then(|| reply.split_off(REPLY_PREFIX.len()));
+        body.and_then(|body| StoreReply::decode(body).ok()).ok_or_else(|| {
+            // Its handler took the request for one of its own, and that must not commit.
+            let why = format!("{name} on host {host} is no store, or was built with an older SDK");
+            let abort = Abort::new(Reason::Vetoed, why);
+            self.doom(abort.clone());
+            abort.into()
+        })
+    }
+}
