@@ -6,6 +6,7 @@ mod inspect;
 pub mod lab;
 mod operate;
 mod postgres;
+mod relay;
 mod shell;
 mod text;
 
@@ -65,6 +66,8 @@ enum Command {
     Postgres(postgres::Args),
     /// Print the completions for a shell
     Completions(help::Completions),
+    /// Deliver the events that a store has published, to a command or to NATS
+    Relay(relay::Args),
     /// Make a daemon read the [access] and [limits] of its config again
     Reload(inspect::Daemons),
     /// Delete the records of a service that is gone for good
@@ -107,6 +110,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Rescue(args) => rescue::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Postgres(args) => postgres::run(args),
+        Command::Relay(args) => relay::run(args),
         Command::Reload(args) => admin::reload(args),
         Command::Retire(args) => admin::retire(args),
     }

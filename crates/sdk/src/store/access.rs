@@ -131,6 +131,13 @@ impl Access {
         self.scan_range(KeyRange::default().with_prefix(prefix.as_ref()))
     }
 
+    /// Adds an event of up to 256 KiB to a topic, if the transaction commits. Publishers do not wait for
+    /// each other. The store keeps the event until `amalgam relay`, or a reader of [`super::Topic`], has taken it.
+    pub async fn publish(&self, topic: &str, event: impl AsRef<[u8]>) -> Result<()> {
+        let event = copy(event);
+        self.run(|it| it.publish(topic, &event)).await
+    }
+
     fn scan_range(&self, range: KeyRange) -> Scan {
         Scan { access: self.clone(), cursor: Cursor::new(range), page: Page::default() }
     }

@@ -19,6 +19,8 @@ pub(super) enum Space {
     Result = b'r',
     /// The same keys in order of expiry, with empty values.
     Expiry = b'x',
+    /// An event that has not been delivered.
+    Event = b'e',
 }
 
 impl Space {

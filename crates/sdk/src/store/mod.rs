@@ -16,6 +16,7 @@ mod recovery;
 mod requests;
 #[cfg(test)]
 mod tests;
+mod topic;
 mod values;
 mod writer;
 
@@ -28,6 +29,7 @@ use std::{
 };
 
 use amalgam_wire::local::{End, Interrupt, Invoke, Notice};
+pub use amalgam_wire::store::Event;
 use bytes::Bytes;
 use futures::FutureExt;
 
@@ -39,6 +41,7 @@ pub use self::{
     keys::KeyRange,
     machine::{Attempt, Cursor, Hurdle, Machine, Operation, Page, Step, Stop},
     requests::is_built_in,
+    topic::Topic,
     values::Values,
 };
 use crate::{

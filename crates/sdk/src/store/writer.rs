@@ -94,6 +94,11 @@ impl Writer {
         Self { next, undecided, unfinished, ..Self::default() }
     }
 
+    /// The number that the next record will get.
+    pub fn next(&self) -> Lsn {
+        self.next
+    }
+
     pub fn write_redo(&mut self, txn: TxnId, redo: &mut Redo, out: &mut VecDeque<Request>) {
         if !redo.unwritten.is_empty() {
             self.undecided.insert(*redo.first.get_or_insert(self.next));

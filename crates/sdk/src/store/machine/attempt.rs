@@ -137,6 +137,8 @@ impl Attempt<'_> {
         match kind.ok_or_else(|| Stop::Rejected("this store knows no such request".into()))? {
             Kind::FindResult(request) => reply.result = self.find_result(unix_ms, &request)?,
             Kind::KeepResult(request) => self.keep_result(unix_ms, &request)?,
+            Kind::Fetch(request) => reply.events = self.fetch(&request)?,
+            Kind::Acknowledge(request) => self.acknowledge(&request)?,
         }
         Ok([REPLY_PREFIX, &reply.encode_to_vec()].concat().into())
     }

@@ -1,6 +1,7 @@
 //! All of the store's logic, with no I/O and no clock.
 
 mod attempt;
+mod events;
 mod operations;
 mod results;
 mod scans;
@@ -85,6 +86,7 @@ pub struct Machine {
     ranges: Ranges,
     /// Where the search for expired results goes on.
     next_expiry: Bytes,
+    events_published: u64,
     writer: Writer,
     requests: VecDeque<Request>,
     cleared: VecDeque<Hurdle>,
@@ -149,6 +151,7 @@ impl Machine {
             locks: LockTable::new(),
             ranges: Ranges::default(),
             next_expiry: Bytes::new(),
+            events_published: 0,
             writer: Writer::default(),
             requests: [attach.into()].into(),
             cleared: VecDeque::new(),

@@ -1,0 +1,147 @@
+//! Events, and `amalgam relay` to a command and to NATS.
+
+use std::{fs, process::Stdio};
+
+use amalgam::{
+    Bytes, Error, Result,
+    store::{self, Access, Durability},
+};
+use amalgam_lab::faults::Fault;
+use futures::StreamExt;
+use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+
+use crate::fleet::{ALL, Fleet, amalgam, eventually};
+
+/// Takes a topic and then events, with spaces between them.
+async fn news(txn: Access, request: Bytes) -> Result<Bytes> {
+    let (topic, events) = str::from_utf8(&request).unwrap().split_once(' ').unwrap();
+    for event in events.split(' ') {
+        txn.publish(topic, event).await?;
+    }
+    Ok(Bytes::new())
+}
+
+async fn start() -> Fleet {
+    let fleet = Fleet::start(&[]).await;
+    tokio::spawn(store::serve(fleet.cluster.socket(1), "news", Durability::Recoverable, news));
+    fleet.wait_for_server(1, "news").await;
+    fleet
+}
+
+fn relay(fleet: &Fleet, args: &[&str]) -> Command {
+    let mut command = amalgam(&["relay", "1", "news", "orders", "--socket"]);
+    command.arg(fleet.cluster.socket(2)).args(args).current_dir(fleet.path(""));
+    command
+}
+
+async fn drain(fleet: &Fleet, args: &[&str]) -> Result<String, String> {
+    let output = relay(fleet, &["--drain"]).args(args).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_event_is_delivered_if_and_only_if_it_commits_even_if_it_commits_late() {
+    let fleet = start().await;
+    let (slow, aborted) =
+        (fleet.hosts[0].begin().await.unwrap(), fleet.hosts[3].begin().await.unwrap());
+    slow.call(1, "news", "orders slow").await.unwrap();
+    aborted.call(1, "news", "orders aborted").await.unwrap();
+    assert!(matches!(slow.call(1, "news", " no-topic").await, Err(Error::Rejected(_))));
+    fleet.call(1, "news", "orders a $(b)").await;
+    fleet.call(1, "news", "orders2 other").await;
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "a$(b)");
+    aborted.abort();
+    slow.commit().await.unwrap();
+    fleet.bounce(Fault::Kill, &ALL);
+    fleet.wait_for_server(1, "news").await;
+    fleet.call(1, "news", "orders ,next").await;
+    fleet.settle().await;
+    assert!(drain(&fleet, &["--", "false"]).await.unwrap_err().contains("exit status: 1"));
+    assert!(drain(&fleet, &["--", "./missing"]).await.unwrap_err().contains("cannot run"));
+    let hung = drain(&fleet, &["--timeout-s", "1", "--", "sleep", "60"]).await;
+    assert!(hung.unwrap_err().contains("took too long"));
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "slow,next");
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_that_is_killed_repeats_whole_events_with_the_same_ids() {
+    let fleet = start().await;
+    fleet.call(1, "news", &format!("orders {} b", "a".repeat(200_000))).await;
+    let note = r#"echo "$AMALGAM_TOPIC $(wc -c) $AMALGAM_EVENT_ID" >> got"#;
+    drain(&fleet, &["--", "sh", "-c", &format!("kill -9 $PPID; {note}")]).await.unwrap_err();
+    drain(&fleet, &["--", "sh", "-c", note]).await.unwrap();
+    let got = fs::read_to_string(fleet.path("got")).unwrap();
+    let [first, again, second] = got.lines().collect::<Vec<_>>()[..] else { panic!("{got}") };
+    assert_eq!(first, again);
+    assert_ne!(
+        first.strip_prefix("orders 200000 ").unwrap(),
+        second.strip_prefix("orders 1 ").unwrap()
+    );
+}
+
+/// Starts NATS, on a free port if `port` is -1, and returns the port.
+async fn nats(fleet: &Fleet, port: &str) -> (Child, String) {
+    let mut command = Command::new("nats-server");
+    // Debian has it where only root looks.
+    command.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap()));
+    command.args(["-js", "-sd", ".", "--ports_file_dir", ".", "-a", "127.0.0.1", "-p", port]);
+    command.args(["--user", "relay", "--pass", "p@ss"]).current_dir(fleet.path(""));
+    let server =
+        command.stderr(Stdio::null()).kill_on_drop(true).spawn().expect("nats-server is installed");
+    let file = fleet.path(&format!("nats-server_{}.ports", server.id().unwrap()));
+    let ports = || serde_json::from_slice::<Value>(&fs::read(&file).ok()?).ok();
+    eventually(async || ports().is_some()).await;
+    (server, ports().unwrap()["nats"][0].as_str().unwrap().rsplit(':').next().unwrap().into())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nats_saves_each_event_once_and_in_order_through_crashes_of_the_broker_and_the_host() {
+    const EVENTS: usize = 300;
+    let fleet = start().await;
+    let (mut server, port) = nats(&fleet, "-1").await;
+    let url = format!("nats://relay:p%40ss@127.0.0.1:{port}");
+    fleet.call(1, "news", "orders 0").await;
+    assert!(drain(&fleet, &["--nats", &url]).await.unwrap_err().contains("no JetStream stream"));
+    let bad = drain(&fleet, &["--nats", &url, "--subject", "a b"]).await;
+    assert!(bad.unwrap_err().contains("is no NATS subject"));
+
+    let connect = || {
+        async_nats::ConnectOptions::with_user_and_password("relay".into(), "p@ss".into())
+            .connect(&url)
+    };
+    let stream = json!({"name": "S", "subjects": ["orders"]}).to_string();
+    connect().await.unwrap().request("$JS.API.STREAM.CREATE.S", stream.into()).await.unwrap();
+    let mut running = relay(&fleet, &["--nats", &url, "--poll-ms", "1"]).spawn().unwrap();
+    for number in 1..EVENTS {
+        fleet.call(1, "news", &format!("orders {number}")).await;
+        match number {
+            80 => server.kill().await.unwrap(),
+            120 => server = nats(&fleet, &port).await.0,
+            200 => {
+                fleet.bounce(Fault::Kill, &[1]);
+                fleet.wait_for_server(1, "news").await;
+            }
+            _ => {}
+        }
+    }
+    let topic = &store::Topic { host: 1, store: "news".into(), name: "orders".into() };
+    let left = async || fleet.hosts[0].transact(|txn| async move { topic.fetch(&txn).await }).await;
+    eventually(async || left().await.unwrap().is_empty()).await;
+    assert!(running.try_wait().unwrap().is_none());
+
+    let client = connect().await.unwrap();
+    let info = client.request("$JS.API.STREAM.INFO.S", Bytes::new()).await.unwrap();
+    assert_eq!(
+        serde_json::from_slice::<Value>(&info.payload).unwrap()["state"]["messages"],
+        EVENTS
+    );
+    let saved = client.subscribe("saved").await.unwrap();
+    let consumer =
+        json!({"stream_name": "S", "config": {"deliver_subject": "saved", "ack_policy": "none"}});
+    client.request("$JS.API.CONSUMER.CREATE.S", consumer.to_string().into()).await.unwrap();
+    let saved: Vec<_> = saved.take(EVENTS).map(|message| message.payload).collect().await;
+    assert_eq!(saved, (0..EVENTS).map(|number| number.to_string()).collect::<Vec<_>>());
+}
