@@ -9,6 +9,7 @@ mod example;
 mod fleet;
 mod guides;
 mod handlers;
+mod large;
 mod limits;
 mod long_work;
 mod once;

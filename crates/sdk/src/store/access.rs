@@ -84,9 +84,35 @@ impl Access {
         self.read(copy(key), Mode::Exclusive).await
     }
 
-    /// Gives a key a value. Together they may hold [`ENTRY_BYTES_MAX`].
+    /// Gives a key a value. It may hold [`super::VALUE_BYTES_MAX`].
     pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
         self.write(copy(key), Some(copy(value))).await
+    }
+
+    /// Adds bytes to the end of a value, which starts empty. Only those bytes are logged, so a large
+    /// value can arrive over many calls. The key may have 1,024 bytes.
+    pub async fn append(&self, key: impl AsRef<[u8]>, bytes: impl AsRef<[u8]>) -> Result<()> {
+        let (key, bytes) = (copy(key), copy(bytes));
+        self.run_write(|it| it.append(&key, &bytes)).await
+    }
+
+    /// Reads `len` bytes of a value from `offset` on, or as many as there are, under a shared lock.
+    pub async fn get_slice(
+        &self,
+        key: impl AsRef<[u8]>,
+        offset: usize,
+        len: usize,
+    ) -> Result<Option<Bytes>> {
+        self.ensure_not_sending()?;
+        let key = copy(key);
+        self.run(|it| it.get_slice(&key, offset, len)).await
+    }
+
+    /// Reads how many bytes a value has, under a shared lock.
+    pub async fn size(&self, key: impl AsRef<[u8]>) -> Result<Option<usize>> {
+        self.ensure_not_sending()?;
+        let key = copy(key);
+        self.run(|it| it.size(&key)).await
     }
 
     /// Removes a key, if it is there.
@@ -171,7 +197,19 @@ impl Access {
     }
 
     async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {
-        self.run(|it| it.put(&key, value.as_ref())).await
+        self.run_write(|it| it.put(&key, value.as_ref())).await
+    }
+
+    async fn run_write(&self, write: impl Fn(&mut Attempt) -> Result<(), Stop>) -> Result<()> {
+        let mut is_written = false;
+        self.run(|it| {
+            if !is_written {
+                write(it)?;
+                is_written = true;
+            }
+            it.keep_pace()
+        })
+        .await
     }
 
     /// Takes `step` again after each wait, until it is done.

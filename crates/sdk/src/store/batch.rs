@@ -20,7 +20,7 @@ use prost::{decode_length_delimiter, encode_length_delimiter};
 
 use super::{Addition, counters::ADDERS_MAX};
 
-/// The most that a key and its value may hold together.
+/// The most that a key and its value hold together in one record. A larger value is kept in pieces.
 pub const ENTRY_BYTES_MAX: usize = 512 << 10;
 
 /// Bulk data goes through the log in steps of this size, one force at a time. It is the most that

@@ -10,6 +10,8 @@ use amalgam_wire::TxnId;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use super::machine::HEAD_BYTES_MIN;
+
 /// So many transactions may have pending adds to one counter. A checkpoint lists them in one record.
 pub(super) const ADDERS_MAX: usize = 8192;
 
@@ -51,7 +53,9 @@ impl Addition {
 
 /// A key without a value counts as zero.
 pub(super) fn count_of(value: Option<&[u8]>) -> Result<i64, CounterError> {
-    let parse = |text| str::from_utf8(text).ok()?.parse().ok();
+    // A long run of zeros may be only the head of a value.
+    let parse =
+        |text| str::from_utf8(text).ok().filter(|it| it.len() < HEAD_BYTES_MIN)?.parse().ok();
     value.map_or(Some(0), parse).ok_or(CounterError::NoCounter)
 }
 

@@ -21,6 +21,8 @@ pub(super) enum Space {
     Expiry = b'x',
     /// An event that has not been delivered.
     Event = b'e',
+    /// A piece of a large value, or its size.
+    Piece = b'p',
 }
 
 impl Space {

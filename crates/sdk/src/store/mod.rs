@@ -39,7 +39,7 @@ pub use self::{
     batch::ENTRY_BYTES_MAX,
     counters::{Addition, CounterError},
     keys::KeyRange,
-    machine::{Attempt, Cursor, Hurdle, Machine, Operation, Page, Step, Stop},
+    machine::{Attempt, Cursor, Hurdle, Machine, Operation, Page, Step, Stop, VALUE_BYTES_MAX},
     requests::is_built_in,
     topic::Topic,
     values::Values,

@@ -41,12 +41,41 @@ pub(super) struct Redo {
     /// Its first record, if it has one.
     pub first: Option<Lsn>,
     pub written_bytes: usize,
+    /// The writes that came while `unwritten` was full.
+    backlog: VecDeque<(Bytes, Option<Bytes>)>,
+    backlog_bytes: usize,
 }
 
 impl Redo {
+    pub fn push(&mut self, key: &Bytes, value: Option<&Bytes>) {
+        if self.unwritten.is_full() {
+            self.backlog_bytes += weight(key, value);
+            self.backlog.push_back((key.clone(), value.cloned()));
+        } else {
+            self.unwritten.push(key, value.map(|it| &it[..]));
+        }
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    fn refill(&mut self) {
+        while !self.unwritten.is_full()
+            && let Some((key, value)) = self.backlog.pop_front()
+        {
+            self.backlog_bytes -= weight(&key, value.as_ref());
+            self.unwritten.push(&key, value.as_deref());
+        }
+    }
+
     pub fn is_small(&self) -> bool {
         self.written_bytes + self.unwritten.len() <= SMALL_BYTES
     }
+}
+
+fn weight(key: &Bytes, value: Option<&Bytes>) -> usize {
+    2 + key.len() + value.map_or(0, Bytes::len)
 }
 
 /// Who may write a batch.
@@ -104,6 +133,7 @@ impl Writer {
             self.undecided.insert(*redo.first.get_or_insert(self.next));
             redo.written_bytes += redo.unwritten.len();
             self.write(Some(txn), &mut redo.unwritten, out);
+            redo.refill();
         }
     }
 

@@ -73,25 +73,6 @@ impl Attempt<'_> {
         self.has_changed
     }
 
-    /// Reads a key under a lock of this mode.
-    pub fn get(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
-        check_key(key)?;
-        self.execute(Operation::Read(key.clone(), mode))
-    }
-
-    /// Gives a key a value, or deletes it.
-    pub fn put(&mut self, key: &Bytes, value: Option<&Bytes>) -> Result<(), Stop> {
-        check_key(key)?;
-        check_size(
-            "a key and its value",
-            key.len() + value.map_or(0, Bytes::len),
-            ENTRY_BYTES_MAX,
-        )?;
-        self.execute(Operation::Write(key.clone(), value.cloned()))?;
-        self.has_changed = true;
-        Ok(())
-    }
-
     /// Adds to a counter, unless the result would be out of bounds.
     pub fn add(
         &mut self,

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod events;
+mod large;
 mod operations;
 mod results;
 mod scans;
@@ -12,17 +13,19 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Lsn, Reason, Style, TxnId, Vote,
+    Abort, Lsn, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote,
     local::{Attach, Attached, Ballot, Bequeath, Invoke, Notice, Ready, Request, Scan, Scanned},
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use self::scans::Ranges;
+pub(super) use self::large::HEAD_BYTES_MIN;
 pub use self::{
     attempt::{Attempt, Stop},
+    large::VALUE_BYTES_MAX,
     scans::{Cursor, Page},
 };
+use self::{large::owner_of, scans::Ranges};
 use super::{
     Durability, Options, Values, Writes,
     counters::{Escrow, count_of, plus},
@@ -294,17 +297,19 @@ impl Machine {
 
     /// Read locks need not come back: a transaction that has voted reads nothing new.
     fn restore(&mut self, txn: TxnId, InDoubt { writes, adds, first }: InDoubt) -> Result<()> {
-        let written = writes.keys().map(|key| (key, Mode::Exclusive));
+        let owners: Vec<_> = writes.keys().filter_map(owner_of).collect();
+        let written = writes.keys().chain(&owners).map(|key| (key, Mode::Exclusive));
         if !written.chain(adds.keys().map(|key| (key, Mode::Add))).all(|(key, mode)| {
             planted!("locks-not-retaken") || self.locks.try_acquire(txn, key.clone(), mode)
         }) {
             return Err(Error::Unrecoverable(format!("{txn} shares a key with another in doubt")));
         }
-        let redo = Redo { first, ..Redo::default() };
+        let mut redo = Redo::default();
+        redo.first = first;
         let growth_bytes =
             writes.iter().map(|(key, value)| entry_bytes(key.len(), value.as_deref())).sum();
         self.growth_bytes += growth_bytes;
-        let claimed = writes.keys().chain(adds.keys()).cloned().collect();
+        let claimed = writes.keys().chain(adds.keys()).cloned().chain(owners).collect();
         let part = Part {
             writes,
             claimed,
@@ -336,7 +341,11 @@ impl Machine {
         match vote {
             Vote::ReadOnly if keep_locks && !planted!("reader-lets-go-at-checkpoint") => {}
             Vote::Abort | Vote::ReadOnly => self.end(txn, false),
-            _ => self.writer.write_redo(txn, &mut part.redo, &mut self.requests),
+            _ => {
+                while !part.redo.unwritten.is_empty() {
+                    self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
+                }
+            }
         }
         self.requests.push_back(Ballot { txn, vote: vote.into() }.into());
     }
@@ -384,6 +393,9 @@ impl Machine {
                     let Some(part) = self.parts.get_mut(&txn) else { continue };
                     self.writer.write_redo(txn, &mut part.redo, &mut self.requests);
                     self.writer.force(&mut self.requests);
+                    if part.redo.backlog_bytes() > 0 {
+                        self.writer.want_turn(turn);
+                    }
                     self.cleared.push_back(Hurdle::Log(txn));
                 }
             }
@@ -395,6 +407,8 @@ impl Part {
     fn vote(&self, durability: Durability) -> Vote {
         match durability {
             _ if self.doomed => Vote::Abort,
+            // A handler gave up a large write, and the daemon would not take so much at once.
+            _ if self.redo.backlog_bytes() > PAYLOAD_BYTES_MAX => Vote::Abort,
             _ if self.writes.is_empty() && self.counters.is_empty() => Vote::ReadOnly,
             Durability::Volatile => Vote::Volatile,
             Durability::Recoverable => Vote::Recoverable,

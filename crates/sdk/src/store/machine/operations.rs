@@ -189,13 +189,16 @@ impl Machine {
     pub(super) fn note_write(&mut self, txn: TxnId, key: &Bytes, value: Option<Bytes>) {
         let part = self.parts.get_mut(&txn).expect("it was admitted");
         if self.durability == Durability::Recoverable {
-            part.redo.unwritten.push(key, value.as_deref());
+            part.redo.push(key, value.as_ref());
         }
         let old_bytes = entry_bytes(key.len(), self.values.get(key));
         let growth_bytes = entry_bytes(key.len(), value.as_deref()).saturating_sub(old_bytes);
         part.growth_bytes += growth_bytes;
         self.growth_bytes += growth_bytes;
         part.writes.insert(key.clone(), value);
+        if part.redo.backlog_bytes() > 0 {
+            self.writer.want_turn(Turn::Transaction(txn));
+        }
     }
 
     fn put_in_escrow<T>(

@@ -17,7 +17,7 @@ use itertools::{EitherOrBoth, Itertools};
 use rangemap::RangeSet;
 use rustc_hash::FxBuildHasher;
 
-use super::{Machine, Step};
+use super::{HEAD_BYTES_MIN, Machine, Step};
 use crate::{
     locks::Mode,
     store::{
@@ -189,6 +189,9 @@ impl Machine {
             }
             let own = value.is_none().then(|| self.read(txn, key)).flatten();
             if let Some(value) = value.map(Value::as_slice).or(own.as_deref()) {
+                let whole = || self.slice(txn, key, Bytes::copy_from_slice(value), 0, usize::MAX);
+                let whole = (value.len() >= HEAD_BYTES_MIN).then(whole);
+                let value = whole.as_deref().unwrap_or(value);
                 bytes.extend_from_slice(key);
                 bytes.extend_from_slice(value);
                 lengths.push((key.len(), value.len()));
@@ -198,7 +201,7 @@ impl Machine {
     }
 
     /// The keys from `from` on that are committed, with their values, or that the transaction has changed, with none.
-    fn visible<'a>(
+    pub(super) fn visible<'a>(
         &'a self,
         txn: TxnId,
         from: &[u8],

@@ -1,6 +1,7 @@
 //! The machine against a log in memory, with every step under the test's control.
 
 mod counters;
+mod large;
 mod results;
 mod scans;
 
