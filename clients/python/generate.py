@@ -15,7 +15,7 @@ def compile_protos(*options: str) -> None:
     """Compiles copies that lie inside the package, so that no name meets one of the user's."""
     with tempfile.TemporaryDirectory() as root:
         (Path(root) / PACKAGE).mkdir(parents=True)
-        names = ["local.proto"]
+        names = ["local.proto", "store.proto"]
         for name in names:
             text = (PROTOS / name).read_text()
             names += sorted(set(re.findall(r'(?m)^import "(.*)"', text)) - set(names))

@@ -39,7 +39,6 @@ class Daemon:
         """Lets a store attach, with an empty log."""
         attach = await self.hears("attach")
         self.tell(attached=local.Attached(tag=attach.tag, tail=0, next=0))
-        self.tell(scanned=local.Scanned(tag=(await self.hears("scan")).tag))
         await self.hears("ready")
         return attach
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from collections.abc import AsyncIterator
 from contextlib import suppress
 
 import amalgam
@@ -16,6 +17,10 @@ async def bank(access: store.Access, request: bytes) -> str:
     return reply
 
 
+async def listing(entries: AsyncIterator[tuple[bytes, bytes]]) -> str:
+    return b" ".join([b"=".join(entry) async for entry in entries]).decode()
+
+
 async def run(access: store.Access, words: list[str]) -> str:
     match words:
         case ["count", key]:
@@ -24,6 +29,18 @@ async def run(access: store.Access, words: list[str]) -> str:
             balance = str(int(await access.get_for_update(key) or 0) + int(amount))
             await access.put(key, balance)
             return balance
+        case ["bump", key, amount]:
+            return str(await access.add(key, int(amount), floor=0))
+        case ["total", key]:
+            return str(await access.count(key))
+        case ["list", prefix]:
+            return await listing(access.scan(prefix))
+        case ["range", start, end]:
+            return await listing(access.scan(start=start, end=end))
+        case ["append", key, data]:
+            await access.append(key, data)
+        case ["publish", topic, event]:
+            await access.publish(topic, event)
         case ["delete", key]:
             await access.delete(key)
         case ["fill", prefix, count, size]:

@@ -92,7 +92,13 @@ class Mirror:
     def loop(self) -> asyncio.AbstractEventLoop:
         return asyncio.get_running_loop()
 
-    def send(self, message: deadlock.ToDetector) -> None:
+    def send_frames(self, frames: bytes) -> None:
+        while frames:
+            end = 4 + int.from_bytes(frames[:4], "little")
+            self.take(local.RequestFrame.FromString(frames[4:end]).deadlock)
+            frames = frames[end:]
+
+    def take(self, message: deadlock.ToDetector) -> None:
         self.stands = message.checked.stands
         for change in message.report.changes:
             match change.WhichOneof("kind"):

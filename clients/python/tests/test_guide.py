@@ -40,6 +40,9 @@ def test_the_guide_is_true(cluster: Cluster, host: Host) -> None:
 
     start("berths")
     once(host, 1, "berths", "north")
+    start("stock")
+    run("order.py")
+    assert once(host, 1, "stock", "list w1/") == "w1/tea: 7"
     start("drawbridge")
     assert [once(host, 1, "drawbridge", "") for _ in range(2)] == ["1", "2"]
 

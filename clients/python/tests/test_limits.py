@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import struct
 import sys
 
 import pytest
@@ -14,7 +15,6 @@ from amalgam._link import Link, answer
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
 from amalgam.server import Log
-from amalgam.store._records import encode_checkpoint
 
 
 @pytest.mark.anyio
@@ -118,9 +118,9 @@ def test_a_full_store_takes_writes_after_its_checkpoint_was_cut_short(
         attach = local.Attach(name="bank", style=txn_pb2.STYLE_TWO_PHASE, coordinator_log=True)
         attached = await answer(link.ask(attach))
         log = Log(link, attached.tail, attached.next)
-        copied = {b"key%d" % key: b"7" * 100_000 for key in range(keys_copied)}
-        for chunk in encode_checkpoint(log.next, copied):
-            log.write(None, chunk)
+        log.write(None, struct.pack("<IiQ", 8, -1, log.next))
+        for key in (b"key%d" % number for number in range(keys_copied)):
+            log.write(None, struct.pack("<Ii", len(key), 100_000) + key + b"7" * 100_000)
             await log.force()
         link.close()
 

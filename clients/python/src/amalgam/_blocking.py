@@ -5,7 +5,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from typing import Concatenate, NoReturn, ParamSpec, Self, TypeVar
+from typing import Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast
 
 from ._bodies import complete
 from ._bridge import Bridge, background
@@ -13,6 +13,7 @@ from ._callbacks import finished, require_plain
 from ._caller import AsyncCaller
 from ._id import TxnId
 from ._link import Path
+from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
 from ._token import Response, digest_of, receipt_of, with_token
 from ._transaction import AsyncTransaction
@@ -107,15 +108,21 @@ class Host:
         """See `AsyncHost.take_over`."""
         return self._block(local.TakeOver(token=token))
 
-    def transact(self, work: Callable[[Transaction], T]) -> T:
+    def transact(self, work: Callable[[Transaction], T], **options: Unpack[OnceOptions]) -> T:
         """See `AsyncHost.transact`."""
+        once = Once(**options) if options else None
         retries = Retries(self._host.patience)
         while True:
             try:
                 with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
                     retries.tx = tx._caller
                     try:
-                        return finished("work", work(tx))
+                        if once and (found := tx._bridge.wait(once.find(tx._caller))):
+                            return cast(T, found[0])
+                        result = finished("work", work(tx))
+                        if once:
+                            tx._bridge.wait(once.keep(tx._caller, result))
+                        return result
                     except Exception as error:
                         tx._bridge.wait(tx._caller._confirm_grounds(error))
                         raise

@@ -20,7 +20,7 @@ from ._errors import (
     abort_from_wire,
 )
 from ._id import TxnId, id_to_wire
-from ._link import Link, answer, within_limit
+from ._link import Link, answer, as_bytes, within_limit
 from ._runtime import ensure_own, running_loop
 from ._token import Response, Token, digest_of, receipt_of, with_token
 from ._unawaited import Operations, must_start
@@ -30,6 +30,8 @@ P = ParamSpec("P")
 R = TypeVar("R", bound=Response)
 T = TypeVar("T")
 
+#: A store answers a request that begins so without its handler.
+BUILT_IN_PREFIX = b"\xffamalgam\xff?"
 _SENDING_GRACE_S = 1.0
 _NAME_BYTES_MAX = 128
 
@@ -98,6 +100,11 @@ class AsyncCaller:
 
         Cancelling this does not recall the call: what it does is still part of the transaction.
         """
+        return await self._call(host, service, as_bytes(request), is_built_in=False)
+
+    async def _call(self, host: int, service: str, request: bytes, *, is_built_in: bool) -> bytes:
+        if request.startswith(BUILT_IN_PREFIX) and not is_built_in:
+            raise Refused("the request begins like one that is for a store itself")
         if len(service.encode()) > _NAME_BYTES_MAX:
             raise Refused(f"a server's name has at most {_NAME_BYTES_MAX} bytes")
         call = local.Call(

@@ -72,9 +72,15 @@ def socket_path(given: Path | None) -> str:
     return os.fspath(given or os.environ.get("AMALGAM_SOCKET", "amalgam.sock"))
 
 
+def as_bytes(data: bytes | str) -> bytes:
+    if type(data) is bytes:
+        return data
+    return data.encode() if isinstance(data, str) else bytes(memoryview(data))
+
+
 def within_limit(payload: bytes | str) -> bytes:
     """Refuses here what would make the daemon close the connection that everybody shares."""
-    data = payload.encode() if isinstance(payload, str) else bytes(memoryview(payload))
+    data = as_bytes(payload)
     if len(data) > PAYLOAD_BYTES_MAX:
         raise Refused(f"{len(data)} bytes are over the limit of {PAYLOAD_BYTES_MAX}")
     return data
@@ -103,6 +109,8 @@ class Link(asyncio.Protocol):
         self._questions: dict[int, asyncio.Future[Any]] = {0: self.loop.create_future()}
         #: Takes the notices that answer no question.
         self.on_notice: Callable[[Any], None] = lambda _: None
+        #: Takes what is read from the socket. A store puts itself in front of `take_frames`.
+        self.on_data: Callable[[bytes], None] = self.take_frames
         #: The name that it has asked to serve under.
         self.server_name = ""
         #: Whether its server has kept committed changes in memory only, or was about to.
@@ -146,6 +154,11 @@ class Link(asyncio.Protocol):
             self.loop.call_soon(self._flush)
         self._outgoing += (len(frame).to_bytes(4, "little"), frame)
 
+    def send_frames(self, frames: bytes) -> None:
+        """Writes encoded requests at once, after all that has been sent before."""
+        self._outgoing.append(frames)
+        self._flush()
+
     def ask(self, request: Any) -> asyncio.Future[Any]:
         """Tags and sends a request. Only the daemon or a close ends the future: see `answer`."""
         request.tag, asked = self.expect()
@@ -188,6 +201,9 @@ class Link(asyncio.Protocol):
         self.close()
 
     def data_received(self, data: bytes) -> None:
+        self.on_data(data)
+
+    def take_frames(self, data: bytes) -> None:
         buffer = self._incoming
         buffer += data
         while len(buffer) >= (end := 4 + int.from_bytes(buffer[:4], "little")):
@@ -212,7 +228,7 @@ class Link(asyncio.Protocol):
             self.on_notice(notice)
 
     def _flush(self) -> None:
-        if not self.closed.done():
+        if self._outgoing and not self.closed.done():
             self._transport.write(b"".join(self._outgoing))
         self._outgoing.clear()
 

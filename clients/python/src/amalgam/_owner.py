@@ -5,13 +5,14 @@ import functools
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack, cast
 
 from ._callbacks import awaited
 from ._caller import before_commit
 from ._errors import Disconnected, OutcomeUnknown, Refused, abort_from_wire, is_transient
 from ._id import TxnId, id_to_wire
 from ._link import Link, Path, answer, pauses, socket_path
+from ._once import Once, OnceOptions
 from ._runtime import running_loop
 from ._transaction import AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
@@ -107,18 +108,28 @@ class AsyncHost:
         """Like `transaction`, for one that a process of this host has handed over."""
         return self._block(local.TakeOver(token=token))
 
-    async def transact(self, work: Callable[[AsyncTransaction], Awaitable[T]]) -> T:
+    async def transact(
+        self, work: Callable[[AsyncTransaction], Awaitable[T]], **options: Unpack[OnceOptions]
+    ) -> T:
         """Runs `work` in a transaction, and again after any `Transient`. At most one run counts.
 
         Any other exception of `work` is passed on only once what it read is confirmed.
+        With a `key` and `at`, the result is saved in that store, in the same transaction. A call
+        with the same key then gets it without running `work`, from any host and after any crash.
         """
+        once = Once(**options) if options else None
         retries = Retries(self.patience)
         while True:
             try:
                 async with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
                     retries.tx = tx
                     try:
-                        return await awaited("work", work(tx))
+                        if once and (found := await once.find(tx)):
+                            return cast(T, found[0])
+                        result = await awaited("work", work(tx))
+                        if once:
+                            await once.keep(tx, result)
+                        return result
                     except Exception as error:
                         await tx._confirm_grounds(error)
                         raise

@@ -47,6 +47,8 @@ class AsyncTransaction(AsyncCaller):
         self._ending: Error | None = None
         self._is_handed_over = False
         self._can_rerun = True
+        #: It has an idempotency key, whose result must commit with all of the work.
+        self._is_indivisible = False
 
     @must_start
     async def checkpoint(self) -> None:
@@ -54,7 +56,7 @@ class AsyncTransaction(AsyncCaller):
 
         An abort after this undoes only what came later, so `transact` does not retry it.
         """
-        self._can_rerun = False
+        self._divide()
         timeout = self._owner.timeout
         heir = await self._commit(local.Checkpoint(timeout_ms=round(timeout * 1000)))
         self.checkpoints += 1
@@ -70,7 +72,7 @@ class AsyncTransaction(AsyncCaller):
 
         The block then ends without a commit. If nobody takes it over, it aborts at its deadline.
         """
-        self._can_rerun = False
+        self._divide()
         self._veto_unawaited()
         issued = await self._give_up(local.HandOver(secret=secrets.token_bytes(16)))
         if not isinstance(issued, local.Issued):
@@ -78,6 +80,11 @@ class AsyncTransaction(AsyncCaller):
             raise self._ending
         self._is_handed_over = True
         return issued.token
+
+    def _divide(self) -> None:
+        if self._is_indivisible:
+            raise Refused("work with an idempotency key cannot checkpoint or hand over")
+        self._can_rerun = False
 
     async def _confirm_grounds(self, error: Exception) -> None:
         """Raises a `Transient` if what led the work to `error` may have been stale."""

@@ -112,6 +112,13 @@ impl Batch {
     }
 }
 
+/// A record with these writes, for converting those of another format. `None` deletes.
+pub fn record_of<'a>(writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Bytes {
+    let mut batch = Batch::default();
+    writes.into_iter().for_each(|(key, value)| batch.push(key, value));
+    batch.take()
+}
+
 /// Takes the first key and its entry off a record; `None` if the record is malformed.
 pub(super) fn split_entry<'a>(record: &mut &'a [u8]) -> Option<(&'a [u8], Entry<'a>)> {
     let head = decode_length_delimiter(&mut *record).ok()?;

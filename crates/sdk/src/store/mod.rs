@@ -36,7 +36,7 @@ use futures::FutureExt;
 use self::access::Shared;
 pub use self::{
     access::{Access, Scan},
-    batch::ENTRY_BYTES_MAX,
+    batch::{ENTRY_BYTES_MAX, record_of},
     counters::{Addition, CounterError},
     keys::KeyRange,
     machine::{Attempt, Cursor, Hurdle, Machine, Operation, Page, Step, Stop, VALUE_BYTES_MAX},

@@ -10,6 +10,7 @@ from .._errors import Disconnected, Refused, Rejected
 from .._link import Link, Path
 from .._runtime import running_loop
 from ._call import Call
+from ._handlers import Handlers
 from ._locks import Locks
 from ._serve import attach, keep_connected
 from ._server import Server, Start, Style
@@ -32,7 +33,7 @@ class Door(Generic[T]):
     def __init__(
         self,
         socket: Path | None,
-        open_session: Callable[[Link], Awaitable[Session]],
+        open_session: Callable[[Link], Awaitable[Handlers]],
         run: Callable[[Any, Call, Callable[[T], Awaitable[None]]], Awaitable[None]],
     ) -> None:
         self._socket, self._open_session, self._run = socket, open_session, run
@@ -46,7 +47,7 @@ class Door(Generic[T]):
         self._move_to_this_loop()
         is_open = self._is_open
 
-        async def open_session(link: Link) -> Session:
+        async def open_session(link: Link) -> Handlers:
             try:
                 self._session = await self._open_session(link)
             except Refused as refusal:
@@ -89,7 +90,7 @@ class Door(Generic[T]):
         session = self._session
 
         async def handle(call: Call) -> bytes:
-            await self._run(session.server, call, lambda given: work(call, given))
+            await self._run(session, call, lambda given: work(call, given))
             return b""
 
         await session.enter(token, handle)
@@ -120,7 +121,7 @@ def door(
     return Door(
         socket,
         lambda link: attach(link, name, style, recover, *traits),
-        lambda server, call, work: work(Visit(server, call)),
+        lambda session, call, work: work(Visit(session.server, call)),
     )
 
 

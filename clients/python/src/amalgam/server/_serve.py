@@ -15,6 +15,7 @@ from .._errors import (
 from .._id import id_from_wire
 from .._link import Link, Path, answer, pauses, socket_path
 from .._wire import local_pb2 as local
+from ._handlers import Handlers
 from ._locks import Locks
 from ._log import Log
 from ._server import Server, Start, Style
@@ -62,7 +63,7 @@ async def serve(
 
 
 async def keep_connected(
-    socket: Path | None, open_session: Callable[[Link], Awaitable[Session]]
+    socket: Path | None, open_session: Callable[[Link], Awaitable[Handlers]]
 ) -> NoReturn:
     """Runs a new session whenever the daemon can be reached, until one fails for good."""
     backoff, refused_at = pauses(), None
@@ -72,7 +73,7 @@ async def keep_connected(
             with closing(link), closing(await open_session(link)) as session:
                 backoff, refused_at = pauses(), None
                 why = await asyncio.shield(link.closed)
-                if link.has_voted_volatile:
+                if session.has_voted_volatile():
                     # Committed data is gone. Python shows an error even if no logging is set up.
                     news = 'the server "%s" has lost its volatile state with its connection: %s'
                     _logger.error(news, link.server_name, why)

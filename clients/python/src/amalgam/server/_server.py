@@ -54,11 +54,6 @@ class Start:
 class Server(abc.ABC):
     """Its methods run on the event loop that runs `serve`. Its `Style` says which are used."""
 
-    #: Whether it changes nothing without a note on the call.
-    _notes_changes = False
-    #: The most that a checkpoint would write, whichever open transactions commit, if it knows.
-    _live_bytes: int | None = None
-
     @abc.abstractmethod
     async def handle(self, call: Call, request: bytes) -> bytes | str:
         """Answers a call. It is cancelled if its transaction aborts.

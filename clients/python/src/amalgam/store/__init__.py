@@ -5,6 +5,7 @@ are held until the transaction ends, so transactions are serializable. All value
 A recoverable store also keeps them in its host's log, as redo and checkpoints.
 """
 
-from ._store import Access, Handler, door, serve
+from ._access import Access
+from ._store import Handler, door, serve
 
 __all__ = ["Access", "Handler", "door", "serve"]

@@ -1,0 +1,90 @@
+//! The lock table of a server that keeps its own state.
+
+use amalgam::{
+    locks::{self, Acquired, Mode, Rank, Reporter},
+    store,
+};
+use amalgam_wire::deadlock::FromDetector;
+use prost::Message;
+use pyo3::prelude::*;
+
+use crate::{Hurdle, Id, Outbox, Overload, Polled, bytes_of, txn_of};
+
+#[pyclass]
+pub struct LockTable {
+    table: locks::LockTable,
+    outbox: Outbox,
+}
+
+#[pymethods]
+impl LockTable {
+    #[new]
+    fn new() -> Self {
+        Self { table: locks::LockTable::new(), outbox: Outbox::new() }
+    }
+
+    fn holds(&self, txn: Id, key: &Bound<PyAny>, exclusive: bool) -> PyResult<bool> {
+        Ok(self.table.holds(txn_of(txn), &bytes_of(key)?, mode_of(exclusive)))
+    }
+
+    fn acquire(
+        &mut self,
+        txn: Id,
+        age: u64,
+        marks: u32,
+        key: &Bound<PyAny>,
+        exclusive: bool,
+    ) -> PyResult<Option<Hurdle>> {
+        let (txn, key, mode) = (txn_of(txn), bytes_of(key)?, mode_of(exclusive));
+        let (now, marks) = (self.outbox.now(), Some(marks).into());
+        if self.table.turns_away(now, txn, &key, mode, marks) {
+            return Err(Overload::new_err("a lock's queue is too long"));
+        }
+        Ok(match self.table.acquire(now, txn, Rank { age, marks }, key, mode) {
+            Acquired::Granted => None,
+            Acquired::Waiting(ticket) => Some(Hurdle(store::Hurdle::Lock(txn, ticket))),
+        })
+    }
+
+    fn restore(&mut self, txn: Id, key: &Bound<PyAny>) -> PyResult<bool> {
+        Ok(self.table.try_acquire(txn_of(txn), bytes_of(key)?, Mode::Exclusive))
+    }
+
+    fn count(&self, txn: Id) -> usize {
+        let txn = txn_of(txn);
+        let awaited =
+            self.table.waits_of(txn).filter(|it| self.table.held_by(txn, &it.key).is_none());
+        self.table.held(txn) + awaited.count()
+    }
+
+    fn release(&mut self, txn: Id) {
+        self.table.release(txn_of(txn));
+    }
+
+    fn bequeath(&mut self, txn: Id, heir: Id) {
+        self.table.bequeath(txn_of(txn), txn_of(heir));
+    }
+
+    fn handle_detector(&mut self, notice: &[u8]) {
+        self.table.handle_detector(&FromDetector::decode(notice).expect("the package encoded it"));
+    }
+
+    fn withdraw(&mut self, hurdle: &Hurdle) {
+        if let store::Hurdle::Lock(txn, ticket) = hurdle.0 {
+            self.table.cancel(txn, ticket);
+        }
+    }
+
+    fn poll<'py>(&mut self, py: Python<'py>) -> Polled<'py> {
+        while let Some(request) = self.table.poll_detector(self.outbox.now()) {
+            self.outbox.send(request);
+        }
+        let grants = std::iter::from_fn(|| self.table.poll_grant());
+        let cleared = grants.map(|it| Hurdle(store::Hurdle::Lock(it.txn, it.ticket))).collect();
+        self.outbox.take(py, cleared, self.table.wake_at())
+    }
+}
+
+pub fn mode_of(exclusive: bool) -> Mode {
+    if exclusive { Mode::Exclusive } else { Mode::Shared }
+}
