@@ -209,7 +209,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A deep chain of nested calls over slow links never commits](deep-chains-outlast-the-vote.md) | **open** |
 |  | [A host whose clock was behind starved the owners of all other hosts at a busy key](wrong-clock-starved-a-queue.md) | fixed |
 |  | [A rotation that reached only a cut-off machine voided the certificate of its later replacement](rotation-voided-a-replacement.md) | fixed |
-|  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](defaults-carry-less-load.md) | **open** |
+|  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](defaults-carry-less-load.md) | fixed |
 |  | [A deposed leader took itself for a machine that had been set back](deposed-leader-thought-itself-set-back.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](diary-waited-for-its-own-garbage.md) | fixed |
 |  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](doubted-user-hid-its-honest-servers.md) | fixed |
@@ -314,7 +314,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that first meets a user's quota while it catches up can stay full](quota-met-in-a-rush.md) | **open** |
 |  | [A host that could not store a change to the map never took it](full-disk-missed-a-change.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
-|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | **open** |
+|  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | fixed |
+|  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | **open** |
 |  | [A reader after a pause, and a volatile voter that is not a store, force the log](readers-force-by-default.md) | **open** |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |

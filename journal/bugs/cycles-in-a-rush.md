@@ -46,6 +46,7 @@ Left to try: a daemon that serves its input by the age of the transaction, so th
 **At 12 ms the control has failed since the commit was rebuilt,** so `cycles_are_broken_in_time_on_the_slower_processors_without_a_rush` is expected to fail too. Of 80 cycles in eight seeds, `a3d0c0d2` broke all in time, with or without
 `machines_are_never_set_back`, and the new commit broke 71. The late ones that were looked at had members in copysets with two busy hosts. A likely cause, which is not proved: these hosts were idle, and a first call now also logs witnesses and news, so guardians were brought up to date over 200 times instead of 62.
 Starting the delay before a late proof from the first round trip that was timed changed nothing, and was not kept.
+**That is fixed, and the control passes again.** Wards repeated their appends after 50 ms, on round trips of 90 ms: 481 times for 30 transactions. They now wait for [three measured round trips](../one-cap.md). The lull of a strained host follows the same measure; without that, one cycle of 80 was still late.
 
 The second once seemed to pass. Since [a first start takes the census](first-disks-revive-an-ended-epoch.md), hosts this slow were not yet open when the trace began, and the test took the `failure` of a member for a broken cycle.
 `sim-load` now slows the processors only once the cluster is open, and both tests demand a deadlock. The 240 real hosts were not run again.

@@ -1,6 +1,6 @@
 # With the defaults, hot keys and narrow networks are overrun by a load that they used to carry
 
-New. Open.
+New. Fixed.
 Found by the independent check of [another fix](set-back-forgets-what-was-not-logged.md).
 
 ## How it showed
@@ -45,3 +45,6 @@ One of the six still fails. After a pause of 500 ms at hot keys, 16 hosts at 2,4
 
 Past the limit of its keys, a fleet should answer nine tenths of its owners within a second. That held for the test's two seeds until late in the rebuilding, and then one fell to 86%. Over 16 runs it is 76 to 99%, and under 90% in six.
 `a3d0c0d2` was not measured over those seeds, and the cause was not looked for. `past_the_limit_of_its_keys_a_fleet_refuses_early` now runs all 16 and is expected to fail. In every run at least 91% commit, and the fleet recovers.
+
+## Since overload control was rewritten
+Both tests now pass unchanged. The holds at admission made the backlog and the late answers, and [a cap on each queue](../one-cap.md) has replaced them.

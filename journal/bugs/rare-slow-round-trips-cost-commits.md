@@ -1,6 +1,6 @@
 # Round trips that are long only now and then cost a host of a wide fleet a part of its load
 
-New. Open.
+New. Fixed.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
@@ -15,3 +15,7 @@ Left to try: to tolerate such polls sooner as well. Rushes that recur could then
 
 ## Tests
 `and_to_one_that_is_long_for_one_second_in_five` is expected to fail.
+
+## Since overload control was rewritten
+The test, now `a_wide_fleet_gets_used_to_a_round_trip_that_is_long_for_one_second_in_five`, passes unchanged. [The new slow start](../one-cap.md) allows 21 begins a second at a delay of 90 ms, and never falls further for it.
+A host with more work than that still queues it while the slow second lasts.

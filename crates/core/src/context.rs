@@ -11,12 +11,11 @@ use amalgam_wire::{
 use crate::{
     Config, Outbox, Recipient, SessionId, Time,
     comparison::Comparison,
-    contention::MarkTable,
     news::Newsfeed,
+    overload::{MarkTable, Strain},
     peers::Peers,
     replica::{Replicas, Ticket},
     servers::{ServerId, Servers},
-    strain::Strain,
 };
 
 /// Passed to every handler, as `cx`.

@@ -5,12 +5,10 @@
 #[macro_use]
 extern crate amalgam_planted;
 
-mod admission;
 pub mod backup;
 mod bucket;
 mod comparison;
 mod config;
-mod contention;
 mod context;
 pub mod copysets;
 pub mod deadlock;
@@ -23,11 +21,11 @@ pub mod ledger;
 pub mod log;
 mod news;
 mod outbox;
+mod overload;
 mod peers;
 pub mod replica;
 mod room;
 mod servers;
-mod strain;
 mod txn;
 
 pub use amalgam_wire::Time;

@@ -21,7 +21,7 @@ use amalgam_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge, strain::Strain};
+use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge, overload::Strain};
 
 /// A peer needs no ping if it has answered in the later half of a wait, and at most this long ago.
 const FRESH_MAX: Duration = Duration::from_millis(150);

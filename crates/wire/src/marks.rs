@@ -11,14 +11,12 @@ bitflags::bitflags! {
         const CAN_YIELD = 2;
         /// It is a retry that has been failing for long, and must not keep fresh work out.
         const BACKLOG = 4;
-        /// Its birth host sees lock thrashing.
-        const THRASHING = 8;
         /// It is a retry.
         const RETRY = 16;
-        /// One of the locks that it blocks has changed hands lately.
-        const BLOCKS_BUSY_LOCK = 32;
         /// It has had to wait for a lock.
         const WAITED = 64;
+        /// It has made another call before this one, and so may hold locks elsewhere.
+        const MAY_HOLD_LOCKS = 128;
     }
 }
 

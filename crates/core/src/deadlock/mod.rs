@@ -9,14 +9,11 @@
 //!
 //! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
 //! a link is cut, their letters find other `routes`.
-//!
-//! The same questions also measure the `depth` of a transaction's waits, which is a sign of thrashing.
 
 mod budget;
 mod components;
 mod confirm;
 mod cycles;
-mod depth;
 mod graph;
 mod knot;
 mod outline;
@@ -45,10 +42,8 @@ use amalgam_wire::{
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-pub use self::depth::Depth;
 use self::{
-    confirm::Confirmations, depth::Probes, post::Post, queues::Queues, searches::Searches,
-    sweeps::Sweeps,
+    confirm::Confirmations, post::Post, queues::Queues, searches::Searches, sweeps::Sweeps,
 };
 use crate::{Config, Outbox, SessionId, Time};
 
@@ -91,7 +86,6 @@ pub struct Detector {
     queues: Queues,
     searches: Searches,
     sweeps: Sweeps,
-    probes: Probes,
     confirmations: Confirmations,
     turned_away: Vec<TxnId>,
     post: Post,
@@ -107,7 +101,6 @@ impl Detector {
             queues: Queues::new(config.host),
             searches: Searches::new(random.random()),
             sweeps: Sweeps::new(random.random()),
-            probes: Probes::default(),
             confirmations: Confirmations::new(random.random()),
             turned_away: Vec::new(),
             post: Post::new(config.host, config.placement.hosts()),
@@ -215,22 +208,6 @@ impl Detector {
         self.turned_away.pop()
     }
 
-    /// Begins to measure the depth of the waits of a transaction that was born here.
-    pub fn begin_probe(&mut self, txn: TxnId, out: &mut Outbox) {
-        out.count("depth_probes");
-        self.probes.begin(self.searches.new_topic(), txn, &mut self.post);
-    }
-
-    /// What that probe has found so far.
-    pub fn depth(&self, txn: TxnId) -> Depth {
-        self.probes.depth(txn)
-    }
-
-    /// Forgets it, finished or not.
-    pub fn end_probe(&mut self, txn: TxnId) {
-        self.probes.end(txn);
-    }
-
     /// When [`Self::flush`] must be called at the latest.
     pub fn wake_at(&self) -> Option<Time> {
         let times = [
@@ -287,7 +264,7 @@ impl Detector {
         }
         let Letter { topic, kind: Some(kind), behind, .. } = letter else { return };
         let from = routes::back(self.host, sender, &behind);
-        let Self { queues, searches, sweeps, probes, confirmations, post, .. } = self;
+        let Self { queues, searches, sweeps, confirmations, post, .. } = self;
         match kind {
             Kind::Seek(seek) => {
                 let mut sighting = Sighting { txn: seek.txn, ..Sighting::default() };
@@ -297,9 +274,6 @@ impl Detector {
                     queues.add_waits(&mut sighting, seek);
                 }
                 post.send(from, topic, sighting);
-            }
-            Kind::Sighting(it) if probes.has(topic) => {
-                probes.handle_sighting(topic, from.host, it, post);
             }
             Kind::Sighting(it) => searches.handle_sighting(now, topic, (from.host, it), post, out),
             Kind::AskNeighbours(ask) => {

@@ -1,5 +1,6 @@
 //! One host: its parts, and the turn in which they run. [`route`] passes each input to its part.
 
+mod admit;
 mod lost_terms;
 mod opening;
 mod planted;
@@ -20,16 +21,15 @@ pub use self::route::Input;
 use self::{lost_terms::LostTerms, view::View};
 use crate::{
     Config, Fatal, Outbox, SessionId, State, Time,
-    admission::Admission,
     backup::{self, Backups},
     comparison::Comparison,
-    contention::Contention,
     context::Context,
     deadlock::Detector,
     fencing::{Custodian, Gap},
     gossip::Gossip,
     inspect::Inspector,
     log::Storage,
+    overload::Admission,
     peers::Peers,
     replica::{Replicas, Standing},
     servers::{Servers, Streams, Succession},
@@ -45,7 +45,6 @@ pub struct Host {
     custodian: Custodian,
     lost_terms: LostTerms,
     admission: Admission,
-    contention: Contention,
     streams: Streams,
     backups: Backups,
     succession: Succession,
@@ -87,7 +86,6 @@ impl Host {
             custodian: Custodian::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),
-            contention: Contention::default(),
             streams: Streams::default(),
             backups: Backups::default(),
             succession: Succession::new(seed),
@@ -135,7 +133,7 @@ impl Host {
 
     /// Refuses the session's oldest request to begin, if it has one that has waited long.
     pub fn bump(&mut self, session: SessionId, abort: Abort) -> bool {
-        self.admission.bump(&mut self.cx, Some(session), abort)
+        self.admission.shed(self.cx.now, Some(session), abort, &mut self.cx.out)
     }
 
     /// Aborts a call's transaction instead of making the call.
@@ -218,10 +216,8 @@ impl Host {
         loop {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
-            let Self { cx, txns, gap, custodian, admission, contention, streams, detector, .. } =
-                self;
-            contention.flush(cx, txns.table(), detector);
-            admission.flush(cx, txns);
+            self.flush_admission();
+            let Self { cx, txns, gap, custodian, streams, detector, .. } = self;
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
@@ -292,7 +288,7 @@ impl Host {
             self.gap.wake_at(&self.cx),
             self.custodian.wake_at(),
             self.admission.wake_at(),
-            self.contention.wake_at(),
+            self.cx.marks.wake_at(),
             self.detector.wake_at(),
             self.gossip.wake_at(),
             self.cx.replicas.wake_at(),

@@ -102,7 +102,7 @@ impl Host {
         session: SessionId,
         mut request: Request,
     ) -> Result<(), Violation> {
-        let Self { cx, txns, admission, contention, streams, detector, sessions, .. } = self;
+        let Self { cx, txns, admission, streams, detector, sessions, .. } = self;
         match request.bound() {
             Ok(()) => {}
             Err(Refused { tag: 0, why }) => return Err(Violation(why)),
@@ -118,13 +118,14 @@ impl Host {
             }
             Request::Hello(_) => {
                 sessions.insert(session);
-                contention.records.handle_hello(session);
                 let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
                 cx.notify(session, Welcome { host, hosts });
             }
             _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
 
-            Request::Begin(begin) => admission.handle_begin(cx, session, begin),
+            Request::Begin(begin) => {
+                admission.handle_begin(cx.now, session, begin, &cx.config, &mut cx.out)
+            }
             Request::Reply(ref reply) => {
                 if let Some(bytes) = reply.live_bytes {
                     streams.note_live_bytes(cx, session, bytes);
@@ -133,18 +134,28 @@ impl Host {
                     && let Some((txn, ..)) = txns.outstanding(reply.call)
                     && cx.servers.of(session).is_some_and(|it| txns.table().has_joined(txn, it))
                 {
-                    contention.mark(cx, txn, Marks::WAITED);
+                    cx.marks.add(txn, Marks::WAITED);
                 }
                 txns.handle_request(cx, session, request)?;
             }
             Request::HandOver(HandOver { txn, .. }) => {
                 if txns.is_owner(session, txn) {
-                    contention.handle_handed_over(cx, txn);
+                    // Whoever takes it over cannot try it again.
+                    cx.marks.set(txn, Marks::empty());
                 }
                 txns.handle_request(cx, session, request)?;
             }
-            Request::Call(_)
-            | Request::Commit(_)
+            Request::Call(ref call) => {
+                let (txn, is_nested) = (call.txn, call.within.is_some());
+                if is_nested && txns.table().age(txn).is_some() {
+                    cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
+                }
+                txns.handle_request(cx, session, request)?;
+                if txns.is_owner(session, txn) {
+                    cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
+                }
+            }
+            Request::Commit(_)
             | Request::Confirm(_)
             | Request::Cancel(_)
             | Request::AskOutcome(_)
@@ -172,8 +183,11 @@ impl Host {
             Request::MoveTail(tail) => streams.move_tail(cx, session, tail.lsn)?,
 
             Request::Deadlock(request) => {
-                if let Some(to_detector::Kind::Report(report)) = &request.kind {
-                    contention.handle_report(cx, txns.table(), session, report);
+                if let Some(to_detector::Kind::Report(report)) = &request.kind
+                    && let Some(server) = cx.servers.of(session)
+                {
+                    let has_joined = |txn| txns.table().has_joined(txn, server);
+                    cx.marks.handle_report(cx.now, cx.config.host, report, has_joined);
                 }
                 let view = View { txns: txns.table(), servers: &cx.servers };
                 for txn in detector.handle_request(cx.now, session, request, &view) {
@@ -192,13 +206,13 @@ impl Host {
     }
 
     fn handle_message(&mut self, from: HostId, message: Message) {
-        let Self { cx, txns, custodian, admission, contention, detector, .. } = self;
+        let Self { cx, txns, custodian, admission, detector, .. } = self;
         match message {
             Message::Call(Call { txn, marks, .. }) => {
-                contention.handle_call(cx, txn, marks.into());
+                cx.marks.set(txn, marks.into());
                 txns.handle_message(cx, from, message);
                 if txns.table().age(txn).is_none() {
-                    contention.handle_ended(cx, detector, txn, None, None);
+                    cx.marks.remove(txn);
                 }
             }
             Message::Return(ref returned) => {
@@ -206,11 +220,13 @@ impl Host {
                     && call == returned.call
                 {
                     let marks = Marks::from(returned.marks);
-                    contention.mark(cx, txn, marks);
+                    cx.marks.add(txn, marks);
                     if !marks.contains(Marks::WAITED) {
                         admission.handle_return(cx.now.since(sent_at));
                     }
-                    admission.time_round_trip(cx, from);
+                    if !cx.replicas.has_guardians() && from != cx.config.host {
+                        admission.time_round_trip(cx.now, from, &mut cx.out);
+                    }
                 }
                 hear_settled(cx, custodian, &returned.ballots);
                 txns.handle_message(cx, from, message);
@@ -221,7 +237,7 @@ impl Host {
             }
             Message::Blocking(blocking) => {
                 if txns.table().age(blocking.txn).is_some() {
-                    contention.mark(cx, blocking.txn, blocking.marks.into());
+                    cx.marks.add(blocking.txn, blocking.marks.into());
                 }
             }
             Message::Probe(_)
@@ -300,7 +316,6 @@ impl Host {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
         self.admission.handle_disconnected(session);
-        self.contention.records.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);
         streams.handle_disconnected(session);
@@ -334,13 +349,13 @@ impl Host {
     }
 
     fn handle_txn_event(&mut self, event: txn::Event) {
-        let Self { cx, admission, contention, detector, .. } = self;
+        let Self { cx, admission, .. } = self;
         match event {
             txn::Event::Aborted { txn, age, abort } => {
                 admission.handle_ended(cx.now, txn, age, Some(&abort))
             }
-            txn::Event::Ended { txn, age, owner, abort } => {
-                contention.handle_ended(cx, detector, txn, owner, abort.as_ref());
+            txn::Event::Ended { txn, age, abort } => {
+                cx.marks.remove(txn);
                 if txn.birth == cx.config.host && abort.is_none() {
                     admission.handle_ended(cx.now, txn, age, None);
                 }
@@ -374,11 +389,7 @@ impl Host {
                 self.close(session, why.into());
             } else if let Some(event) = self.txns.poll_event() {
                 self.handle_txn_event(event);
-            } else if let Some((txn, begin, asked_at, record)) =
-                self.admission.poll(&mut self.cx, &mut self.txns, &self.contention.records)
-            {
-                self.contention.handle_begun(&mut self.cx, txn, begin, asked_at, record);
-            } else {
+            } else if !self.admit_next() {
                 return any;
             }
             any = true;

@@ -102,7 +102,6 @@ impl Host {
     /// A session that says hello is this local user's.
     pub fn note_user(&mut self, session: SessionId, user: u32) {
         self.detector.note_user(session, user);
-        self.contention.records.note_user(session, user);
     }
 
     /// The replicas that this host keeps.

@@ -84,7 +84,7 @@ pub(crate) enum Event {
     /// A transaction that was born here has aborted. Its locks may go a little later.
     Aborted { txn: TxnId, age: u64, abort: Abort },
     /// A branch has ended here: with an abort, or else it committed or had only read.
-    Ended { txn: TxnId, age: u64, owner: Option<SessionId>, abort: Option<Abort> },
+    Ended { txn: TxnId, age: u64, abort: Option<Abort> },
 }
 
 #[derive(Default)]
@@ -351,8 +351,7 @@ impl Manager {
     fn retire(&mut self, txn: TxnId) {
         let Some(branch) = self.table.remove(txn) else { return };
         let abort = branch.end().flatten().cloned();
-        let (age, owner) = (branch.age(), branch.last_owner());
-        self.shared.events.push_back(Event::Ended { txn, age, owner, abort });
+        self.shared.events.push_back(Event::Ended { txn, age: branch.age(), abort });
     }
 
     /// Lets go on whatever has its proof or its force.

@@ -175,16 +175,6 @@ impl Table {
         self.get(txn)?.superior()
     }
 
-    /// The session that has, or last had, a transaction that was born here.
-    pub fn last_owner(&self, txn: TxnId) -> Option<crate::SessionId> {
-        self.get(txn)?.last_owner()
-    }
-
-    /// When the transaction last made progress here.
-    pub fn still_since(&self, txn: TxnId) -> Option<Time> {
-        self.get(txn).map(Branch::moved_at)
-    }
-
     /// The other hosts to which the transaction has calls, or requests to vote, outstanding from here.
     pub fn callees(&self, txn: TxnId) -> Vec<HostId> {
         let mut hosts = Vec::from_iter(self.get(txn).into_iter().flat_map(Branch::callees));

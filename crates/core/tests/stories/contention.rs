@@ -1,4 +1,4 @@
-//! Who is marked as a blocker, when locks count as thrashing, and under what name a wait ends.
+//! Who is marked as a blocker, who is delayed by lock waits, and under what name a wait ends.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -78,14 +78,13 @@ fn old_work_of_a_host_whose_clock_is_right_keeps_its_age() {
 struct Lock {
     server: Process,
     claims: u64,
-    is_busy: bool,
 }
 
 impl Lock {
     fn held_by(stage: &mut Stage, host: u32, (owner, txn): Party) -> Self {
         let server = stage.server(host, "s");
         stage.call(txn, &[owner, server]);
-        Self { server, claims: 0, is_busy: false }
+        Self { server, claims: 0 }
     }
 
     fn report(&self, stage: &mut Stage, change: impl Into<change::Kind>) {
@@ -96,11 +95,7 @@ impl Lock {
     fn claim(&mut self, stage: &mut Stage, txn: TxnId, standing: Standing) {
         self.claims += 1;
         let (id, standing) = (self.claims, standing.into());
-        let is_busy = Some(self.is_busy);
-        self.report(
-            stage,
-            Claim { id, txn, exclusive: true, standing, is_busy, ..Claim::default() },
-        );
+        self.report(stage, Claim { id, txn, exclusive: true, standing, ..Claim::default() });
     }
 
     fn block(&mut self, stage: &mut Stage, holder: TxnId, (owner, txn): Party) {
@@ -127,10 +122,9 @@ impl Lock {
 }
 
 /// A blocker of host 0, for whose lock on host 4 one of host 1 waits.
-fn blocker(stage: &mut Stage, can_yield: bool, is_busy: bool) -> (Party, Party, Lock) {
+fn blocker(stage: &mut Stage, can_yield: bool) -> (Party, Party, Lock) {
     let (blocker, waiter) = (begin(stage, 0, can_yield), begin(stage, 1, false));
     let mut lock = Lock::held_by(stage, 4, blocker);
-    lock.is_busy = is_busy;
     lock.block(stage, blocker.1, waiter);
     (blocker, waiter, lock)
 }
@@ -158,21 +152,17 @@ fn assert_deadlock(stage: &mut Stage, locks: [&Lock; 2], parties: [Party; 2]) {
     assert!(format!("{heard:?}").contains("reason: Deadlock"), "{heard:?}");
 }
 
-/// The marks that a new transaction of host 0 gets.
-fn marks_of_new_work(stage: &mut Stage, server: Process, can_yield: bool) -> Marks {
-    let (owner, txn) = begin(stage, 0, can_yield);
-    stage.send_call(owner, None, txn, server);
-    hears!(stage, server, Invoke).marks.into()
-}
-
 #[test]
 fn a_blocker_marks_its_calls() {
     let mut stage = Stage::new(8);
-    let ((owner, txn), _, _) = blocker(&mut stage, false, false);
+    let ((owner, txn), _, _) = blocker(&mut stage, false);
     let next = stage.server(5, "s");
     stage.pass_ms(15);
     stage.send_call(owner, None, txn, next);
-    assert_eq!(Marks::from(hears!(stage, next, Invoke).marks), Marks::BLOCKER);
+    assert_eq!(
+        Marks::from(hears!(stage, next, Invoke).marks),
+        Marks::BLOCKER | Marks::MAY_HOLD_LOCKS
+    );
 }
 
 #[test]
@@ -215,7 +205,7 @@ fn a_reader_that_waits_to_upgrade_is_no_blocker() {
 fn a_blocker_is_never_aborted_for_waiting_at_a_lock() {
     for (can_yield, is_chain) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut stage = Stage::new(8);
-        let (blocker, (waiter, _), _) = blocker(&mut stage, can_yield, true);
+        let (blocker, (waiter, _), _) = blocker(&mut stage, can_yield);
         match is_chain {
             true => stick(&mut stage, blocker),
             false => _ = join_convoy(&mut stage, blocker),
@@ -225,56 +215,13 @@ fn a_blocker_is_never_aborted_for_waiting_at_a_lock() {
     }
 }
 
-#[test]
-fn a_blocker_without_tries_to_spare_stays_and_marks_new_work_if_locks_thrash() {
-    for (is_busy, is_chain) in [(false, true), (true, false), (true, true)] {
-        let mut stage = Stage::new(8);
-        let (stuck, ..) = blocker(&mut stage, false, is_busy);
-        match is_chain {
-            true => stick(&mut stage, stuck),
-            false => _ = join_convoy(&mut stage, stuck),
-        }
-        stage.pass_ms(200);
-        let server = stage.server(7, "s");
-        let marks = marks_of_new_work(&mut stage, server, true);
-        assert_eq!(marks.contains(Marks::THRASHING), is_busy && is_chain);
-        stage.pass_ms(5000);
-        assert_eq!(stage.next(stuck.0), None);
-    }
-}
-
-#[test]
-fn a_blocker_with_tries_to_spare_marks_new_work_once_it_has_long_been_stuck() {
-    let mut stage = Stage::new(8);
-    let ((stuck, ..), server) = (blocker(&mut stage, true, true), stage.server(7, "s"));
-    stick(&mut stage, stuck);
-    for (ms, is_long) in [(100, false), (250, true)] {
-        stage.pass_ms(ms);
-        assert_eq!(stage.next(stuck.0), None);
-        for can_yield in [true, false] {
-            let marks = marks_of_new_work(&mut stage, server, can_yield);
-            assert_eq!(marks.contains(Marks::THRASHING), is_long && can_yield);
-        }
-    }
-}
-
-#[test]
-fn work_without_tries_to_spare_is_marked_only_when_thrashing_lasts() {
-    let mut stage = Stage::new(8);
-    let ((stuck, ..), server) = (blocker(&mut stage, false, true), stage.server(7, "s"));
-    stick(&mut stage, stuck);
-    stage.pass_ms(200);
-    let is_marked = marks_of_new_work(&mut stage, server, false).contains(Marks::THRASHING);
-    assert!(!is_marked, "one short chain marks work that cannot be tried again");
-}
-
 /// Blockers of host 0, each of which blocks a busy lock.
 fn blockers(stage: &mut Stage, count: usize, can_yield: bool) -> Vec<Party> {
     let blocker = |index| {
         let (party, waiter) = (begin(stage, 0, can_yield), begin(stage, 1, false));
         let server = stage.server(4, format!("s{index}").leak());
         stage.call(party.1, &[party.0, server]);
-        Lock { server, claims: 0, is_busy: true }.block(stage, party.1, waiter);
+        Lock { server, claims: 0 }.block(stage, party.1, waiter);
         party
     };
     (0..count).map(blocker).collect()
@@ -294,55 +241,30 @@ fn thrash(stage: &mut Stage, blockers: &[Party]) {
 }
 
 #[test]
-fn work_without_tries_to_spare_waits_out_a_stall_and_then_begins_unmarked_and_few_at_a_time() {
-    let mut stage = Stage::new(8);
-    let (stuck, server) = (blockers(&mut stage, 3, false), stage.server(7, "s"));
-    thrash(&mut stage, &stuck);
-    stage.pass_ms(50);
-    let owner = stage.owner(0);
-    for tag in 0..50 {
-        stage.ask(owner, Begin { tag, timeout_ms: 10_000, age: None, can_yield: None });
-    }
-    assert!(marks_of_new_work(&mut stage, server, true).contains(Marks::THRASHING));
-    stuck.into_iter().for_each(|(owner, txn)| stage.ask(owner, Cancel { txn }));
-    assert_eq!(stage.next(owner), None);
-    let mut tags = Vec::new();
-    for _ in 0..200 {
-        stage.pass_ms(10);
-        let begun = Vec::from_iter(std::iter::from_fn(|| stage.next(owner)));
-        assert!(begun.len() <= 16, "{} began at once", begun.len());
-        for notice in begun {
-            let Notice::Begun(begun) = notice else { panic!("{notice:?}") };
-            stage.send_call(owner, None, begun.txn, server);
-            assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::empty());
-            tags.push(begun.tag);
-        }
-    }
-    assert_eq!(tags.len(), 50);
-}
-
-#[test]
-fn work_without_tries_to_spare_is_marked_and_no_longer_held_once_thrashing_has_lasted() {
+fn stuck_blockers_delay_no_begin() {
     for can_yield in [false, true] {
         let mut stage = Stage::new(8);
-        let (stuck, server) = (blockers(&mut stage, 50, can_yield), stage.server(7, "s"));
+        let (stuck, owner) = (blockers(&mut stage, 50, can_yield), stage.owner(0));
         thrash(&mut stage, &stuck);
-        assert!(marks_of_new_work(&mut stage, server, false).contains(Marks::THRASHING));
+        for tag in 0..50 {
+            stage.ask(owner, Begin { tag, timeout_ms: 400, age: None, can_yield: None });
+            hears!(stage, owner, Begun);
+        }
     }
 }
 
 #[test]
-fn an_owner_in_a_hurry_is_held_for_a_quarter_of_its_time_at_most_and_is_not_marked_for_that() {
-    for (timeout_ms, held_ms) in [(400, 100), (20, 0)] {
-        let mut stage = Stage::new(8);
-        let (stuck, server) = (blockers(&mut stage, 10, false), stage.server(7, "s"));
-        thrash(&mut stage, &stuck);
-        let owner = stage.owner(0);
-        stage.ask(owner, Begin { tag: 1, timeout_ms, age: None, can_yield: None });
-        stage.pass_ms(held_ms);
-        let txn = hears!(stage, owner, Begun).txn;
-        stage.send_call(owner, None, txn, server);
-        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::empty());
+fn every_call_but_the_first_says_that_it_may_hold_locks() {
+    let mut stage = Stage::new(8);
+    let (owner, txn) = begin(&mut stage, 0, false);
+    let [first, nested, second] = [4, 5, 6].map(|host| stage.server(host, "s"));
+    stage.send_call(owner, None, txn, first);
+    let invoke = hears!(stage, first, Invoke);
+    assert_eq!(Marks::from(invoke.marks), Marks::empty());
+    stage.send_call(first, Some(invoke.call), txn, nested);
+    stage.send_call(owner, None, txn, second);
+    for server in [nested, second] {
+        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::MAY_HOLD_LOCKS);
     }
 }
 
@@ -358,20 +280,19 @@ fn a_transaction_that_is_handed_over_has_no_tries_to_spare_on_any_host() {
     hears!(stage, second, Begun);
     for server in servers {
         stage.send_call(second, None, txn, server);
-        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::empty());
+        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::MAY_HOLD_LOCKS);
     }
 }
 
 #[test]
 fn a_convoy_loses_neither_its_waiters_nor_a_holder_whose_server_is_slow() {
     let mut stage = Stage::new(8);
-    let ((owner, txn), _, mut lock) = blocker(&mut stage, true, true);
+    let ((owner, txn), _, mut lock) = blocker(&mut stage, true);
     let (slow, waiter) = (stage.server(5, "s"), begin(&mut stage, 2, true));
     lock.block(&mut stage, txn, waiter);
     stage.send_call(owner, None, txn, slow);
     stage.pass_ms(5000);
     assert_eq!([stage.next(owner), stage.next(waiter.0)], [None, None]);
-    assert!(stage.counter(0, "depth_probes") < 15);
 }
 
 /// No quick search gets anywhere, so the cycle stands while the blocker is stuck.
@@ -474,7 +395,7 @@ fn a_sweep_follows_a_holder_that_has_never_come_to_the_waiters_host() {
     );
     // Two servers share a resource, and each knows who has it by way of the other.
     let locks = [0, 1].map(|at| {
-        let mut lock = Lock { server: stage.server(at as u32, "s"), claims: 0, is_busy: false };
+        let mut lock = Lock { server: stage.server(at as u32, "s"), claims: 0 };
         lock.block(&mut stage, parties[1 - at].1, parties[at]);
         lock
     });
@@ -489,7 +410,7 @@ fn a_sweep_follows_a_holder_that_has_never_come_to_the_waiters_host() {
 #[test]
 fn true_waits_that_close_no_cycle_make_no_victim() {
     let mut stage = Stage::new(8);
-    let ((_, blocker), (owner, waiter), lock) = blocker(&mut stage, false, false);
+    let ((_, blocker), (owner, waiter), lock) = blocker(&mut stage, false);
     let post = |stage: &mut Stage, to, kind| {
         let letters = vec![Letter { kind: Some(kind), ..Letter::default() }];
         let message = DetectorMessage { letters, ..DetectorMessage::default() };
@@ -516,7 +437,7 @@ fn true_waits_that_close_no_cycle_make_no_victim() {
 #[test]
 fn a_holder_that_has_lost_its_host_lets_go_and_the_blocker_behind_it_stays() {
     let mut stage = Stage::with(8, |config| config.patience = Duration::from_secs(1));
-    let ((blocker, ..), idler) = (blocker(&mut stage, true, false), begin(&mut stage, 2, false));
+    let ((blocker, ..), idler) = (blocker(&mut stage, true), begin(&mut stage, 2, false));
     let mut lock = Lock::held_by(&mut stage, 5, idler);
     lock.block(&mut stage, idler.1, blocker);
     stage.lose(|from, to, _| from == 2 || to == 2);
@@ -531,7 +452,7 @@ fn not_even_a_blocker_gives_up_on_a_short_stall() {
     for is_in_the_way in [false, true] {
         let mut stage = Stage::new(8);
         let (owner, txn) = match is_in_the_way {
-            true => blocker(&mut stage, true, false).0,
+            true => blocker(&mut stage, true).0,
             false => begin(&mut stage, 0, true),
         };
         let [middle, leaf] = [5, 6].map(|host| stage.server(host, "s"));
@@ -550,7 +471,7 @@ fn not_even_a_blocker_gives_up_on_a_short_stall() {
 #[test]
 fn a_blocker_that_has_voted_does_not_let_go_alone_when_its_root_falls_silent() {
     let mut stage = Stage::new(8);
-    let ((owner, txn), _, lock) = blocker(&mut stage, true, true);
+    let ((owner, txn), _, lock) = blocker(&mut stage, true);
     stage.commit(owner, txn);
     stage.lose(|from, to, message| {
         to == 4 && (from == 0 || !matches!(message, Message::Replica(_)))
@@ -668,7 +589,7 @@ fn nor_does_one_client_whose_own_work_waits_for_locks() {
 
 /// So many transactions of one client wait for a moment, at a server that nobody else calls.
 fn wait_briefly(stage: &mut Stage, [owner, server]: [Process; 2], txns: usize) {
-    let mut lock = Lock { server, claims: 0, is_busy: false };
+    let mut lock = Lock { server, claims: 0 };
     for _ in 0..txns {
         stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: Some(true) });
         while let Some(notice) = stage.next(owner) {
@@ -707,8 +628,8 @@ fn assert_bystander_is_not_throttled(waiters: usize) {
         }
         let asked = bystander.asked_at.len();
         bystander.pass_ms(&mut stage, 2600);
-        assert!(stage.counter(0, "begins_held") > 100, "too tame");
-        let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= 2550).count();
+        assert_eq!(stage.counter(0, "begins_delayed"), 0);
+        let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= 5).count();
         assert!(in_time == bystander.waits.len() && in_time >= asked, "{in_time} of {asked}");
     }
 }
@@ -741,13 +662,12 @@ fn hog_the_host(stage: &mut Stage, mut meanwhile: impl FnMut(&mut Stage)) {
             }
         }
     }
-    assert!(stage.counter(0, "begins_held") > 100, "too tame");
-    assert!(stage.counter(0, "begins_delayed") > 50, "no limit was imposed");
+    assert_eq!(stage.counter(0, "begins_delayed"), 0);
 }
 
 #[test]
-fn the_limit_after_lock_thrashing_is_not_for_owners_that_meet_no_locks() {
-    for (user, wait_ms_max) in [(HOG, 2550), (HOG + 1, 5)] {
+fn lock_thrashing_does_not_delay_owners_that_meet_no_locks() {
+    for user in [HOG, HOG + 1] {
         let mut stage = Stage::new(8);
         let (owner, (asked_at, under_way, waits)) = (stage.owner(0), Default::default());
         stage.host(0).note_user(owner.session, user);
@@ -755,7 +675,7 @@ fn the_limit_after_lock_thrashing_is_not_for_owners_that_meet_no_locks() {
         hog_the_host(&mut stage, |stage| bystander.pass_ms(stage, 50));
         let asked = bystander.asked_at.len();
         bystander.pass_ms(&mut stage, 2600);
-        let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= wait_ms_max).count();
+        let in_time = bystander.waits.iter().filter(|it| it.as_millis() <= 5).count();
         assert!(in_time == bystander.waits.len() && in_time >= asked, "{in_time} of {asked}");
     }
 }
@@ -772,7 +692,7 @@ fn the_thrashing_of_one_user_neither_holds_nor_marks_the_work_of_another() {
             stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield });
             let txn = hears!(stage, owner, Begun).txn;
             stage.send_call(owner, None, txn, server);
-            assert!(!Marks::from(hears!(stage, server, Invoke).marks).contains(Marks::THRASHING));
+            assert!(Marks::CAN_YIELD.contains(hears!(stage, server, Invoke).marks.into()));
         }
         stage.pass_ms(50);
     });

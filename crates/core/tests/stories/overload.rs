@@ -497,9 +497,7 @@ fn and_to_one_that_is_long_only_at_times() {
     }
 }
 
-// Known issue: journal/bugs/rare-slow-round-trips-cost-commits.md
 #[test]
-#[should_panic(expected = "of 200 commit")]
 fn a_wide_fleet_gets_used_to_a_round_trip_that_is_long_for_one_second_in_five() {
     let mut stage = Stage::new(64);
     let pair = [stage.owner(0), stage.server(0, "s")];

@@ -1,32 +1,32 @@
-//! Who is turned away from a lock instead of joining its queue.
+//! The cap on a lock's queue.
 //!
-//! Long queues grow together into cycles, and in a cycle no blocker may yield. So whoever has tries to
-//! spare joins only a short queue, and an empty one if its birth host sees thrashing. It waits for its retry
-//! instead, holding nothing. Old retries, the *backlog*, have one place in every queue. So they never keep
-//! fresh work waiting for long, and fresh work never starves them.
+//! Waiters hold other locks, so one long queue makes more, and they keep each other long. A newcomer that finds
+//! the queue at its cap is therefore turned away, and waits for its retry while it holds nothing.
 //!
-//! Anybody else would lose its work. In thrashing it queues behind nobody for a *busy* lock, one that
-//! has gone to a waiter lately. Otherwise it is turned away only from an *overloaded* lock, which has
-//! kept changing hands for a second or more while it fell far behind. A convoy is left alone, since its
-//! queue grows only while the lock stands still, and so is a crowd that came at once.
+//! A try that cannot yield would lose its work. It has one more place, and is capped only while the lock is *overloaded*. That
+//! takes a lock that has lately gone to a waiter, and either a long queue that a holder of other locks wants
+//! to join, or a second of falling far behind. A convoy behind one slow holder is left alone.
+//!
+//! Old retries, the *backlog*, have one place in every queue. So they never keep fresh work waiting for long,
+//! and fresh work never starves them.
 
 use std::{hash::BuildHasher, time::Duration};
 
 use amalgam_wire::Marks;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-/// A queue is short while it has fewer turns than this, or than its lock lately served in this share of
-/// a period. To wait that long is quicker than to try again.
-const SHORT_TURNS: usize = 2;
-const SHORT_DIVISOR: usize = 20;
+/// The cap is so many turns, or what the lock has lately served in this share of a period. To wait that long
+/// is quicker than to try again.
+const CAP_MIN: usize = 2;
+const CAP_DIVISOR: usize = 20;
 /// A key is forgotten when it has not gone to a waiter for this long, or up to three times as long.
 const MEMORY: Duration = Duration::from_secs(4);
 
 const PERIOD: Duration = Duration::from_millis(250);
-/// More must come than are served in so many periods in a row. An overload is over after as many
-/// without a refusal.
+/// A lock is far behind if more come than are served in so many periods in a row. An overload is over after
+/// as many without a refusal.
 const PERIODS: u32 = 4;
-/// And the excess must be the work of so many periods, and so many requests.
+/// The excess must also be the work of so many periods, and so many requests.
 const EXCESS_PERIODS: usize = 6;
 const EXCESS_MIN: usize = 32;
 
@@ -45,7 +45,6 @@ struct Key {
     streak: Streak,
     served_before: usize,
     overloaded_until: Duration,
-    overloaded_turns: usize,
 }
 
 #[derive(Debug, Default)]
@@ -69,10 +68,6 @@ impl Demand {
         key.period.served += 1;
     }
 
-    pub fn is_busy(&self, key: &[u8]) -> bool {
-        self.keys.contains_key(&FxBuildHasher.hash_one(key))
-    }
-
     pub fn tidy(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.tidied_at);
         if passed >= MEMORY {
@@ -91,15 +86,12 @@ impl Demand {
         marks: Marks,
     ) -> bool {
         let can_yield = marks.contains(Marks::CAN_YIELD);
-        if turns > 0 && marks.contains(Marks::THRASHING) && (can_yield || self.is_busy(key)) {
-            return true;
-        }
         if marks.contains(Marks::BACKLOG) && (can_yield || !has_backlog) {
             return has_backlog;
         }
         match self.keys.get_mut(&FxBuildHasher.hash_one(key)) {
             Some(key) => key.turns_away(now, turns, marks),
-            None => (can_yield || planted!("convoy-is-turned-away")) && turns >= SHORT_TURNS,
+            None => (can_yield || planted!("convoy-is-turned-away")) && turns >= CAP_MIN,
         }
     }
 }
@@ -107,14 +99,15 @@ impl Demand {
 impl Key {
     fn turns_away(&mut self, now: Duration, turns: usize, marks: Marks) -> bool {
         self.note_arrival(now);
-        let can_yield = marks.contains(Marks::CAN_YIELD);
+        let cap = CAP_MIN.max(self.served_before.max(self.period.served) / CAP_DIVISOR);
+        let would_spread = marks.contains(Marks::MAY_HOLD_LOCKS) && turns >= 2 * cap;
         // Last tries too would otherwise fill the queue, and keep fresh work out.
-        let turns_max = if marks.contains(Marks::BACKLOG) { 1 } else { self.overloaded_turns };
-        let is_shed = turns >= turns_max && now < self.overloaded_until;
+        let is_full = turns > if marks.contains(Marks::BACKLOG) { 0 } else { cap };
+        let is_shed = would_spread || is_full && now < self.overloaded_until;
         if is_shed {
             self.overloaded_until = now + PERIODS * PERIOD;
         }
-        is_shed || can_yield && turns >= SHORT_TURNS.max(self.served_before / SHORT_DIVISOR)
+        is_shed || marks.contains(Marks::CAN_YIELD) && turns >= cap
     }
 
     fn note_arrival(&mut self, now: Duration) {
@@ -129,8 +122,6 @@ impl Key {
                 let is_large = excess > EXCESS_MIN.max(EXCESS_PERIODS * served / periods);
                 if periods >= PERIODS as usize && is_large {
                     self.overloaded_until = now + PERIODS * PERIOD;
-                    // Whoever is let in from now on waits for a quarter of a period at most.
-                    self.overloaded_turns = (SHORT_TURNS + 1).max(served / periods / 4);
                 } else {
                     self.streak = Streak { periods, served, excess };
                 }

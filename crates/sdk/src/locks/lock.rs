@@ -49,8 +49,6 @@ pub(super) struct Lock {
     least_turn: u64,
     /// The place of the last of the backlog that joined.
     backlog: Option<Place>,
-    /// As of when somebody last began to wait.
-    pub is_busy: bool,
     /// The detector has a copy for as long as a reported wait lasts.
     copy: Option<DetectorCopy>,
 }
@@ -135,7 +133,7 @@ impl Lock {
 
     pub fn hold(&mut self, mut claim: Claim, reports: &mut Reports) {
         claim.set_standing(Standing::Holding);
-        (claim.turn, claim.is_busy) = (None, self.is_busy.then_some(true));
+        claim.turn = None;
         self.holders.insert(self.places_of(claim.txn).end, claim);
         if let Some(copy) = &self.copy {
             reports.change(copy.queue, claim);
@@ -159,9 +157,9 @@ impl Lock {
         }
     }
 
-    /// A blocker goes first, so that its own queue does not wait for the whole of this one. Nobody
-    /// else passes one who has been the head. Readers share a turn, which leaves more of a hot lock's
-    /// time for writers.
+    /// A blocker goes first, so that its own queue does not wait for the whole of this one. So does one
+    /// that has waited for another lock, since that lock is likely to be wanted again. Nobody else passes one
+    /// who has been the head. Readers share a turn, which leaves more of a hot lock's time for writers.
     pub fn enqueue(&mut self, mut claim: Claim, marks: Marks, ticket: Ticket) -> Place {
         let after_upgrades = Place { standing: Standing::Queued, turn: 0, claim: 0 };
         let head = self.queue.range(after_upgrades..).next();
@@ -169,7 +167,7 @@ impl Lock {
         // Readers and adders with the same turn would be served one by one, in the order of their arrival.
         let is_apart = head.is_some_and(|(_, head)| head.claim.adds() != claim.adds());
         let least_turn = self.least_turn.saturating_add(is_apart.into());
-        let own_turn = match marks.contains(Marks::BLOCKER) {
+        let own_turn = match marks.intersects(Marks::BLOCKER | Marks::WAITED) {
             true => claim.age,
             false => claim.age.saturating_add(HEAD_START_US).max(least_turn),
         };
@@ -214,8 +212,7 @@ impl Lock {
         let copy = self.copy.get_or_insert_with(|| {
             let queue = waiter.claim.id;
             reports.open(queue, key, false);
-            let is_busy = self.is_busy.then_some(true);
-            self.holders.iter().for_each(|&it| reports.change(queue, Claim { is_busy, ..it }));
+            self.holders.iter().for_each(|&it| reports.change(queue, it));
             DetectorCopy { queue, waits: 0 }
         });
         copy.waits += 1;

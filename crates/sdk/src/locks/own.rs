@@ -70,7 +70,6 @@ struct OwnWait {
     holders: BTreeMap<TxnId, u64>,
     /// The detector has asked about it, as it does before it aborts a victim.
     is_suspect: bool,
-    is_busy: bool,
 }
 
 impl Default for OwnWaits {
@@ -144,8 +143,8 @@ impl OwnWaits {
             turn: None,
             is_busy: None,
         };
-        let (holders, is_busy) = (BTreeMap::new(), self.demand.is_busy(&key));
-        let wait = OwnWait { key, pool: false, claim, holders, is_suspect: false, is_busy };
+        let holders = BTreeMap::new();
+        let wait = OwnWait { key, pool: false, claim, holders, is_suspect: false };
         self.waits.insert(id, wait);
         self.claims.insert(claim.id, id);
         self.young.insert(id, now + REPORT_AFTER);
@@ -213,10 +212,10 @@ impl OwnWait {
     fn report(&self, WaitId(queue): WaitId, reports: &mut Reports) {
         reports.open(queue, &self.key, self.pool);
         for (&txn, &id) in &self.holders {
-            let (standing, is_busy) = (Standing::Holding.into(), self.is_busy.then_some(true));
+            let standing = Standing::Holding.into();
             reports.change(
                 queue,
-                Claim { id, txn, age: 0, exclusive: false, standing, is_busy, ..Claim::default() },
+                Claim { id, txn, age: 0, exclusive: false, standing, ..Claim::default() },
             );
         }
         reports.change(queue, self.claim);

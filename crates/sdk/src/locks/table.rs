@@ -276,7 +276,6 @@ impl LockTable {
         } else {
             let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
             let lock = self.locks.entry(key.clone()).or_default();
-            lock.is_busy = self.demand.is_busy(&key);
             let place = lock.enqueue(Claim { age, ..claim }, marks, ticket);
             self.young.insert(claim.id, YoungWait { due, key: key.clone(), place });
             party.claims.insert(key.clone(), claim.id);

@@ -296,18 +296,17 @@ fn whoever_has_tries_to_spare_joins_only_a_short_queue() {
     };
     let all = [FRESH, Marks::CAN_YIELD, Marks::CAN_YIELD | Marks::BACKLOG, Marks::BACKLOG];
     assert_eq!(all.map(let_in), [99, 2, 1, 99]);
-    assert_eq!(let_in(Marks::CAN_YIELD | Marks::THRASHING), 1);
 }
 
 #[test]
-fn thrashing_keeps_only_the_queues_of_busy_locks_short() {
+fn a_holder_of_other_locks_is_kept_only_from_the_long_queues_of_busy_locks() {
     let let_in = |handovers, at_ms| {
         let mut table = LockTable::new();
         assert!((0..=handovers).all(|who| ask(&mut table, 0, who, FRESH)));
         (0..=handovers).for_each(|who| _ = release(&mut table, who));
-        (100..200).filter(|&who| ask(&mut table, at_ms, who, Marks::THRASHING)).count()
+        (100..200).filter(|&who| ask(&mut table, at_ms, who, Marks::MAY_HOLD_LOCKS)).count()
     };
-    assert_eq!([let_in(0, 100), let_in(1, 100), let_in(1, 10_000)], [100, 2, 100]);
+    assert_eq!([let_in(0, 100), let_in(1, 100), let_in(1, 10_000)], [100, 5, 100]);
 }
 
 #[test]
@@ -429,20 +428,16 @@ fn many_waits_of_one_transaction_are_made_granted_and_withdrawn_without_a_walk()
     is_in_time();
 }
 
-/// Its host sees thrashing only behind a busy lock, and only there are such owners kept out.
 #[test]
-fn a_servers_own_lock_that_changes_hands_is_busy_and_takes_no_new_work_in_thrashing() {
+fn a_servers_own_lock_that_changes_hands_has_a_capped_queue() {
     let (mut waits, plain) = (OwnWaits::new(), Marks::empty());
-    (0..3).for_each(|_| waits.arrive(&KEY, Exclusive, plain));
-    assert!(!waits.turns_away(START, &KEY, Marks::THRASHING), "a convoy is left alone");
+    (0..5).for_each(|_| waits.arrive(&KEY, Exclusive, plain));
+    assert!(!waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS), "a convoy is left alone");
     waits.depart(&KEY, Exclusive, plain, true);
-    assert!(waits.turns_away(START, &KEY, Marks::THRASHING));
     assert!(!waits.turns_away(START, &KEY, plain));
-    waits.begin(START, txn(2), 2, KEY, Blockers::All(vec![txn(1)]));
-    let changes = changes(&mut waits);
-    assert!(matches!(changes[1], change::Kind::Put(holder) if holder.is_busy()), "{changes:?}");
+    assert!(waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS));
 
-    (0..2).for_each(|_| waits.depart(&KEY, Exclusive, plain, false));
+    (0..4).for_each(|_| waits.depart(&KEY, Exclusive, plain, false));
     (0..9).for_each(|_| waits.arrive(&KEY, Shared, plain));
-    assert!(!waits.turns_away(START, &KEY, Marks::THRASHING | Marks::CAN_YIELD));
+    assert!(!waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS | Marks::CAN_YIELD));
 }

@@ -59,8 +59,6 @@ pub(super) struct Branch {
     stamp: Stamp,
     age: u64,
     role: Role,
-    /// It is kept when the owner has had its answer, or has handed the transaction over.
-    last_owner: Option<SessionId>,
     state: State,
     deadline: Time,
     arrived_at: Time,
@@ -170,13 +168,11 @@ impl Branch {
     }
 
     fn new(now: Time, txn: TxnId, stamp: Stamp, age: u64, role: Role, deadline: Time) -> Self {
-        let last_owner = if let Role::Root(owner) = &role { owner.session() } else { None };
         Self {
             txn,
             stamp,
             age,
             role,
-            last_owner,
             state: State::Working,
             deadline,
             arrived_at: now,
@@ -263,11 +259,6 @@ impl Branch {
     pub fn set_owner(&mut self, owner: Owner) {
         assert!(self.is_root(), "only a root has an owner");
         self.role = Role::Root(owner);
-        self.last_owner = owner.session().or(self.last_owner);
-    }
-
-    pub fn last_owner(&self) -> Option<SessionId> {
-        self.last_owner
     }
 
     pub fn is_recovered(&self) -> bool {

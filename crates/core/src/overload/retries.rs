@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason, TxnId};
+use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason, TxnId, local::Begin};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::queue::FRESH;
 use crate::Time;
 
 /// A pause lasts for up to so many times the transaction's age, and so grows with each try.
@@ -30,11 +31,18 @@ pub(super) struct Pause {
     pub lost_host: Option<HostId>,
 }
 
+/// The abort of a try that may be repeated.
+struct Setback {
+    at: Time,
+    is_failure: bool,
+    lost_host: Option<HostId>,
+}
+
 pub(super) struct Retries {
     random: SmallRng,
     /// By age, which is how a retry is known. The newer half comes first. Nobody says when an owner gives
     /// up, so the older half is forgotten once all its pauses are over.
-    pauses: [FxHashMap<u64, Pause>; 2],
+    pauses: [FxHashMap<u64, Setback>; 2],
     older_end_by: Time,
     budget: f64,
     /// The retries under way that it has paid for.
@@ -72,37 +80,39 @@ impl Retries {
     }
 
     fn note_abort(&mut self, now: Time, age: u64, abort: &Abort) {
-        let least = match abort.reason() {
-            Reason::Failure => TROUBLE_TIME,
-            Reason::Conflict | Reason::Overload => QUEUE_TIME,
+        let is_failure = match abort.reason() {
+            Reason::Failure => true,
+            Reason::Conflict | Reason::Overload => false,
             // What stopped a victim or a late one is over, and the others are not tried again.
             Reason::Deadlock | Reason::Timeout | Reason::Requested | Reason::Vetoed => return,
         };
-        let longest = (AGES * now.since(Time(age))).clamp(least, PAUSE_MAX);
-        let until = now + self.random.random_range(Duration::ZERO..=longest);
         if now >= self.older_end_by {
             self.pauses[1] = std::mem::take(&mut self.pauses[0]);
             self.older_end_by = now + PAUSE_MAX;
         }
-        self.pauses[0].insert(age, Pause { until, lost_host: abort.lost_host });
+        self.pauses[0].insert(age, Setback { at: now, is_failure, lost_host: abort.lost_host });
     }
 
     /// The pause of a try that asks to begin on host `here`.
-    pub fn take(&mut self, now: Time, here: HostId, age: Option<u64>) -> Pause {
-        match age {
-            None => Pause::default(),
-            Some(NEVER_BEGUN) => Pause { until: self.again(now), lost_host: Some(here) },
-            Some(age) => self.pauses.iter_mut().find_map(|it| it.remove(&age)).unwrap_or_default(),
+    pub fn take(&mut self, now: Time, here: HostId, begin: Begin) -> Pause {
+        let Some(age) = begin.age else { return Pause::default() };
+        if age == NEVER_BEGUN {
+            return Pause { until: self.again(now), lost_host: Some(here) };
         }
+        let setback = self.pauses.iter_mut().find_map(|it| it.remove(&age));
+        let Some(Setback { at, is_failure, lost_host }) = setback else { return Pause::default() };
+        let age = at.since(Time(age));
+        let longest = match is_failure {
+            true => (AGES * age).clamp(TROUBLE_TIME, PAUSE_MAX),
+            // A healthy hot lock has room again after one turn. An owner with few tries must not risk one on that.
+            false if begin.can_yield() && age < FRESH => age / 2,
+            false => (AGES * age).clamp(QUEUE_TIME, PAUSE_MAX),
+        };
+        Pause { until: at + self.random.random_range(Duration::ZERO..=longest), lost_host }
     }
 
     /// When to look again whether a lost host is back, or there is budget.
     pub fn again(&mut self, now: Time) -> Time {
         now + self.random.random_range(Duration::from_micros(1)..=TROUBLE_TIME)
-    }
-
-    /// A random time in the next `spread`.
-    pub fn within(&mut self, now: Time, spread: Duration) -> Time {
-        now + spread.mul_f64(self.random.random())
     }
 }

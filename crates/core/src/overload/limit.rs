@@ -24,10 +24,8 @@ pub(super) const FEW: usize = 8;
 const USUAL_AFTER: Duration = Duration::from_secs(10);
 /// What the limit is multiplied or divided by.
 const STEP: f64 = 1.25;
-/// A limit that is imposed after lock thrashing stays for so long. Those who wait for locks would raise it at once.
-const STEADY_EPOCHS: u32 = 10;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Limit {
     /// `None` while there is no need for one.
     places: Option<usize>,
@@ -36,8 +34,6 @@ pub(super) struct Limit {
     epoch_began: Time,
     /// The most that were young at once in this epoch.
     peak: usize,
-    /// For so many more epochs the limit does not grow.
-    steady_epochs: u32,
     /// A crowd has waited in this epoch, though perhaps not at its very end.
     was_crowded: bool,
     calls: Vec<Duration>,
@@ -46,20 +42,9 @@ pub(super) struct Limit {
 }
 
 impl Limit {
-    pub fn is_on(&self) -> bool {
-        self.places.is_some()
-    }
-
     /// Whether less than this share of the places is taken.
     pub fn has_room(&self, share: f64) -> bool {
         self.places.is_none_or(|places| (self.running() as f64) < places as f64 * share)
-    }
-
-    /// A crowd is about to be let go. From now on there is a limit, which starts at what is under way.
-    pub fn impose(&mut self) {
-        let places = FEW.max(self.running());
-        self.steady_epochs = STEADY_EPOCHS;
-        self.places = Some(self.places.map_or(places, |old| old.min(places)));
     }
 
     pub fn note_begin(&mut self, txn: TxnId) {
@@ -87,8 +72,6 @@ impl Limit {
         // A backlog takes too few places to raise the limit, since it would then slow fresh work down.
         // But that is no reason to hold it back for those who sleep.
         let is_held_by_sleepers = is_crowded && self.young[1].len() >= self.young[0].len().max(1);
-        let is_steady = self.steady_epochs > 0;
-        self.steady_epochs = self.steady_epochs.saturating_sub(1);
         self.places = match self.places {
             places if is_strained || do_calls_queue => {
                 let used = self.peak.min(places.unwrap_or(usize::MAX));
@@ -96,7 +79,6 @@ impl Limit {
                 let least = if lull > EPOCH { FEW / 4 } else { FEW };
                 Some(least.max((used as f64 / STEP) as usize))
             }
-            places if is_steady => places,
             Some(places) if 2 * self.peak >= places || is_held_by_sleepers => {
                 Some((places as f64 * STEP).ceil() as usize)
             }

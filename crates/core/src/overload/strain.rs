@@ -32,6 +32,8 @@ pub(crate) struct Strain {
     due_at: Option<Time>,
     /// Admission has found it so, and has yet to get back to the usual load.
     pub is_network_full: bool,
+    /// To the guardians, as last measured.
+    pub round_trip: Duration,
 }
 
 impl Strain {
@@ -52,7 +54,7 @@ impl Strain {
     /// The least time that a host which is far behind gives anything before it counts as stuck. If
     /// slowness passed for trouble, looking into it would take all the processor time that there is.
     pub fn lull(&self, answer_time: Duration) -> Duration {
-        let excess = answer_time.saturating_sub(ANSWER_TIME_MAX);
+        let excess = answer_time.max(self.round_trip).saturating_sub(ANSWER_TIME_MAX);
         let lull = if self.is_high() { excess * LULL_ROUND_TRIPS } else { Duration::ZERO };
         lull.clamp(self.network_lull(), LULL_MAX)
     }
@@ -67,7 +69,9 @@ impl Strain {
         if hosts >= WIDE_FLEET_HOSTS { lull.min(NETWORK_LULL) } else { self.network_lull() }
     }
 
+    /// No request is repeated sooner. A repeat that is only impatient adds to the delay that caused it.
     pub fn answer_time_min(&self) -> Duration {
-        if self.is_network_full { NETWORK_ANSWER_TIME } else { Duration::ZERO }
+        let least = if self.is_network_full { NETWORK_ANSWER_TIME } else { Duration::ZERO };
+        least.max(3 * self.round_trip).min(NETWORK_LULL)
     }
 }

@@ -1,0 +1,44 @@
+//! Joins [overload control](crate::overload) to the rest of the host.
+
+use super::Host;
+use crate::{overload::Signals, replica::Standing};
+
+impl Host {
+    /// Gives the next request its turn to begin. False if none may have it now.
+    pub(super) fn admit_next(&mut self) -> bool {
+        let Self { cx, txns, admission, .. } = self;
+        if admission.len() == 0 || txns.roots() >= cx.config.transactions_max || cx.is_reopening() {
+            return false;
+        }
+        let is_away = |host| match host == cx.config.host {
+            true => cx.replicas.standing() != Standing::Open,
+            false => host < cx.config.placement.hosts() && cx.peers.is_down(cx.now, host),
+        };
+        let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
+        let request = admitted.request;
+        if let Some(txn) = txns.begin(cx, request.session, request.begin, request.since) {
+            admission.handle_begun(cx.now, txn, &admitted);
+            cx.marks.set(txn, request.marks(cx.now));
+        }
+        true
+    }
+
+    pub(super) fn flush_admission(&mut self) {
+        let Self { cx, txns, admission, .. } = self;
+        while let Some(blocking) = cx.marks.poll_blocking(cx.now) {
+            cx.out.count("roots_told_of_blocking");
+            cx.send(blocking.txn.birth, blocking);
+        }
+        let (round_trip, awaited_since) = txns.take_round_trip();
+        let signals = Signals {
+            hosts: cx.config.placement.hosts(),
+            is_strained: cx.strain.is_high(),
+            lull: cx.peers.lull(),
+            round_trip,
+            awaited_since,
+        };
+        admission.flush(cx.now, &signals, || cx.peers.take_answers(cx.now), &mut cx.out);
+        cx.strain.is_network_full = admission.is_network_full();
+        cx.strain.round_trip = admission.round_trip();
+    }
+}

@@ -1,0 +1,226 @@
+//! Overload control: who may begin on this host, and when. None of it affects an outcome.
+//!
+//! A request to begin waits in one [`queue`], where it holds no locks and so delays nobody. Each scarce
+//! resource has one controller that may keep it there:
+//!
+//! | short of | signal | controller |
+//! | --- | --- | --- |
+//! | processors | late timers ([`strain`]), slow calls | a concurrency [`limit`] |
+//! | network | queueing delay, late peers | a [`slow_start`], which paces begins |
+//! | locks | aborts | backoff and a budget for [`retries`] |
+//!
+//! Lock queues are capped by the servers themselves, which read the [`marks`] on each call.
+
+mod limit;
+mod marks;
+mod pings;
+mod queue;
+mod retries;
+mod slow_start;
+mod strain;
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, HostId, Outcome, Reason, TxnId,
+    local::{Begin, Finished},
+    peer::Pong,
+};
+
+use self::{
+    limit::{EPOCH, Limit},
+    pings::Pings,
+    queue::{Queue, Request},
+    retries::Retries,
+    slow_start::SlowStart,
+};
+pub(crate) use self::{marks::MarkTable, strain::Strain};
+use crate::{Config, Outbox, SessionId, Time, peers::Answers};
+
+/// The backlog begins only while less than this share of the limit is in use.
+const BACKLOG_SHARE: f64 = 0.25;
+/// As many may wait to begin as may be under way, and this many in any case.
+const QUEUE_LENGTH_MIN: usize = 256;
+
+pub(crate) struct Admission {
+    queue: Queue,
+    limit: Limit,
+    slow_start: SlowStart,
+    retries: Retries,
+    pings: Pings,
+    wake_at: Option<Time>,
+}
+
+/// What the host has measured by the end of a turn.
+pub(crate) struct Signals {
+    pub hosts: u32,
+    /// See [`Strain::is_high`].
+    pub is_strained: bool,
+    /// See [`Strain::lull`].
+    pub lull: Duration,
+    /// A round trip to the guardians that has ended in this turn.
+    pub round_trip: Option<Duration>,
+    /// When the round trip began that is under way.
+    pub awaited_since: Option<Time>,
+}
+
+/// A request whose turn has come.
+pub(crate) struct Admitted {
+    pub request: Request,
+    spends_budget: bool,
+}
+
+impl Admission {
+    pub fn new(seed: u64) -> Self {
+        let (queue, limit, slow_start, pings) = Default::default();
+        Self { queue, limit, slow_start, retries: Retries::new(seed), pings, wake_at: None }
+    }
+
+    pub fn handle_begin(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        begin: Begin,
+        config: &Config,
+        out: &mut Outbox,
+    ) {
+        let pause = self.retries.take(now, config.host, begin);
+        let request = Request { session, begin, since: now, lost_host: pause.lost_host };
+        let is_full = self.queue.len() >= config.transactions_max.max(QUEUE_LENGTH_MIN);
+        if is_full && !self.shed(now, None, too_busy(), out) {
+            return refuse(request, too_busy(), out);
+        }
+        if pause.until > now {
+            out.count("retries_paused");
+        } else if !self.limit.has_room(1.0) || now < self.slow_start.next_at() {
+            out.count("begins_delayed");
+        }
+        self.queue.push(pause.until.clamp(now, request.pause_ends_by()), request);
+    }
+
+    /// Refuses the oldest of the backlog, of one session or of any, to make way for a newcomer. False if
+    /// there is none.
+    pub fn shed(
+        &mut self,
+        now: Time,
+        session: Option<SessionId>,
+        abort: Abort,
+        out: &mut Outbox,
+    ) -> bool {
+        self.queue.pop_backlog(now, session).map(|it| refuse(it, abort, out)).is_some()
+    }
+
+    /// Another host has answered a call of a transaction that has met no lock wait.
+    pub fn handle_return(&mut self, took: Duration) {
+        self.limit.note_call(took);
+    }
+
+    /// A peer has answered a host that has no guardians, and so must time its round trips with pings.
+    pub fn time_round_trip(&mut self, now: Time, peer: HostId, out: &mut Outbox) {
+        self.pings.send(now, peer, out);
+    }
+
+    pub fn handle_pong(&mut self, now: Time, from: HostId, pong: Pong) {
+        self.pings.handle_pong(now, from, pong, self.slow_start.is_on());
+    }
+
+    /// A transaction that was born here has ended.
+    pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
+        self.limit.note_end(txn);
+        self.retries.note_end(now, txn, age, abort);
+    }
+
+    pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.queue.extract(|it| it.session == session);
+    }
+
+    /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
+    pub fn poll(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
+        while self.limit.has_room(1.0) && now >= self.slow_start.next_at() {
+            let has_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
+            let (request, is_backlog) = self.queue.pop(now, has_spare)?;
+            let is_doomed = request.lost_host.is_some_and(&mut is_away);
+            // A retry that will fail at once costs little, and must not use up the budget of the others.
+            let must_pay = request.begin.age.is_some() && !is_doomed;
+            let can_pay = self.retries.can_afford(is_backlog);
+            let (needs_budget, is_old) = (must_pay && !is_backlog, request.is_old(now));
+            // A young retry pauses again, or it would wait behind the whole backlog of a rush that is over.
+            if (is_doomed || needs_budget && !can_pay && !is_old) && now < request.pause_ends_by() {
+                self.queue.push(self.retries.again(now).min(request.pause_ends_by()), request);
+            } else if needs_budget && (is_old || !can_pay) {
+                self.queue.push_backlog(now, request);
+            } else {
+                self.queue.backlog_begun += usize::from(is_backlog);
+                return Some(Admitted { request, spends_budget: must_pay && can_pay });
+            }
+        }
+        None
+    }
+
+    /// The host has begun what [`Self::poll`] gave it.
+    pub fn handle_begun(&mut self, now: Time, txn: TxnId, admitted: &Admitted) {
+        self.limit.note_begin(txn);
+        self.slow_start.note_begin(now);
+        if admitted.spends_budget {
+            self.retries.pay_for(txn);
+        }
+    }
+
+    /// Ends a turn. `take_answers` gives the peers' answers since it was last called.
+    pub fn flush(
+        &mut self,
+        now: Time,
+        signals: &Signals,
+        take_answers: impl FnOnce() -> Answers,
+        out: &mut Outbox,
+    ) {
+        let round_trip = signals.round_trip.or(self.pings.take_round_trip());
+        self.slow_start.note_round_trip(now, round_trip, signals.awaited_since, signals.hosts);
+        if self.slow_start.tick(now, take_answers) && self.slow_start.is_on() {
+            out.count("slow_start_rounds");
+        }
+        if self.limit.tick(now, signals.is_strained, signals.lull, self.queue.is_crowded(now)) {
+            self.queue.backlog_begun = 0;
+            for request in self.queue.extract(|it| now.since(it.since) >= it.wait_max()) {
+                let abort = match request.wait_max() == request.timeout() {
+                    true => {
+                        Abort::new(Reason::Timeout, "its deadline passed before it could begin")
+                    }
+                    false => too_busy(),
+                };
+                refuse(request, abort, out);
+            }
+        }
+        self.wake_at = (self.len() > 0).then(|| {
+            let paced = Some(self.slow_start.next_at()).filter(|&at| at > now);
+            paced.into_iter().chain(self.queue.next_due(now)).fold(now + EPOCH / 2, Time::min)
+        });
+    }
+
+    /// How long a round trip has taken of late.
+    pub fn round_trip(&self) -> Duration {
+        self.slow_start.round_trip
+    }
+
+    pub fn is_network_full(&self) -> bool {
+        self.slow_start.is_on()
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.wake_at
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+}
+
+fn refuse(request: Request, abort: Abort, out: &mut Outbox) {
+    out.count("begins_refused");
+    let (tag, outcome) = (request.begin.tag, Outcome::Aborted.into());
+    out.notify(request.session, Finished { tag, outcome, abort: Some(abort) });
+}
+
+fn too_busy() -> Abort {
+    Abort::new(Reason::Overload, "the hosts are too busy")
+}

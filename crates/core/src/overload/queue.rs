@@ -1,0 +1,130 @@
+//! The requests that wait to begin, served by adaptive LIFO.
+//!
+//! A short queue is served in order. A request that has been due for long is *backlog*. While there is a
+//! backlog the newest request goes first, so new owners see the usual latency as soon as an overload ends.
+//! The backlog gets the spare room, and some turns in each epoch so that it does not starve.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_wire::{HostId, Marks, NEVER_BEGUN, local::Begin};
+
+use super::{limit::FEW, retries::PAUSE_MAX};
+use crate::{SessionId, Time};
+
+/// A request that has been due for this long is backlog.
+pub(super) const FRESH: Duration = Duration::from_millis(100);
+/// Nobody passes a request that has been due for this long.
+const OVERDUE: Duration = Duration::from_secs(5);
+
+/// An owner's request to begin.
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub session: SessionId,
+    pub begin: Begin,
+    pub since: Time,
+    /// The host whose loss ended the last try. A retry pauses while it is away.
+    pub(super) lost_host: Option<HostId>,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// By the time when each is due, and then by arrival.
+    requests: BTreeMap<(Time, u64), Request>,
+    arrivals: u64,
+    /// How many of the backlog have begun in this epoch.
+    pub backlog_begun: usize,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn push(&mut self, due: Time, request: Request) {
+        self.arrivals += 1;
+        self.requests.insert((due, self.arrivals), request);
+    }
+
+    pub fn push_backlog(&mut self, now: Time, request: Request) {
+        self.push(backlog_end(now), request);
+    }
+
+    /// Takes the request whose turn it is, and says whether it was backlog.
+    pub fn pop(&mut self, now: Time, has_spare_room: bool) -> Option<(Request, bool)> {
+        let mut due = self.requests.range(..=(now, u64::MAX)).map(|(&place, _)| place);
+        let is_fresh = |&(due, _): &(Time, u64)| due > backlog_end(now);
+        let oldest = due.next()?;
+        let place = if is_fresh(&oldest) || self.backlog_begun < turns(now.since(oldest.0)) {
+            oldest
+        } else {
+            due.next_back().filter(is_fresh).or(has_spare_room.then_some(oldest))?
+        };
+        Some((self.requests.remove(&place)?, !is_fresh(&place)))
+    }
+
+    /// Takes the oldest of the backlog, of one session or of any.
+    pub fn pop_backlog(&mut self, now: Time, session: Option<SessionId>) -> Option<Request> {
+        let mut backlog = self.requests.extract_if(.., |&(due, _), it| {
+            (it.is_old(now) || due <= backlog_end(now))
+                && session.is_none_or(|only| only == it.session)
+        });
+        backlog.next().map(|(_, request)| request)
+    }
+
+    pub fn extract(&mut self, is_it: impl Fn(&Request) -> bool) -> Vec<Request> {
+        self.requests.extract_if(.., |_, it| is_it(it)).map(|(_, request)| request).collect()
+    }
+
+    /// Whether more are due than a stall of a moment would leave.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.requests.range(..=(now, u64::MAX)).nth(FEW).is_some()
+    }
+
+    /// When the next pause ends.
+    pub fn next_due(&self, now: Time) -> Option<Time> {
+        self.requests.range((now, u64::MAX)..).next().map(|(&(due, _), _)| due)
+    }
+}
+
+impl Request {
+    /// The marks that its transaction begins with.
+    pub fn marks(&self, now: Time) -> Marks {
+        let mut marks = Marks::empty();
+        marks.set(Marks::CAN_YIELD, self.begin.can_yield());
+        marks.set(Marks::RETRY, self.begin.age.is_some());
+        marks.set(Marks::BACKLOG, self.is_old(now));
+        marks
+    }
+
+    /// Whether it is a retry that has been failing for so long that fresh work goes first.
+    pub(super) fn is_old(&self, now: Time) -> bool {
+        self.begin.age.is_some_and(|age| age == NEVER_BEGUN || now.since(Time(age)) >= PAUSE_MAX)
+    }
+
+    pub(super) fn timeout(&self) -> Duration {
+        Duration::from_millis(self.begin.timeout_ms.into())
+    }
+
+    /// Half of its timeout. A request with very little time says nothing about the load by running out of it.
+    pub(super) fn wait_max(&self) -> Duration {
+        self.timeout().min((self.timeout() / 2).max(2 * FRESH))
+    }
+
+    pub(super) fn pause_ends_by(&self) -> Time {
+        self.since + PAUSE_MAX.min(self.timeout() / 4)
+    }
+}
+
+/// Whatever was due by then is backlog.
+fn backlog_end(now: Time) -> Time {
+    Time(now.0.saturating_sub(FRESH.as_micros() as u64))
+}
+
+/// How many of the backlog go first in an epoch, if its oldest has waited so long: the square of the seconds,
+/// and a few at most. More would slow down the fresh work after a rush.
+fn turns(waited: Duration) -> usize {
+    match waited < OVERDUE {
+        true => (waited.as_secs_f64().powi(2) as usize).clamp(1, FEW),
+        false => usize::MAX,
+    }
+}
