@@ -20,7 +20,7 @@ use tokio_postgres::{
 
 use crate::{
     Task, dial, history, lock,
-    raw::Raw,
+    raw::{Raw, Step},
     reasons::{describe, reason},
     report::Report,
     rivals,
@@ -31,16 +31,21 @@ use crate::{
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
 const PATIENCE: Duration = Duration::from_secs(5);
 const STATEMENTS_MAX: usize = 512;
+/// A wait for the standby that is cancelled ends in success, with only a warning from this routine.
+pub const STANDBY_WAIT: &str = "SyncRepWaitForLSN";
 
 /// What the database or the login role has chosen for transactions.
 const DEFAULTS: &str = "
     SELECT nullif(quote_ident(current_user), quote_ident(session_user)) AS role,
            current_setting('default_transaction_isolation') AS isolation";
 /// Only the login role sees its backends, and only the role that prepared a transaction may finish
-/// it. So the adapter does all its own work in that role.
-const OWN_WAYS: &str = "SET ROLE NONE; SET default_transaction_isolation = 'read committed'";
+/// it. So the adapter does all its own work in that role. It must also hear warnings: see [`STANDBY_WAIT`].
+const OWN_WAYS: &str = "SET ROLE NONE; SET default_transaction_isolation = 'read committed';
+                        SET client_min_messages = notice";
 const RESET: &str = "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; DISCARD SEQUENCES; SELECT pg_advisory_unlock_all();
                      SET client_connection_check_interval = '250ms'";
+const BEFORE_PREPARE: [&str; 3] =
+    ["SET SESSION AUTHORIZATION DEFAULT", "SET ROLE NONE", "SET client_min_messages = notice"];
 
 /// The second column makes a backend that waits for a lock notice when its client has gone.
 const GREETING: &str = "
@@ -155,7 +160,9 @@ pub struct Connection {
     role: Option<String>,
     isolation: String,
     application: String,
-    /// A statement may have set the role, perhaps for the whole session.
+    /// Its transaction begins with its next request.
+    owes_begin: AtomicBool,
+    /// A statement may have set the role or hidden warnings, perhaps for the whole session.
     is_role_unknown: AtomicBool,
     /// A client of the proxy may have run code that changed the session, which the next client must not inherit.
     needs_reset: AtomicBool,
@@ -166,7 +173,8 @@ pub struct Connection {
 
 impl Address {
     pub async fn connect(&self) -> Result<Connection, Trouble> {
-        promptly(dial::first_fit(&self.config, |stream| self.open(stream))).await
+        // It is large and rare, and would otherwise be copied with every statement's future.
+        promptly(Box::pin(dial::first_fit(&self.config, |stream| self.open(stream)))).await
     }
 
     async fn open(&self, stream: Box<dyn Stream>) -> Result<Connection, Trouble> {
@@ -176,8 +184,7 @@ impl Address {
         let _socket = Task::spawn(async move {
             while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {
                 match message {
-                    // A wait for the standby that is cancelled ends in success, with only this warning.
-                    Ok(AsyncMessage::Notice(it)) if it.routine() == Some("SyncRepWaitForLSN") => {
+                    Ok(AsyncMessage::Notice(it)) if it.routine() == Some(STANDBY_WAIT) => {
                         return;
                     }
                     Ok(_) => {}
@@ -235,6 +242,7 @@ impl Address {
             tables: Default::default(),
             role,
             isolation,
+            owes_begin: false.into(),
             application: self.application.clone().unwrap_or_default(),
             is_role_unknown: false.into(),
             needs_reset: false.into(),
@@ -273,6 +281,22 @@ impl Connection {
         self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await
     }
 
+    /// Leaves `BEGIN` to the request that opens this locking statement, if that is known to be keyed. If the
+    /// `BEGIN` fails, PostgreSQL skips the rest of that request.
+    pub fn put_off_begin(&self, text: &str) -> bool {
+        let can_wait = self.role.is_none()
+            && !self.needs_reset.load(Relaxed)
+            && !self.client.is_closed()
+            && self.check_server().is_ok()
+            && self.tables.get(text).is_some();
+        self.owes_begin.store(can_wait, Relaxed);
+        can_wait
+    }
+
+    pub fn owed_begin(&self) -> Option<&'static str> {
+        self.owes_begin.swap(false, Relaxed).then_some("BEGIN ISOLATION LEVEL read committed")
+    }
+
     pub fn note_unknown_session(&self) {
         self.needs_reset.store(true, Relaxed);
     }
@@ -283,15 +307,13 @@ impl Connection {
 
     /// Runs `last`, and prepares the transaction. Only the role that does so may finish it, so that is the login
     /// role. And only a warning says that no standby has it.
-    pub async fn prepare(&self, last: &str, gid: &str) -> Result<(), Trouble> {
-        let role = match self.role.is_some() || self.is_role_unknown.load(Relaxed) {
-            true => "SET SESSION AUTHORIZATION DEFAULT; SET ROLE NONE;",
-            false => "",
-        };
-        self.script(&format!(
-            "{role} SET LOCAL client_min_messages = warning; {last}; PREPARE TRANSACTION '{gid}'"
-        ))
-        .await?;
+    pub async fn prepare(&self, last: Step<'_>, gid: &str) -> Result<(), Trouble> {
+        let (prepare, mut steps) = (format!("PREPARE TRANSACTION '{gid}'"), Vec::new());
+        if self.role.is_some() || self.is_role_unknown.load(Relaxed) {
+            steps.extend(BEFORE_PREPARE.map(|it| Step::Kept(it, &[])));
+        }
+        steps.extend([last, Step::Once(&prepare)]);
+        promptly(self.raw.batch(&steps)).await?;
         self.is_role_unknown.store(false, Relaxed);
         Ok(())
     }

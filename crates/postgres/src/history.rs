@@ -120,7 +120,10 @@ pub async fn shut_out_earlier_versions(connection: &Connection) -> Result<(), Tr
     }
 }
 
-/// The statement that gives a transaction its row.
+/// Gives a transaction its row, with its gid and its floor.
+pub const ADD_ROW: &str = "INSERT INTO public.amalgam_commits VALUES ($1, $2)";
+
+/// The same for a script.
 pub fn row(gid: &str, floor: Lsn) -> String {
     format!("INSERT INTO public.amalgam_commits VALUES ('{gid}', {floor})")
 }

@@ -137,22 +137,19 @@ impl Locking<'_> {
                 },
             };
             let keyed = Keyed::new(shape, known.table.clone());
-            let opening = match (known.table.can_lock, shape.verb) {
-                (false, _) => "SAVEPOINT amalgam".to_owned(),
-                (_, Verb::Select) => {
-                    format!("SAVEPOINT amalgam; LOCK {} IN ROW SHARE MODE", shape.table)
-                }
-                _ => format!("SAVEPOINT amalgam; LOCK {} IN ROW EXCLUSIVE MODE", shape.table),
-            };
+            let mode = if shape.verb == Verb::Select { "ROW SHARE" } else { "ROW EXCLUSIVE" };
+            let take = known.table.can_lock.then(|| format!("LOCK {} IN {mode} MODE", shape.table));
+            let opening = [connection.owed_begin(), Some("SAVEPOINT amalgam"), take.as_deref()];
+            let opening = Vec::from_iter(opening.into_iter().flatten());
             let statement = Query { text: keyed.text(query), ..query }.parsed(connection);
             let arguments = Arguments {
                 values: query.parameters,
                 types: statement.as_ref().map(Prepared::params),
             };
             let wanting = self.part.rows.want(keyed.naming(arguments));
-            let (opened, stamp) = tokio::join!(biased; self.command(&opening), known.read_stamp(connection, self.part.rows.epoch()));
+            let stamp = known.read_stamp(connection, &opening, self.part.rows.epoch()).await;
             drop(wanting);
-            match opened.and(stamp) {
+            match stamp {
                 Ok(stamp)
                     if tables.confirm((query.text, shape), &known, stamp, connection).await? =>
                 {
@@ -183,7 +180,7 @@ impl Locking<'_> {
                 other => return Ok(other),
             },
         };
-        let stamp = known.read_stamp(connection, self.part.rows.epoch()).await?;
+        let stamp = known.read_stamp(connection, &[], self.part.rows.epoch()).await?;
         self.part.rows.next_epoch();
         match tables.confirm((query.text, shape), &known, stamp, connection).await? {
             true => Ok(Some(Keyed::new(shape, known.table))),

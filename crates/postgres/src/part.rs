@@ -17,6 +17,7 @@ use crate::{
     locking::Locking,
     pool::Loan,
     query::{Action, Done, Query},
+    raw::Step,
     report::Report,
     scans::Cursors,
     settings::Settings,
@@ -146,7 +147,7 @@ impl Part {
         lock(&self.state).doom.clone().map_or(Ok(()), Err)
     }
 
-    /// Runs one of a handler's statements.
+    /// Runs one of a handler's statements. Its large steps are boxed, since every caller copies this future.
     pub async fn run(
         &self,
         adapter: &Adapter,
@@ -169,15 +170,22 @@ impl Part {
             caught_up?;
             let Loan { connection, .. } = match &mut *loan {
                 Some(loan) => loan,
-                none => none.insert(self.begin(adapter).await?),
+                none => {
+                    let opens_as_keyed = action == Action::Run { locks_reads: true }
+                        && query.relayed.is_none_or(|it| it.settings.0.is_empty())
+                        && adapter.texts.parse(query.text).shape.is_some();
+                    none.insert(
+                        Box::pin(self.begin(adapter, opens_as_keyed.then_some(query.text))).await?,
+                    )
+                }
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
             if let Some(relayed) = query.relayed {
                 self.apply(relayed.settings, connection).await?;
             }
             let done = match action {
-                Action::Run { locks_reads: true } => locking.run(query).await?,
-                Action::Run { locks_reads: false } => locking.run_unlocked(query).await?,
+                Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await?,
+                Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await?,
                 Action::Describe => {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
                     locking.describe_statement(query.text, types).await?
@@ -212,7 +220,7 @@ impl Part {
             let has_trigger = locks_reads && done.may_hide_code && deferred == Some(true);
             // Once for each text, or a loop of statements would take quadratic time.
             if has_trigger && lock(&self.state).rehearsed.insert(query.text.to_owned()) {
-                locking.rehearse().await?;
+                Box::pin(locking.rehearse()).await?;
             }
             connection.check_server()?;
             let mut state = lock(&self.state);
@@ -231,7 +239,7 @@ impl Part {
         let Some(statement) = settings.statement(&lock(&self.state).settings) else {
             return Ok(());
         };
-        if settings.0.contains_key("role") {
+        if ["role", "client_min_messages"].iter().any(|&it| settings.0.contains_key(it)) {
             connection.note_unknown_role();
         }
         lock(&self.state).settings.clone_from(settings);
@@ -332,8 +340,8 @@ impl Part {
             self.attempt(adapter, self.check_at_vote(adapter, connection)).await?;
         }
         let (gid, floor) = self.reserve(adapter);
-        let row = history::row(&gid, floor);
-        self.attempt(adapter, connection.prepare(&row, &gid)).await?;
+        let row = [gid.clone().into(), floor.to_string().into()];
+        self.attempt(adapter, connection.prepare(Step::Kept(history::ADD_ROW, &row), &gid)).await?;
         adapter.promises.make(&gid, self.txn.id(), may_change_catalog);
         lock(&self.state).is_prepared = true;
         // A connection to another server that was checked before this promise knows nothing of it.
@@ -383,10 +391,10 @@ impl Part {
         janitor::dismiss(adapter, connection.backend);
     }
 
-    async fn begin(&self, adapter: &Adapter) -> Result<Loan, Trouble> {
+    async fn begin(&self, adapter: &Adapter, keyed: Option<&str>) -> Result<Loan, Trouble> {
         let seat = adapter.pool.seat(self.txn.id()).await;
         lock(&self.state).activity.has_seat = true;
-        let loan = adapter.pool.begin(seat, adapter).await?;
+        let loan = adapter.pool.begin(seat, adapter, keyed).await?;
         let (txn, place) = (self.txn.clone(), adapter.place.clone());
         let quit = move |trouble| txn.quit(place.explain(&trouble));
         let mut state = lock(&self.state);
@@ -429,7 +437,7 @@ impl Part {
             return connection.check_server();
         }
         let (gid, _) = self.reserve(adapter);
-        connection.prepare("", &gid).await?;
+        connection.prepare(Step::Kept("SELECT", &[]), &gid).await?;
         connection.finish(&gid, true).await?;
         adapter.promises.forget(&gid);
         Ok(())

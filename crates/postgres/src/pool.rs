@@ -3,6 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use amalgam::TxnId;
@@ -14,11 +15,15 @@ use crate::{
     history, lock,
 };
 
+/// A connection that has been idle for longer must answer `BEGIN` before a transaction relies on it.
+const FRESH: Duration = Duration::from_millis(10);
+
 pub struct Pool {
     pub size: usize,
     address: Address,
     seats: Arc<Mutex<Seats>>,
-    idle: Mutex<Vec<Connection>>,
+    /// Each with the time of its last answer.
+    idle: Mutex<Vec<(Connection, Instant)>>,
 }
 
 struct Seats {
@@ -62,11 +67,18 @@ impl Pool {
         }
     }
 
-    /// Begins a transaction of PostgreSQL's.
-    pub async fn begin(&self, _seat: Seat, adapter: &Adapter) -> Result<Loan, Trouble> {
+    /// Begins a transaction of PostgreSQL's. `keyed` is its first statement, if that has the shape of a keyed one.
+    pub async fn begin(
+        &self,
+        _seat: Seat,
+        adapter: &Adapter,
+        keyed: Option<&str>,
+    ) -> Result<Loan, Trouble> {
         let idle = lock(&self.idle).pop();
-        if let Some(connection) = idle {
-            if connection.begin(adapter.locks_reads).await.is_ok() {
+        if let Some((connection, since)) = idle {
+            let is_put_off =
+                since.elapsed() < FRESH && keyed.is_some_and(|it| connection.put_off_begin(it));
+            if is_put_off || connection.begin(adapter.locks_reads).await.is_ok() {
                 return Ok(Loan { connection, _seat });
             }
             // PostgreSQL has restarted, most likely.
@@ -81,7 +93,7 @@ impl Pool {
 
     /// Keeps a connection that is known to be outside any transaction.
     pub fn give_back(&self, loan: Loan) {
-        lock(&self.idle).push(loan.connection);
+        lock(&self.idle).push((loan.connection, Instant::now()));
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use pgwire::{
     error::PgWireError,
     messages::{
@@ -18,7 +18,13 @@ use pgwire::{
 };
 use tokio_postgres::types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked};
 
-use crate::{connection::Trouble, lock, report::Report, settings::Settings, socket::RawSender};
+use crate::{
+    connection::{STANDBY_WAIT, Trouble},
+    lock,
+    report::Report,
+    settings::Settings,
+    socket::RawSender,
+};
 
 const STATEMENTS_MAX: usize = 512;
 /// A result is held in memory, since its statement may yet be undone and run again.
@@ -40,6 +46,12 @@ pub struct Parameter {
     pub declared_type: u32,
     pub is_binary: bool,
     pub bytes: Option<Bytes>,
+}
+
+impl From<String> for Parameter {
+    fn from(text: String) -> Self {
+        Self { declared_type: 0, is_binary: false, bytes: Some(text.into()) }
+    }
 }
 
 impl ToSql for Parameter {
@@ -109,7 +121,21 @@ impl Answer {
     }
 
     pub fn into_result(mut self) -> Result<Self, Trouble> {
+        if self.notices.iter().any(|it| it.routine() == Some(STANDBY_WAIT)) {
+            return Err(Trouble::Away("its wait for a standby was cancelled"));
+        }
         self.error.take().map_or(Ok(self), |report| Err(Trouble::Sql(report)))
+    }
+
+    /// The values of the first row.
+    pub fn first_row(&self) -> Option<Vec<Option<&[u8]>>> {
+        let mut rest = self.rows.get(5..)?;
+        let columns = 0..rest.try_get_u16().ok()?;
+        let value = |_| match usize::try_from(rest.try_get_i32().ok()?) {
+            Ok(length) => rest.split_off(..length).map(Some),
+            Err(_) => Some(None),
+        };
+        columns.map(value).collect()
     }
 
     /// How many rows the last statement returned or changed.
@@ -130,8 +156,17 @@ pub struct RawStatement {
     pub parameter_types: Vec<Type>,
 }
 
+/// One of the adapter's own statements in a [batch](Raw::batch).
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    /// It is parsed once on each connection.
+    Kept(&'a str, &'a [Parameter]),
+    /// Its text does not come again.
+    Once(&'a str),
+}
+
 #[derive(Default)]
-pub struct Request(BytesMut);
+struct Request(BytesMut);
 
 impl Request {
     fn add(&mut self, message: impl Message) -> Result<&mut Self, Trouble> {
@@ -146,7 +181,7 @@ impl Request {
 
     fn bind(
         &mut self,
-        statement: &RawStatement,
+        statement: Option<&RawStatement>,
         values: &[Parameter],
         result_formats: &[i16],
     ) -> Result<&mut Self, Trouble> {
@@ -154,7 +189,7 @@ impl Request {
         let values = values.iter().map(|it| it.bytes.clone()).collect();
         self.add(Bind::new(
             None,
-            Some(statement.name.clone()),
+            statement.map(|it| it.name.clone()),
             formats,
             values,
             result_formats.to_vec(),
@@ -191,18 +226,8 @@ impl Raw {
         if let Some(known) = self.parsed(text, types) {
             return Ok(known);
         }
-        if lock(&self.statements).known.len() >= STATEMENTS_MAX {
-            self.forget_statements();
-        }
         let mut request = Request::default();
-        let name = {
-            let statements = &mut *lock(&self.statements);
-            for unused in statements.forgotten.extract_if(.., |it| Arc::strong_count(it) == 1) {
-                request.add(Close::new(b'S', Some(unused.name.clone())))?;
-            }
-            statements.names_given += 1;
-            format!("raw{}", statements.names_given)
-        };
+        let name = self.new_name(&mut request)?;
         request.parse(Some(name.clone()), text, types)?;
         let kind = |&id: &u32| {
             Type::from_oid(id)
@@ -212,6 +237,53 @@ impl Raw {
         let statement = Arc::new(RawStatement { name, parameter_types });
         lock(&self.statements).known.insert((text.to_owned(), types.to_vec()), statement.clone());
         Ok(statement)
+    }
+
+    /// For a statement that `request` is about to parse. It first closes those that are no longer used.
+    fn new_name(&self, request: &mut Request) -> Result<String, Trouble> {
+        if lock(&self.statements).known.len() >= STATEMENTS_MAX {
+            self.forget_statements();
+        }
+        let (statements, mut closing) = (&mut *lock(&self.statements), Request::default());
+        for unused in statements.forgotten.extract_if(.., |it| Arc::strong_count(it) == 1) {
+            closing.add(Close::new(b'S', Some(unused.name.clone())))?;
+        }
+        // They go first, since PostgreSQL skips all that follows an error.
+        closing.0.extend_from_slice(&request.0);
+        *request = closing;
+        statements.names_given += 1;
+        Ok(format!("raw{}", statements.names_given))
+    }
+
+    /// Runs these in one request, up to the first error. Their rows are binary.
+    pub async fn batch(&self, steps: &[Step<'_>]) -> Result<Answer, Trouble> {
+        let (mut request, mut new) = (Request::default(), Vec::new());
+        for &step in steps {
+            match step {
+                Step::Once(text) => {
+                    request.add(Parse::new(None, text.into(), Vec::new()))?.bind(None, &[], &[1])?
+                }
+                Step::Kept(text, values) => {
+                    let mut statement = self.parsed(text, &[]);
+                    if statement.is_none() {
+                        let name = self.new_name(&mut request)?;
+                        request.add(Parse::new(Some(name.clone()), text.into(), Vec::new()))?;
+                        // No parameter of the adapter's own names a key, so their types are not needed.
+                        let parsed = statement
+                            .insert(Arc::new(RawStatement { name, parameter_types: Vec::new() }));
+                        new.push(((text.to_owned(), Vec::new()), parsed.clone()));
+                    }
+                    request.bind(statement.as_deref(), values, &[1])?
+                }
+            }
+            .add(Execute::new(None, 0))?;
+        }
+        let answer = self.ask(request).await;
+        match answer {
+            Ok(_) => lock(&self.statements).known.extend(new),
+            Err(_) => lock(&self.statements).forgotten.extend(new.into_iter().map(|it| it.1)),
+        }
+        answer
     }
 
     pub fn forget_statements(&self) {
@@ -233,7 +305,7 @@ impl Raw {
         relayed: Relayed<'_>,
     ) -> Result<Answer, Trouble> {
         let mut request = Request::default();
-        request.bind(statement, relayed.values, relayed.result_formats)?;
+        request.bind(Some(statement), relayed.values, relayed.result_formats)?;
         request.add(Describe::new(b'P', None))?.add(Execute::new(None, 0))?;
         self.ask(request).await
     }

@@ -28,6 +28,11 @@ impl Reach {
         }
     }
 
+    /// Its transaction in PostgreSQL may not even have begun.
+    fn is_empty(&self) -> bool {
+        !self.is_anywhere && self.tables.is_empty()
+    }
+
     pub fn overlaps(&self, other: &Self) -> bool {
         let is_shared = |(table, keys): (&u32, &Option<Keys>)| match (keys, other.tables.get(table))
         {
@@ -37,7 +42,9 @@ impl Reach {
             }
             _ => true,
         };
-        self.is_anywhere || other.is_anywhere || self.tables.iter().any(is_shared)
+        !self.is_empty()
+            && !other.is_empty()
+            && (self.is_anywhere || other.is_anywhere || self.tables.iter().any(is_shared))
     }
 }
 
@@ -55,6 +62,12 @@ mod tests {
             );
         }
         reach
+    }
+
+    #[test]
+    fn a_part_that_has_reached_nothing_can_lose_no_lock() {
+        let (nothing, all) = (Reach::default(), Reach { is_anywhere: true, ..Reach::default() });
+        assert!(!nothing.overlaps(&all) && !all.overlaps(&nothing));
     }
 
     #[test]

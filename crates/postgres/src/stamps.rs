@@ -8,13 +8,15 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
-    time::SystemTime,
 };
+
+use bytes::Buf;
 
 use crate::{
     catalog::{Table, names},
     connection::{Connection, Trouble},
     lock,
+    raw::Step,
     shape::Shape,
     values::literal,
 };
@@ -39,7 +41,7 @@ pub struct Known {
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Stamp {
-    parsed: SystemTime,
+    parsed: i64,
     code: Option<i64>,
     /// Its name leads to the same table, in a transaction that may lock rows.
     is_usable: bool,
@@ -71,14 +73,27 @@ impl Known {
         Self { table, question: question.into(), stamp: None }
     }
 
-    pub async fn read_stamp(&self, connection: &Connection, epoch: u64) -> Result<Stamp, Trouble> {
-        let row = &connection.query(&self.question, &[]).await?[0];
-        let (parsed, began): (SystemTime, SystemTime) = (row.get(0), row.get(1));
+    /// Runs `opening` first, in the same request.
+    pub async fn read_stamp(
+        &self,
+        connection: &Connection,
+        opening: &[&str],
+        epoch: u64,
+    ) -> Result<Stamp, Trouble> {
+        let texts = opening.iter().copied().chain([&*self.question]);
+        let steps = Vec::from_iter(texts.map(|it| Step::Kept(it, &[])));
+        let answer = connection.raw.batch(&steps).await?;
+        let Some([Some(mut parsed), Some(began), code, Some(is_usable)]) =
+            answer.first_row().and_then(|it| <[_; 4]>::try_from(it).ok())
+        else {
+            return Err(Trouble::Away("it gave no stamp"));
+        };
+        let epoch = (parsed == began).then_some(epoch);
         Ok(Stamp {
-            parsed,
-            code: row.get(2),
-            is_usable: row.get(3),
-            epoch: (parsed == began).then_some(epoch),
+            parsed: parsed.get_i64(),
+            code: code.map(|mut it| it.get_i64()),
+            is_usable: is_usable == [1],
+            epoch,
         })
     }
 }
