@@ -104,6 +104,8 @@ impl Query<'_> {
 
     /// Runs it as it is.
     pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
+        // No stamp shows whether its tables have changed.
+        connection.raw.forget(self.text);
         let statement = self.parse(connection).await?;
         if self.is_about_savepoint() {
             return Ok(Done::default());

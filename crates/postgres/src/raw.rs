@@ -286,6 +286,13 @@ impl Raw {
         answer
     }
 
+    /// A statement keeps the types that it got when it was parsed. A client that sends its text again expects
+    /// those that its tables have now.
+    pub fn forget(&self, text: &str) {
+        let Statements { known, forgotten, .. } = &mut *lock(&self.statements);
+        forgotten.extend(known.extract_if(|key, _| key.0 == text).map(|it| it.1));
+    }
+
     pub fn forget_statements(&self) {
         let Statements { known, forgotten, .. } = &mut *lock(&self.statements);
         forgotten.extend(known.drain().map(|it| it.1));

@@ -118,6 +118,10 @@ impl Tables {
         if known.stamp == Some(stamp) && stamp.is_usable {
             return Ok(true);
         }
+        [text]
+            .into_iter()
+            .chain(shape.sharing_text.as_deref())
+            .for_each(|it| connection.raw.forget(it));
         let is_true = Table::of(shape, connection).await?.as_ref() == Some(&*known.table);
         let mut all = lock(&self.0);
         if all.len() >= TEXTS_MAX {

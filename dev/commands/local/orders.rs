@@ -48,7 +48,10 @@ pub struct Billing {
     /// Where this runs
     #[arg(long, env = "AMALGAM_HOST")]
     host: usize,
+    /// Which of billing's processes this is
+    #[arg(long, default_value = "rust")]
     program: Program,
+    #[arg(long, default_value = "python3")]
     python: PathBuf,
     /// The connection string of each host's database
     databases: Vec<String>,

@@ -89,8 +89,9 @@ impl Drill {
         let spec = Spec::new(&self.binary, directory, self.hosts)
             .service("inventory", ["freight", "inventory"]);
         let billing = |program: &str| {
-            let python = python.display().to_string();
-            ["orders-billing".into(), program.into(), python].into_iter().chain(addresses.clone())
+            let options =
+                [format!("--program={program}"), format!("--python={}", python.display())];
+            ["orders-billing".to_owned()].into_iter().chain(options).chain(addresses.clone())
         };
         let spec = match self.billing_in_rust {
             true => spec.service("billing", billing("rust")),

@@ -263,6 +263,39 @@ async fn a_prepared_statement_gets_no_rows_of_another_type() {
 }
 
 #[tokio::test]
+async fn a_text_that_is_sent_again_is_parsed_for_its_table_as_that_is_now() {
+    let (fleet, proxy) = Proxy::start().await;
+    let client = proxy.connect().await;
+    for (table, condition) in [("keyed", "id = 0"), ("scanned", "id < 1")] {
+        let schema = format!(
+            "CREATE TABLE {table} (x real, id int PRIMARY KEY); INSERT INTO {table} VALUES (0, 0)"
+        );
+        fleet.bypass(1).await.batch_execute(&schema).await.unwrap();
+        let read = format!("SELECT * FROM {table} WHERE {condition}");
+        let query = |text: &str| message(b'Q', format!("{text}\0").as_bytes());
+        // Its parameter has no type, and as a `real` it would be rounded.
+        let write = [
+            message(
+                b'P',
+                format!("\0UPDATE {table} SET x = $1 WHERE {condition}\0\0\0").as_bytes(),
+            ),
+            message(b'B', b"\0\0\0\0\0\x01\0\0\0\x0816777217\0\0"),
+            message(b'E', &[0; 5]),
+            message(b'S', b""),
+            query(&read),
+        ]
+        .concat();
+        let alter = query(&format!("ALTER TABLE {table} ALTER x TYPE float8"));
+        let all =
+            [query("BEGIN"), write.clone(), alter, write, query("COMMIT"), message(b'X', b"")];
+        let mut stream = log_in(&proxy).await;
+        stream.write_all(&all.concat()).await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        assert_eq!(ask(&client, &read).await, "16777217", "{table}");
+    }
+}
+
+#[tokio::test]
 async fn a_login_needs_the_password_the_user_and_the_database() {
     let (fleet, mut proxy) = Proxy::start().await;
     for (wrong, code) in [
