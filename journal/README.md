@@ -131,7 +131,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [PostgreSQL](postgres.md) | How does a database take part? | Its gid goes into the host's log, and its reads wait for what is prepared |
 | [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |
 | [The PostgreSQL proxy](postgres-proxy.md) | How does a service in another language use the adapter? | Through its own driver. The proxy runs each statement as a handler would |
-| [PostgreSQL's speed](postgres-speed.md) | What does a keyed statement cost? | Less, since the catalog is remembered. The aim of half of plain two-phase commit was missed |
+| [PostgreSQL's speed](postgres-speed.md) | What does a keyed statement cost? | Less, since the catalog is remembered. The aim of half of plain two-phase commit was missed, and a server that adds no SQL misses it too |
 | [Python](python.md) | Bind the Rust SDK, or write another? | Another, on asyncio, which also tried the protocol's page |
 | [Rough edges](rough-edges.md) | What does a new user trip over? | Three things that we mended, and three that we left |
 

@@ -38,6 +38,10 @@ Most drivers want rows as text, and `tokio-postgres` always asks for binary. It 
 
 `pgwire` encodes and decodes the messages on both sides. We do not use its server framework, which is made for servers that encode their own rows. Its decoder replaces bytes that are not UTF-8, so the proxy checks a statement first.
 
+## Parsed statements
+The pool's connections keep parsed statements, and such a statement keeps its parameters' types. After `ALTER TABLE`, a client that sent its text afresh would get an error, or have a value rounded to the old type. So a keyed statement is parsed again when its
+stamp changes, and any other each time. The test is `a_text_that_is_sent_again_is_parsed_for_its_table_as_that_is_now`.
+
 ## What real drivers showed
 JDBC and Node's `pg` passed at the first run. Three guesses were wrong:
 
