@@ -15,6 +15,8 @@ use super::{
 use crate::history::{Attempt, Op, Outcome, Reason};
 
 const LIMIT_US: u64 = 5_000_000;
+/// Replies that the root lets go at once reach their owner within this time.
+const TOGETHER_US: u64 = 1000;
 
 type Use<'a> = (&'a Attempt, &'a Op);
 
@@ -63,9 +65,11 @@ fn pending((attempt, op): Use) -> Span {
     op.sent_us..=attempt.over_us(op)
 }
 
-/// Whether its call takes no other lock, so that it is answered as soon as it has this one.
+/// Whether it is answered as soon as it has this lock. Its call must take no other. Nor may it end together with a
+/// call that has a nested one, since the root holds all replies until it has heard of that from both ends.
 fn is_alone((attempt, op): Use) -> bool {
-    !attempt.ops.iter().any(|it| it.nested && it.sent_us == op.sent_us)
+    let ends_with_it = |it| attempt.over_us(it).abs_diff(attempt.over_us(op)) <= TOGETHER_US;
+    !attempt.ops.iter().any(|it| it.nested && (it.sent_us == op.sent_us || ends_with_it(it)))
 }
 
 /// When it lost its owner or birth host, if it may have. A history cannot tell an owner that

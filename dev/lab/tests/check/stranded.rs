@@ -2,7 +2,7 @@
 
 use amalgam_lab::{
     check::Rule,
-    history::{Attempt, FaultKind, Outcome, Reason},
+    history::{Attempt, FaultKind, Op, Outcome, Reason},
 };
 
 use crate::script::*;
@@ -60,4 +60,17 @@ fn a_wait_for_the_next_holder_is_no_stranded_lock() {
     // A nested operation may have its lock long before its call is answered.
     let nested = txn(3, 2000).wait_to_add("a").but(|op| op.nested = true);
     run([vanished(), nested.at(9000).abort(Reason::Vetoed), waiter(9000)]).passes();
+}
+
+#[test]
+fn a_reply_that_is_held_for_a_nested_call_is_no_wait_for_its_lock() {
+    let beside_nested = |done_us| {
+        let mut waiter = waiter(9000);
+        let (key, sent_us) = ("b".into(), waiter.ops[0].sent_us + 1);
+        let saw = Option::map(done_us, |_| EMPTY);
+        waiter.ops.push(Op { key, sent_us, done_us, saw, nested: true, ..waiter.ops[0].clone() });
+        run([holding().at(2000).abort(Reason::Requested), waiter])
+    };
+    beside_nested(None).passes();
+    beside_nested(Some(1_500_000)).breaks(Rule::StrandedLock);
 }
