@@ -6,6 +6,9 @@
 //! is made again after every force. A resting guardian is timed only once for each batch, so its stalls
 //! are remembered for long.
 //!
+//! A proof needs no disk, so the ward always counts towards it. If its disk is among the slowest, one guardian
+//! stands in for that disk alone: it gets the lazy entries with the next force, and witnesses none.
+//!
 //! If the majority is late all the same, the leader *hedges*: it sends the batches at once, and nobody
 //! rests until the force is over. Then whoever still owes an answer rests first.
 //!
@@ -79,11 +82,20 @@ pub struct Thrift {
 struct Replica {
     stopwatch: Stopwatch,
     answer_time: Duration,
-    /// While it rests.
-    batch: Option<Batch>,
+    duty: Duty,
+    batch: Batch,
 }
 
-/// What is held back from a resting guardian.
+/// What a guardian is sent at once.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Duty {
+    #[default]
+    ProofsAndForces,
+    Forces,
+    Rest,
+}
+
+/// What is held back from a guardian.
 #[derive(Default)]
 struct Batch {
     /// It was sent everything up to here.
@@ -116,20 +128,23 @@ impl Thrift {
 
     /// How far a resting guardian has been asked to get. None for one that is sent everything.
     pub fn asked_of(&self, seat: Seat) -> Option<Progress> {
-        self.replicas[seat].batch.as_ref().map(|batch| batch.after)
+        let Replica { duty, batch, .. } = &self.replicas[seat];
+        (*duty == Duty::Rest).then_some(batch.after)
     }
 
     /// Takes a message for a follower. It comes out of [`Self::poll_message`] now, or with a batch.
     pub fn submit(&mut self, to: Seat, body: Body, asked: Progress, bytes_max: usize) {
-        match (&mut self.replicas[to].batch, body) {
-            (Some(batch), Body::Poll(poll)) => batch.poll = Some(poll),
-            (Some(batch), Body::Append(append)) => {
+        let Replica { duty, batch, .. } = &mut self.replicas[to];
+        match (*duty, body) {
+            (Duty::Rest, Body::Poll(poll)) => batch.poll = Some(poll),
+            (Duty::Rest | Duty::Forces, Body::Append(append)) => {
                 // Only new entries can wait. Any other append repairs the guardian's log.
                 let repairs = append.entries.is_empty() || append.after.index < batch.after.index;
                 self.outbox.extend(batch.add(append).map(|earlier| (to, earlier.into())));
                 if repairs || batch.is_full(bytes_max) {
                     self.send_batch(to, asked);
                 }
+                self.send_if_forced(to, asked);
             }
             (_, body) => self.outbox.push_back((to, body)),
         }
@@ -137,13 +152,20 @@ impl Thrift {
 
     /// Sends what is held back from a guardian, who rests on. False if that was nothing.
     pub fn send_batch(&mut self, to: Seat, asked: Progress) -> bool {
-        let held = self.replicas[to].batch.as_mut().and_then(|batch| batch.append.as_mut());
-        held.into_iter().for_each(|append| append.is_stale = Some(true));
+        self.replicas[to].batch.append.iter_mut().for_each(|append| append.is_stale = Some(true));
         self.send_held(to, asked)
     }
 
+    fn send_if_forced(&mut self, to: Seat, asked: Progress) {
+        let Replica { duty, batch, .. } = &self.replicas[to];
+        let is_forced = batch.append.as_ref().is_some_and(|it| it.after.index < asked.index);
+        if *duty == Duty::Forces && is_forced {
+            self.send_batch(to, asked);
+        }
+    }
+
     fn send_held(&mut self, to: Seat, asked: Progress) -> bool {
-        let Some(batch) = &mut self.replicas[to].batch else { return false };
+        let batch = &mut self.replicas[to].batch;
         let Batch { append, poll, .. } = std::mem::replace(batch, Batch::after(asked));
         let is_empty = append.is_none() && poll.is_none();
         let bodies = append.map(Body::from).into_iter().chain(poll.map(Body::from));
@@ -162,6 +184,7 @@ impl Thrift {
 
     /// Times one replica's answers. `asked` is how far the leader itself has got.
     pub fn observe_replica(&mut self, now: Time, seat: Seat, asked: Progress, reached: Progress) {
+        self.send_if_forced(seat, asked);
         let asked = self.asked_of(seat).unwrap_or(asked);
         let Replica { stopwatch, answer_time, .. } = &mut self.replicas[seat];
         if let Some(took) = stopwatch.observe(now, asked, reached) {
@@ -174,9 +197,7 @@ impl Thrift {
         if let Some(took) = self.majority.observe(now, asked, reached) {
             self.answers += 1;
             self.majority_times = [self.majority_times[1], Some(took)];
-            if self.answers > WARM_UP {
-                self.rest_the_slowest(now, asked);
-            }
+            self.rest_the_slowest(now, asked);
             // Only now, or a late force would raise the bar for being late, and excuse who caused it.
             self.hedge.note(took);
         }
@@ -200,7 +221,7 @@ impl Thrift {
 
     /// None while nobody rests, or nothing is awaited.
     pub fn hedge_at(&self) -> Option<Time> {
-        let anybody_rests = self.replicas.iter().any(|replica| replica.batch.is_some());
+        let anybody_rests = self.replicas.iter().any(|replica| replica.duty == Duty::Rest);
         self.majority.started_at.filter(|_| anybody_rests).map(|at| at + self.hedge_delay())
     }
 
@@ -212,27 +233,39 @@ impl Thrift {
         let seats = self.replicas.len();
         let mut slowest_first = Vec::from_iter(0..seats);
         slowest_first.sort_by_key(|&seat| Reverse(self.slowness(now, seat)));
-        let spare = if self.answers < self.wary_until { self.spare.min(1) } else { self.spare };
-        for (rank, seat) in slowest_first.into_iter().enumerate() {
-            if rank < spare && seat != WARD {
-                self.replicas[seat].batch.get_or_insert_with(|| Batch::after(asked));
+        let resting = match self.answers {
+            ..=WARM_UP => 0,
+            answers if answers < self.wary_until => self.spare.min(1),
+            _ => self.spare,
+        };
+        let guardians = slowest_first.into_iter().enumerate().filter(|&(_, seat)| seat != WARD);
+        for (rank_among_guardians, (rank, seat)) in guardians.enumerate() {
+            let duty = if rank < resting {
+                Duty::Rest
+            } else if rank_among_guardians < self.spare {
+                Duty::Forces
             } else {
-                self.wake(seat, asked);
+                Duty::ProofsAndForces
+            };
+            // The listeners of entries that are held back have been told by others.
+            if self.replicas[seat].duty != duty {
+                self.replicas[seat].duty = duty;
+                self.send_batch(seat, asked);
             }
         }
     }
 
     /// A replica that is late at this moment is slower than any average shows.
     fn slowness(&self, now: Time, seat: Seat) -> impl Ord + use<> {
-        let Replica { stopwatch, answer_time, batch } = &self.replicas[seat];
+        let Replica { stopwatch, answer_time, duty, .. } = &self.replicas[seat];
         let waited = stopwatch.started_at.map(|at| now.since(at));
-        let handicap = if batch.is_some() { *answer_time / HYSTERESIS } else { Duration::ZERO };
+        let handicap = if *duty == Duty::Rest { *answer_time / HYSTERESIS } else { Duration::ZERO };
         (waited.filter(|&waited| waited >= self.hedge_delay()), *answer_time + handicap, seat)
     }
 
     fn wake(&mut self, seat: Seat, asked: Progress) {
         self.send_held(seat, asked);
-        self.replicas[seat].batch = None;
+        self.replicas[seat].duty = Duty::ProofsAndForces;
     }
 }
 
