@@ -34,8 +34,8 @@ const HEDGE_DELAY_MAX: Duration = Duration::from_millis(25);
 /// Nobody rests until so many forces or polls have shown what is late.
 const WARM_UP: u64 = 16;
 
-/// Stalls often come together. For so many answers after a hedge only one guardian rests, so that a
-/// second stall does not hold up the same commit again.
+/// Stalls often come together. For so many answers after a hedge, one more guardian than is needed gets
+/// everything. Then the next stall holds up nobody.
 const WARINESS: u64 = 8;
 
 /// One answer makes up this fraction of a replica's average.
@@ -233,16 +233,12 @@ impl Thrift {
         let seats = self.replicas.len();
         let mut slowest_first = Vec::from_iter(0..seats);
         slowest_first.sort_by_key(|&seat| Reverse(self.slowness(now, seat)));
-        let resting = match self.answers {
-            ..=WARM_UP => 0,
-            answers if answers < self.wary_until => self.spare.min(1),
-            _ => self.spare,
-        };
+        let spare = self.spare.saturating_sub(usize::from(self.answers < self.wary_until));
         let guardians = slowest_first.into_iter().enumerate().filter(|&(_, seat)| seat != WARD);
         for (rank_among_guardians, (rank, seat)) in guardians.enumerate() {
-            let duty = if rank < resting {
+            let duty = if rank < spare && self.answers > WARM_UP {
                 Duty::Rest
-            } else if rank_among_guardians < self.spare {
+            } else if rank_among_guardians < spare {
                 Duty::Forces
             } else {
                 Duty::ProofsAndForces
