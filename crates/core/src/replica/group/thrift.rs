@@ -197,7 +197,9 @@ impl Thrift {
         if let Some(took) = self.majority.observe(now, asked, reached) {
             self.answers += 1;
             self.majority_times = [self.majority_times[1], Some(took)];
-            self.rest_the_slowest(now, asked);
+            if self.answers > WARM_UP {
+                self.rest_the_slowest(now, asked);
+            }
             // Only now, or a late force would raise the bar for being late, and excuse who caused it.
             self.hedge.note(took);
         }
@@ -236,7 +238,7 @@ impl Thrift {
         let spare = self.spare.saturating_sub(usize::from(self.answers < self.wary_until));
         let guardians = slowest_first.into_iter().enumerate().filter(|&(_, seat)| seat != WARD);
         for (rank_among_guardians, (rank, seat)) in guardians.enumerate() {
-            let duty = if rank < spare && self.answers > WARM_UP {
+            let duty = if rank < spare {
                 Duty::Rest
             } else if rank_among_guardians < spare {
                 Duty::Forces
