@@ -34,9 +34,12 @@ const HEDGE_DELAY_MAX: Duration = Duration::from_millis(25);
 /// Nobody rests until so many forces or polls have shown what is late.
 const WARM_UP: u64 = 16;
 
-/// Stalls often come together. For so many answers after a hedge, one more guardian than is needed gets
-/// everything. Then the next stall holds up nobody.
-const WARINESS: u64 = 8;
+/// Stalls count as frequent when two hedges come within so many answers.
+const FREQUENT: u64 = 16;
+
+/// For so many answers after that, one more guardian than is needed gets everything. Then the next stall holds up
+/// nobody.
+const WARINESS: u64 = 16;
 
 /// One answer makes up this fraction of a replica's average.
 const SMOOTHING: u32 = 16;
@@ -73,7 +76,9 @@ pub struct Thrift {
     hedge: Hedge,
     /// How often a majority has answered.
     answers: u64,
-    /// Until there have been so many, only one rests.
+    /// How many there had been at the last hedge.
+    hedged_after: Option<u64>,
+    /// Until there have been so many, one fewer rests.
     wary_until: u64,
     outbox: VecDeque<(Seat, Body)>,
 }
@@ -121,6 +126,7 @@ impl Thrift {
             majority_times: [None; 2],
             hedge: Hedge::default(),
             answers: 0,
+            hedged_after: None,
             wary_until: 0,
             outbox: VecDeque::new(),
         }
@@ -212,7 +218,10 @@ impl Thrift {
 
     /// Nobody rests until the majority has answered again.
     pub fn wake_all(&mut self, asked: Progress) {
-        self.wary_until = self.answers + WARINESS;
+        let last = self.hedged_after.replace(self.answers);
+        if last.is_some_and(|last| (1..=FREQUENT).contains(&(self.answers - last))) {
+            self.wary_until = self.answers + WARINESS;
+        }
         (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
     }
 
