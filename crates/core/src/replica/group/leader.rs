@@ -347,7 +347,7 @@ impl Group {
     /// Somebody has waited long for the guardians that do not rest.
     pub fn hedge(&mut self, turn: &mut Turn) {
         let asked = self.asked();
-        self.thrift().into_iter().for_each(|thrift| thrift.wake_all(asked));
+        self.thrift().into_iter().for_each(|thrift| thrift.hedge(asked));
         self.drain_thrift(turn);
     }
 

@@ -34,7 +34,7 @@ const HEDGE_DELAY_MAX: Duration = Duration::from_millis(25);
 /// Nobody rests until so many forces or polls have shown what is late.
 const WARM_UP: u64 = 16;
 
-/// Stalls count as frequent when two hedges come within so many answers.
+/// Stalls count as frequent when two proofs are late within so many answers.
 const FREQUENT: u64 = 16;
 
 /// For so many answers after that, one more guardian than is needed gets everything. Then the next stall holds up
@@ -76,7 +76,7 @@ pub struct Thrift {
     hedge: Hedge,
     /// How often a majority has answered.
     answers: u64,
-    /// How many there had been at the last hedge.
+    /// How many there had been when a proof was last late.
     hedged_after: Option<u64>,
     /// Until there have been so many, one fewer rests.
     wary_until: u64,
@@ -216,12 +216,17 @@ impl Thrift {
         hedges
     }
 
-    /// Nobody rests until the majority has answered again.
-    pub fn wake_all(&mut self, asked: Progress) {
+    /// A proof is late.
+    pub fn hedge(&mut self, asked: Progress) {
         let last = self.hedged_after.replace(self.answers);
         if last.is_some_and(|last| (1..=FREQUENT).contains(&(self.answers - last))) {
             self.wary_until = self.answers + WARINESS;
         }
+        self.wake_all(asked);
+    }
+
+    /// Nobody rests until the majority has answered again.
+    fn wake_all(&mut self, asked: Progress) {
         (0..self.replicas.len()).for_each(|seat| self.wake(seat, asked));
     }
 
