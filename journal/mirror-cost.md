@@ -44,5 +44,5 @@ With one form for a whole run, at a quieter moment, the gap was smaller. These a
 - **Forty logs on one disk get half as many forces.** That is worse than the third that we had believed. It is the shape of our benchmark on one machine, and not of a deployment.
 - `paired` gains 3% on an idle disk, and loses up to a fifth on a crowded one. We had guessed that it would help most there. It was built into the daemon and taken out again.
 - `two-syncs` is as safe as the mirror. It carries 1.2 to 1.8 times as many forces on a crowded disk, but adds 100 to 140 µs to each force on an idle one, and wakes two workers. Why it gains was not found out. The kernel finishes durable direct writes on the core that takes the disk's interrupts, which may be the limit.
-  It is the form to try if many hosts must share a disk. [A patch](mirror-cost-two-syncs.patch) builds it into the daemon, and passes the tests of disks and faults. It was not measured with whole commits.
+  It is the form to try if many hosts must share a disk. [A patch](mirror-cost-two-syncs.patch) builds it into the daemon, and passes the tests of disks and faults. With whole commits it was [much worse](commit-roofline.md#the-core-that-finishes-the-writes).
 - `one-flush` counts on one file's sync to flush the other's data too. No file system promises that, and a copy-on-write one does not do it.
