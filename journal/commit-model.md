@@ -62,6 +62,22 @@ restored from decisions. Removing any one of the 64 rules makes some seed fail, 
 The second version also passes without branch stamps, without the log's checksum in a ballot's id, without a root's entry for a local reply,
 and with a guardian's term not on its disk before it acknowledges. The first version needed the last of those.
 
+## Six replicas
+Six replicas let a group open by itself after a power loss, but proofs by any four of them cost 45% more packets. The idea was to take proofs only from a fixed four,
+the *witnesses*, and to let any four of the six force and elect. Seeds from 6,000,000,000 on have six. **The idea fails as it stands.**
+
+| variant | what goes wrong | failing seeds |
+| --- | --- | --- |
+| Any four force and elect | The ward, one other witness and the last two guardians go on. The ward is rolled back, and the two witnesses that missed all this still give it proofs. Owners see stale values, and commits are lost | 5 in 6,144 |
+| A quorum with the ward has three witnesses, and one without it may have two | An old copy gets proofs from a witness that missed the election and one that was rolled back. Four replicas bear that | 1 in 60,000 |
+| Any three replicas prove, or close a gap | Lost commits | 5 in 1,784; 5 in 1,149 |
+| **Every quorum has three witnesses** | Two witnesses that are down stall the group, as two of four replicas do | none in a million |
+
+That price cannot be avoided with proofs by three. A proof and a quorum must share two replicas, since one may have been rolled back. A fence does not help: the owners on a machine that was rolled back have forgotten its news.
+
+The second row took five tries, after 1.3 million clean seeds. An old copy in the model heard its successor's news, and kept the locks that its readers needed. We went on only because the race was plain on paper.
+The million clean seeds ran before the last three of those changes to that one aim, and 60,000 after them.
+
 ## What went wrong on the way
 - **Broad seeds alone are weak.** With the first scenarios, 25 of the rules could be removed unnoticed for 15,000 seeds. Ten aborts for two
   commits showed why: a system that is always failing reaches no deep state. Each aim in `aims.rs` was written from the story of one race.
@@ -72,5 +88,5 @@ and with a guardian's term not on its disk before it acknowledges. The first ver
 
 ## Not modelled
 Elections are one step, and guardians are machines of their own. A leading guardian's poll, before it answers a fence, is taken to be exact.
-News travels whole, not as changes. There are no bad disks, changes of members, six replicas, checkpoints, calls during a `Prepare`, heirs,
+News travels whole, not as changes. There are no bad disks, changes of members, checkpoints, calls during a `Prepare`, heirs,
 vetoes, tokens or deadlines, and no volatile state that a restart may lose.

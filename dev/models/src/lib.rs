@@ -7,13 +7,10 @@
 //! the state counts and the counter-examples.
 #![cfg(test)]
 
-mod ballots;
 mod commit;
 mod completion;
 mod counting;
 mod deadlock;
-mod era;
-mod fence;
 mod gate;
 mod handover;
 mod one_force;

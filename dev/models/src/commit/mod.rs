@@ -1,7 +1,7 @@
 //! Commit with takeover, restarts and forgetting: what may happen, and what must hold.
 //!
 //! This is about how a decision is made and how branches learn of it, so all votes here are plain.
-//! [`crate::ballots`] and [`crate::fence`] add the implicit ones.
+//! [`crate::one_force`] has the votes that come with returns, but forgets nothing.
 
 mod protocol;
 

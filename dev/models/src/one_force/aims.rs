@@ -11,7 +11,7 @@ use super::{
 /// Faults at one host, of which each follows shortly after the one before.
 type Chain = &'static [Fault];
 
-pub fn aim(scenario: &mut Scenario, dice: &mut Dice) {
+pub fn aim(scenario: &mut Scenario, members: usize, dice: &mut Dice) {
     scenario.network =
         Network { loss: 0, guardian_lag: 0, stall: dice.pick(&[0, 0, 0, 40]), ..scenario.network };
     if !dice.one_in(4) {
@@ -35,6 +35,7 @@ pub fn aim(scenario: &mut Scenario, dice: &mut Dice) {
         at_repeated_calls,
         at_roots_log,
     ]);
+    let aim = if members > 4 && dice.one_in(4) { at_witnesses_left_behind } else { aim };
     aim(scenario, dice);
     let hosts = scenario.hosts.len();
     scenario.hazards.iter_mut().for_each(|hazard| hazard.host %= hosts);
@@ -212,6 +213,38 @@ fn at_masks(scenario: &mut Scenario, dice: &mut Dice) {
         &[&[WardRollback, GuardianReboot], &[WardRollback, GuardianReboot, NewTerm]],
         dice,
     );
+}
+
+/// Four of six replicas go on, and a ward from the past asks the other two for proofs. Its own owners read.
+fn at_witnesses_left_behind(scenario: &mut Scenario, dice: &mut Dice) {
+    lazy_disks(scenario, dice);
+    (scenario.rollback_ticks, scenario.storm_ticks) = (&[40, 100], 250);
+    scenario.old_copies_are_cut_off = true;
+    // Its roots may never end, so it must be able to begin more.
+    scenario.hosts[0] = Traits {
+        style: Style::SlowReaders,
+        route: &[0],
+        reelect: 20,
+        begin: 20,
+        roots_max: 8,
+        ..scenario.hosts[0]
+    };
+    if dice.one_in(2) {
+        let chains: [Chain; 2] =
+            [&[CutTwoGuardians, WardRollback], &[CutTwoGuardians, WardRollback, NewTerm]];
+        return add(scenario, 0, 40, &chains, dice);
+    }
+    // An old copy keeps the locks that it has, so writers are rare.
+    scenario.hosts[1] = Traits {
+        style: Style::Writers,
+        route: &[0],
+        begin: 30,
+        roots_max: 8,
+        sync: 1,
+        ..scenario.hosts[1]
+    };
+    (scenario.rollback_ticks, scenario.calls_max) = (&[200], 1);
+    add(scenario, 0, 60, &[&[GuardianRollback, OldCopy]], dice);
 }
 
 /// A ward that has been rolled back stops using proofs from memory.

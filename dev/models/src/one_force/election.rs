@@ -3,7 +3,7 @@
 use super::{
     env::{Env, narrate},
     log::{Log, Record},
-    replica::{MEMBERS, Replica},
+    replica::{Replica, is_quorum},
     rules::Rule,
 };
 
@@ -13,20 +13,31 @@ pub struct Election<'a> {
 }
 
 impl<'a> Election<'a> {
-    /// Picks three voters, and the log that the new term continues. `voters` lacks the ward's replica
+    /// Picks a quorum of voters, and the log that the new term continues. `voters` lacks the ward's replica
     /// if its machine is lost.
     pub fn new(mut voters: Vec<&'a mut Replica>, env: &mut Env) -> Self {
-        let absent = (voters.len() == MEMBERS).then(|| voters.remove(env.dice.below(MEMBERS)));
+        let mut absent = Vec::new();
+        while voters.len() > env.members / 2 + 1 {
+            let at = env.dice.below(voters.len());
+            let rest = voters.iter().map(|it| it.member).filter(|&it| it != voters[at].member);
+            if is_quorum(rest, env) {
+                absent.push(voters.remove(at));
+            }
+        }
         let logs = || voters.iter().map(|voter| &voter.memory);
         let mut best = logs().max_by_key(|log| log.position).expect("there are voters").clone();
         if logs().any(|log| log.is_fork_of(&best)) {
-            // The ward was rolled back. Whatever was forced is on two of its guardians.
+            // The ward was rolled back. Whatever was forced is on most of its guardians.
             voters.extend(absent);
             voters.retain(|voter| voter.member != 0);
-            let shared = |(a, b): (usize, usize)| voters[a].memory.common_prefix(&voters[b].memory);
-            let longest =
-                [(0, 1), (0, 2), (1, 2)].map(shared).into_iter().max_by_key(|log| log.position);
-            best = longest.expect("there are pairs").clone();
+            let shared_with_most = |log: &Log| {
+                let mut shared =
+                    Vec::from_iter(voters.iter().map(|other| log.common_prefix(&other.memory)));
+                shared.sort_by_key(|log| log.position);
+                shared[voters.len() / 2].clone()
+            };
+            let shared = voters.iter().map(|voter| shared_with_most(&voter.memory));
+            best = shared.max_by_key(|log| log.position).expect("there are guardians");
         }
 
         let group = voters[0].group;
@@ -50,10 +61,10 @@ impl<'a> Election<'a> {
         self.opening
     }
 
-    /// All have voted, but at most two store the term's first entry.
+    /// All have voted, but at most half of the members store the term's first entry.
     pub fn fail(self, env: &mut Env) {
         narrate!(env, "that election fails");
-        let storing = [env.dice.below(MEMBERS), env.dice.below(MEMBERS)];
+        let storing = Vec::from_iter((0..env.members / 2).map(|_| env.dice.below(env.members)));
         for voter in self.voters {
             voter.vote(self.opening.position.term);
             if storing.contains(&voter.member) {

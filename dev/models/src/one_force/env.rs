@@ -17,6 +17,8 @@ pub type Tick = u32;
 /// Something happens once in so many tries. Zero is never.
 pub type Odds = u32;
 
+/// From this seed on, groups have six replicas and not four.
+pub const FIRST_SEED_OF_SIX: u64 = 6_000_000_000;
 const DELAY_MAX: usize = 160;
 
 /// Prints one line of a seed's story, if that was asked for.
@@ -53,6 +55,8 @@ impl Dice {
 pub struct Env {
     pub rules: Rules,
     pub narrates: bool,
+    /// The number of replicas in each group.
+    pub members: usize,
     pub now: Tick,
     pub dice: Dice,
     pub scenario: Scenario,
@@ -69,11 +73,13 @@ pub struct Env {
 impl Env {
     pub fn new(seed: u64, rules: Rules, narrates: bool) -> Self {
         let mut dice = Dice(SmallRng::seed_from_u64(seed));
+        let members = if seed < FIRST_SEED_OF_SIX { 4 } else { 6 };
         Self {
             rules,
             narrates,
+            members,
             now: 0,
-            scenario: Scenario::draw(&mut dice),
+            scenario: Scenario::draw(members, &mut dice),
             dice,
             history: History::default(),
             cut_until: Default::default(),

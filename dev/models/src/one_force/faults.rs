@@ -1,5 +1,5 @@
 //! Crashes, cuts, pauses and losses of memory come in any number. In each group, only one machine is
-//! ever rolled back or has an old copy.
+//! ever rolled back. A ward that is not that machine may have an old copy.
 
 use super::{
     env::{Dice, Env, Tick, narrate},
@@ -7,7 +7,7 @@ use super::{
     history::Event,
     host::{Host, Status},
     message::{HOSTS_MAX, HostId, Member, Message, Packet},
-    replica::{MEMBERS, Replica},
+    replica::Replica,
 };
 
 const AFTERSHOCK_TICKS: Tick = 12;
@@ -28,6 +28,8 @@ pub enum Fault {
     CutLink,
     CutGuardian,
     CutAllGuardians,
+    /// In a group of six that leaves four replicas.
+    CutTwoGuardians,
     Reboot,
     GuardianReboot,
     WardLosesPower,
@@ -66,13 +68,6 @@ impl Fault {
     }
 }
 
-/// The one machine of a group that may have two histories.
-#[derive(Clone, Copy, PartialEq)]
-enum Zombie {
-    RolledBack(Member),
-    OldCopy,
-}
-
 enum Image {
     /// With the packets that have arrived since, which may have been in the machine's buffers.
     Ward(Box<Host>, Vec<Packet>),
@@ -89,7 +84,8 @@ struct Snapshot {
 
 #[derive(Default)]
 pub struct Faults {
-    zombies: [Option<Zombie>; HOSTS_MAX],
+    /// The one machine of each group that may be rolled back.
+    rolled_back: [Option<Member>; HOSTS_MAX],
     snapshots: Vec<Snapshot>,
     /// Of one group at a time. With more than one, a machine can also jump between its histories.
     snapshots_max: usize,
@@ -143,7 +139,7 @@ impl Faults {
     fn strike(&mut self, hazard: usize, groups: &mut [Group], env: &mut Env) {
         let (fault, host) = (env.scenario.hazards[hazard].fault, env.scenario.hazards[hazard].host);
         let group = &mut groups[host];
-        let guardian = 1 + env.dice.below(MEMBERS - 1);
+        let guardian = 1 + env.dice.below(env.members - 1);
         let longest = env.dice.pick(env.scenario.rollback_ticks);
         let restore_at = env.now + 1 + env.dice.below(longest) as Tick;
         match fault {
@@ -161,18 +157,21 @@ impl Faults {
                 group.guardian_cut_until[guardian - 1] = env.now + env.dice.stall()
             }
             Fault::CutAllGuardians => group.guardian_cut_until.fill(env.now + env.dice.stall()),
+            Fault::CutTwoGuardians => {
+                group.guardian_cut_until[..2].fill(env.now + env.dice.stall())
+            }
             Fault::AllCrash => groups.iter_mut().for_each(|group| group.ward.status = Status::Down),
-            Fault::Reboot => lose_power(group, [env.dice.below(MEMBERS)], env),
+            Fault::Reboot => lose_power(group, [env.dice.below(env.members)], env),
             Fault::SomeLosePower => {
-                let members: Vec<_> = (0..MEMBERS).filter(|_| env.dice.one_in(2)).collect();
+                let members: Vec<_> = (0..env.members).filter(|_| env.dice.one_in(2)).collect();
                 lose_power(group, members, env);
             }
             Fault::GuardianReboot => lose_power(group, [guardian], env),
             Fault::WardLosesPower => lose_power(group, [0], env),
-            Fault::GuardiansLosePower => lose_power(group, 1..MEMBERS, env),
-            Fault::GroupLosesPower => lose_power(group, 0..MEMBERS, env),
+            Fault::GuardiansLosePower => lose_power(group, 1..env.members, env),
+            Fault::GroupLosesPower => lose_power(group, 0..env.members, env),
             Fault::SiteLosesPower => {
-                groups.iter_mut().for_each(|group| lose_power(group, 0..MEMBERS, env))
+                groups.iter_mut().for_each(|group| lose_power(group, 0..env.members, env))
             }
             Fault::WardRollback => self.take_snapshot(group, 0, restore_at, hazard),
             Fault::SiteRollback => {
@@ -183,14 +182,11 @@ impl Faults {
                 self.take_snapshot(&groups[groups.len() - 1], 0, restore_at, hazard);
             }
             Fault::GuardianRollback => {
-                let member = match self.zombies[host] {
-                    Some(Zombie::RolledBack(member @ 1..)) => member,
-                    _ => guardian,
-                };
+                let member = self.rolled_back[host].filter(|&it| it > 0).unwrap_or(guardian);
                 self.take_snapshot(group, member, restore_at, hazard);
             }
             Fault::OldCopy
-                if group.ward.status != Status::Down && self.may_be(host, Zombie::OldCopy) =>
+                if group.ward.status != Status::Down && self.rolled_back[host] != Some(0) =>
             {
                 env.history.count(Event::OldCopy);
                 env.history.was_zombie[host] = true;
@@ -200,13 +196,12 @@ impl Faults {
         }
     }
 
-    fn may_be(&mut self, group: HostId, zombie: Zombie) -> bool {
-        *self.zombies[group].get_or_insert(zombie) == zombie
-    }
-
     fn take_snapshot(&mut self, group: &Group, member: Member, restore_at: Tick, hazard: usize) {
         let pending = self.snapshots.iter().filter(|snapshot| snapshot.group == group.id).count();
-        if pending < self.snapshots_max && self.may_be(group.id, Zombie::RolledBack(member)) {
+        if pending < self.snapshots_max
+            && (member > 0 || group.old_copy.is_none())
+            && *self.rolled_back[group.id].get_or_insert(member) == member
+        {
             let image = match member {
                 0 => Image::Ward(Box::new(group.ward.clone()), Vec::new()),
                 _ => Image::Guardian(member, group.guardians[member - 1].clone()),

@@ -15,7 +15,7 @@ use super::{
     ledger::Ledger,
     message::{Ballots, HostId, Incarnation, Member, Message, Term, ToGuardian},
     participant::Participant,
-    replica::{Incarnations, MEMBERS, QUORUM},
+    replica::{Incarnations, PROOF, WITNESSES},
     rules::Rule,
     writer::Writer,
 };
@@ -62,7 +62,7 @@ impl Gap {
             }
         }
         if env.dice.one_in(env.scenario.inquiry) {
-            let member = 1 + env.dice.below(MEMBERS - 1);
+            let member = 1 + env.dice.below(env.members - 1);
             writer.append_to(member, writer.log.position.index, env);
             writer.request(
                 member,
@@ -73,6 +73,9 @@ impl Gap {
     }
 
     pub fn handle_evidence(&mut self, member: Member, incarnation: Incarnation, env: &Env) {
+        if member >= WITNESSES && env.has(Rule::OnlyWitnessesGiveEvidence) {
+            return;
+        }
         if self.witnesses[member] == incarnation || !env.has(Rule::EvidenceIsFromWitnesses) {
             self.evidence.insert(member);
         }
@@ -86,7 +89,7 @@ impl Gap {
     }
 
     fn has_evidence(&self, env: &Env) -> bool {
-        self.evidence.len() >= if env.has(Rule::EvidenceTakesThree) { QUORUM } else { QUORUM - 1 }
+        self.evidence.len() >= if env.has(Rule::EvidenceTakesThree) { PROOF } else { PROOF - 1 }
     }
 
     pub fn can_close(&self, env: &Env) -> bool {

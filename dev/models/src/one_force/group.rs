@@ -1,4 +1,4 @@
-//! A host and its three guardians, which are machines of their own here.
+//! A host and its guardians, which are machines of their own here.
 
 use std::{array, iter, mem};
 
@@ -10,7 +10,7 @@ use super::{
     ledger::Ledger,
     log::Log,
     message::{HostId, Message, Packet},
-    replica::{Incarnations, MEMBERS, Replica},
+    replica::{Incarnations, MEMBERS_MAX, Replica},
 };
 
 pub struct Group {
@@ -19,9 +19,9 @@ pub struct Group {
     pub paused_until: Tick,
     /// A copy of the host that was given up for lost, and runs on.
     pub old_copy: Option<Host>,
-    /// Members 1 to 3.
-    pub guardians: [Replica; MEMBERS - 1],
-    pub guardian_cut_until: [Tick; MEMBERS - 1],
+    /// Members 1 and up.
+    pub guardians: Vec<Replica>,
+    pub guardian_cut_until: [Tick; MEMBERS_MAX - 1],
     /// The ledger at the last election, from which guardians answer.
     elected: Ledger,
     is_led_by_guardian: bool,
@@ -30,7 +30,7 @@ pub struct Group {
 impl Group {
     pub fn new(id: HostId, env: &mut Env) -> Self {
         let mut own = Replica::new(id, 0);
-        let mut guardians = array::from_fn(|index| Replica::new(id, index + 1));
+        let mut guardians = Vec::from_iter((1..env.members).map(|it| Replica::new(id, it)));
         let opening =
             Election::new(iter::once(&mut own).chain(&mut guardians).collect(), env).complete();
         Self {
@@ -46,8 +46,8 @@ impl Group {
     }
 
     fn incarnations(&self) -> Incarnations {
-        let [first, second, third] = &self.guardians;
-        [&self.ward.replica, first, second, third].map(|replica| replica.incarnation)
+        let mut replicas = iter::once(&self.ward.replica).chain(&self.guardians);
+        array::from_fn(|_| replicas.next().map_or(0, |replica| replica.incarnation))
     }
 
     pub fn election(&mut self, env: &mut Env) -> Election<'_> {
@@ -81,7 +81,11 @@ impl Group {
 
     pub fn receive(&mut self, packet: &Packet, env: &mut Env) {
         if let Message::ToGuardian { member, incarnation, term, request } = &packet.message {
-            if self.guardian_cut_until[member - 1] <= env.now {
+            let old_term =
+                self.old_copy.as_ref().map(|host| host.writer.term).filter(|it| it < term);
+            let is_beside_old_copy = env.scenario.old_copies_are_cut_off
+                && old_term == Some(self.guardians[member - 1].term);
+            if self.guardian_cut_until[member - 1] <= env.now && !is_beside_old_copy {
                 self.guardians[member - 1].receive(*incarnation, *term, request, env);
             }
             return;
@@ -91,7 +95,12 @@ impl Group {
         } else if self.ward.status != Status::Down {
             self.ward.receive(packet, env);
         }
-        self.old_copy.iter_mut().for_each(|host| host.receive(packet, env));
+        if let Some(host) = &mut self.old_copy {
+            let has_news = packet.news.is_some_and(|news| news.term(self.id) > host.writer.term);
+            if !has_news || !env.scenario.old_copies_are_cut_off {
+                host.receive(packet, env);
+            }
+        }
         self.answer_as_guardian(&packet.message, env);
     }
 

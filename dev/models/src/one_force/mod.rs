@@ -5,7 +5,7 @@
 //!
 //! 1. A call leaves at once. Its root writes a record of it meanwhile.
 //! 2. The return is one entry in the callee's log. It holds a *ballot*, the branch's vote and redo.
-//! 3. The caller uses the return once it is *proved*: three of the callee's four replicas say that
+//! 3. The caller uses the return once it is *proved*: three of the callee's first four replicas say that
 //!    they have it in memory.
 //! 4. The birth host forces one decision, which names the ballots that commit and holds their redo.
 //! 5. A new term may lack entries that were only in memory. Unless three replicas show that it does not,
@@ -66,6 +66,12 @@ fn every_promise_holds_with_all_rules() {
     {
         assert!(findings.counts.contains_key(&event), "no seed had a {event:?}");
     }
+}
+
+#[test]
+fn every_promise_holds_in_groups_of_six() {
+    let first = env::FIRST_SEED_OF_SIX;
+    assert_eq!(search(first..first + 30_000, Rules::default(), 1).failures, []);
 }
 
 #[test]

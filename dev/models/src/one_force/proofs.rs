@@ -6,7 +6,7 @@ use super::{
     env::Env,
     log::Log,
     message::{Digest, Member},
-    replica::QUORUM,
+    replica::PROOF,
     rules::Rule,
 };
 
@@ -20,7 +20,7 @@ impl Proofs {
     }
 
     pub fn has(&self, entry: &Log, env: &Env) -> bool {
-        let needed = if env.has(Rule::ProofTakesThree) { QUORUM } else { QUORUM - 1 };
+        let needed = if env.has(Rule::ProofTakesThree) { PROOF } else { PROOF - 1 };
         self.0.get(&entry.checksum).is_some_and(|members| members.count_ones() as usize >= needed)
     }
 }

@@ -7,11 +7,23 @@ use super::{
     rules::Rule,
 };
 
-pub const MEMBERS: usize = 4;
-/// Any two quorums share two members, so at least one that was not rolled back.
-pub const QUORUM: usize = 3;
+pub const MEMBERS_MAX: usize = 6;
+/// Only the first four members can be witnesses: the ward and three guardians.
+pub const WITNESSES: usize = 4;
+/// Any two proofs share two members, so at least one that was not rolled back.
+pub const PROOF: usize = 3;
 
-pub type Incarnations = [Incarnation; MEMBERS];
+pub type Incarnations = [Incarnation; MEMBERS_MAX];
+
+/// Whether these members may force an entry, or elect a leader.
+pub fn is_quorum(members: impl Iterator<Item = Member> + Clone, env: &Env) -> bool {
+    let witnesses = members.clone().filter(|&member| member < WITNESSES).count();
+    let rule = match members.clone().any(|member| member == 0) {
+        true => Rule::QuorumHasThreeWitnesses,
+        false => Rule::TakeoverHasThreeWitnesses,
+    };
+    members.count() > env.members / 2 && (witnesses >= PROOF || !env.has(rule))
+}
 
 #[derive(Clone)]
 pub struct Replica {
@@ -105,6 +117,9 @@ impl Replica {
             self.replace_memory(log);
         }
         self.wants_sync |= wants_sync;
+        if self.member >= WITNESSES && env.has(Rule::OnlyWitnessesProve) {
+            return;
+        }
         for entry in log
             .after(after)
             .into_iter()

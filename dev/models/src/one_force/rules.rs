@@ -33,6 +33,17 @@ rules! {
     /// Only then does the ward record the new incarnation as a witness.
     WitnessesFollowMask,
 
+    // Groups of six.
+
+    /// The last two guardians never prove an entry from memory.
+    OnlyWitnessesProve,
+    /// Their evidence closes no gap.
+    OnlyWitnessesGiveEvidence,
+    /// A force or an election takes four replicas, of which three are among the first four.
+    QuorumHasThreeWitnesses,
+    /// That holds for an election without the ward too.
+    TakeoverHasThreeWitnesses,
+
     // Leading again without a restart.
 
     /// The ward stops if the elected log has records that it does not know.

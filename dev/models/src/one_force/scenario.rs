@@ -84,6 +84,8 @@ pub struct Scenario {
     pub third_guardian: Odds,
     /// Which guardian that is changes with each append, and not only with the term.
     pub guardians_rotate: bool,
+    /// An old copy, and the guardians that are still in its term, hear nothing of its successor.
+    pub old_copies_are_cut_off: bool,
     /// A handler calls another host.
     pub nesting: Odds,
     pub depth_max: usize,
@@ -97,7 +99,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(members: usize, dice: &mut Dice) -> Self {
         let host_count = dice.pick(&[2, 2, 3, 3, 4]);
         let mut scenario = Self {
             hosts: (0..host_count).map(|_| Traits::draw(dice)).collect(),
@@ -118,6 +120,7 @@ impl Scenario {
             guardians_rotate: dice.one_in(4),
             third_guardian: dice.pick(&[0, 8, 1]),
             nesting: dice.pick(&[0, 0, 1, 2, 5]),
+            old_copies_are_cut_off: false,
             calls_max: 4,
             depth_max: dice.pick(&[2, 2, 3]),
             overlap: dice.pick(&[0, 0, 1, 8]),
@@ -126,7 +129,7 @@ impl Scenario {
         };
         scenario.draw_hazards(dice);
         if !dice.one_in(4) {
-            aims::aim(&mut scenario, dice);
+            aims::aim(&mut scenario, members, dice);
         }
         scenario
     }

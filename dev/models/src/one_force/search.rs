@@ -9,6 +9,7 @@
 use std::{env, ops::Range, thread};
 
 use super::{
+    env::FIRST_SEED_OF_SIX,
     history::Counts,
     judge::Violation,
     rules::{self, Rules},
@@ -59,10 +60,14 @@ fn chosen_seeds_keep_every_promise() {
 }
 
 #[test]
-#[ignore = "prints the table of counterexamples anew, which takes a minute or two"]
+#[ignore = "prints the table of counterexamples anew, which takes some minutes"]
 fn a_search_finds_a_counterexample_for_every_rule() {
-    let first_failure =
-        |rule| search(0..1_000_000, Rules::default().without(rule), 1).failures.pop();
+    let first_failure = |rule| {
+        let from = |first| {
+            search(first..first + 300_000, Rules::default().without(rule), 1).failures.pop()
+        };
+        from(0).or_else(|| from(FIRST_SEED_OF_SIX))
+    };
     let searches: Vec<_> =
         rules::ALL.iter().map(|&rule| (rule, thread::spawn(move || first_failure(rule)))).collect();
     for (rule, search) in searches {

@@ -12,7 +12,7 @@ use super::{
     log::{Log, Record},
     message::{Incarnation, Member, ToGuardian},
     proofs::Proofs,
-    replica::{Incarnations, MEMBERS},
+    replica::{Incarnations, WITNESSES},
     rules::Rule,
     writer::Writer,
 };
@@ -70,7 +70,8 @@ impl Writer {
         incarnation: Incarnation,
         env: &mut Env,
     ) -> Result<(), NoQuorum> {
-        if self.witnesses.incarnations[member] == incarnation {
+        if self.witnesses.incarnations[member] == incarnation || member >= WITNESSES {
+            self.witnesses.incarnations[member] = incarnation;
             return Ok(());
         }
         if self.witnesses.masked.as_ref().is_some_and(|(masked, _)| *masked != member) {
@@ -145,7 +146,7 @@ impl Writer {
             }
         } else if !env.has(Rule::MaskEndsWithEntry) {
             self.witnesses.polls.add(&probe, 0);
-            for member in 1..MEMBERS {
+            for member in 1..WITNESSES {
                 self.request(member, ToGuardian::Poll { probe: probe.clone() }, env);
             }
         }

@@ -7,7 +7,6 @@ use super::{
     history::Counts,
     judge::{Verdict, Violation, judge},
     log::Record,
-    replica::MEMBERS,
     rules::Rules,
 };
 
@@ -61,7 +60,8 @@ impl World {
             self.tick();
         }
         if self.env.dice.one_in(4) {
-            self.groups.iter_mut().for_each(|group| lose_power(group, 0..MEMBERS, &mut self.env));
+            let members = self.env.members;
+            self.groups.iter_mut().for_each(|group| lose_power(group, 0..members, &mut self.env));
         }
     }
 

@@ -1,6 +1,6 @@
 //! A ward's side of its own log in one term: it writes entries, and counts the disks that have them.
 
-use std::{array, cmp::Reverse};
+use std::array;
 
 use super::{
     env::{Env, narrate},
@@ -9,7 +9,7 @@ use super::{
     log::{Log, Record},
     message::{HostId, Member, Message, Term, ToGuardian, TxnId},
     news::News,
-    replica::{Incarnations, MEMBERS, QUORUM, Replica},
+    replica::{Incarnations, MEMBERS_MAX, Replica, WITNESSES, is_quorum},
     rules::Rule,
     witnesses::Witnesses,
 };
@@ -26,7 +26,7 @@ pub struct Writer {
     pub witnesses: Witnesses,
     sent_index: u32,
     wanted_index: u32,
-    synced: [Log; MEMBERS],
+    synced: [Log; MEMBERS_MAX],
 }
 
 impl Writer {
@@ -122,7 +122,8 @@ impl Writer {
         self.wanted_index > self.forced.log.position.index
     }
 
-    /// Sends the new entries to two guardians or all three, and now and then all that is unforced.
+    /// Sends the new entries to two of the first three guardians or to all three, and now and then all that is
+    /// unforced. Any other guardians get them with a force.
     pub fn flush(&mut self, own: &mut Replica, env: &mut Env) {
         let repeats = self.forced.log != self.log && env.dice.one_in(16);
         if self.sent_index == self.log.position.index && !repeats {
@@ -136,14 +137,17 @@ impl Writer {
         own.append(self.term, &self.log, after, self.wants_sync(), env);
         let is_masked = |member: &Member| self.witnesses.unmasked(*member).is_none();
         let turn = match env.scenario.guardians_rotate {
-            true => env.dice.below(MEMBERS - 1),
+            true => env.dice.below(WITNESSES - 1),
             false => self.host + usize::from(self.term),
         };
-        let lazy = (1..MEMBERS).find(is_masked).unwrap_or(1 + turn % (MEMBERS - 1));
-        for member in 1..MEMBERS {
+        let lazy = (1..WITNESSES).find(is_masked).unwrap_or(1 + turn % (WITNESSES - 1));
+        for member in 1..WITNESSES {
             if member != lazy || repeats || env.dice.one_in(env.scenario.third_guardian) {
                 self.append_to(member, after, env);
             }
+        }
+        if self.wants_sync() || repeats {
+            (WITNESSES..env.members).for_each(|member| self.append_to(member, after, env));
         }
         self.sent_index = self.log.position.index;
     }
@@ -173,9 +177,12 @@ impl Writer {
         if shared.position.index > self.synced[member].position.index {
             self.synced[member] = shared.clone();
         }
-        let mut synced = self.synced.each_ref();
-        synced.sort_by_key(|log| Reverse(log.position.index));
-        let forced = synced[QUORUM - 1];
+        let is_forced = |log: &&Log| {
+            let has_it = |&it: &Member| self.synced[it].position.index >= log.position.index;
+            is_quorum((0..env.members).filter(has_it), env)
+        };
+        let forced = self.synced.iter().filter(is_forced).max_by_key(|log| log.position.index);
+        let forced = forced.expect("all have the term's first entry");
         for entry in forced.after(self.forced.log.position.index) {
             if let Record::Return { caller, .. } = entry.record {
                 self.send(caller, Message::Forced { entry: entry.clone() }, env);
