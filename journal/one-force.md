@@ -67,5 +67,8 @@ And a record that a reader at the root wrote during the decision got no outcome,
 Three more were suspected from reading alone. A story confirmed each, and [all are fixed](bugs/faults-around-the-fence.md).
 
 ## Not built
-- The fence is not batched: each host with a gap sends its own.
-- The unforced tail does not outlive the daemon. A crash of one daemon needs no fence, since its guardians remember, but a crash of two in a group does.
+**An unforced tail that outlives the daemon.** A crash of one daemon needs no fence, since its guardians remember. A crash of two in a group does, although their machines' memory is intact.
+To spare that fence, a guardian would have to put each entry in the page cache or in shared memory before it tells the caller. That is more work on the path of every return.
+A start would then have to trust a tail that no fsync covers, and a witness would be named by its machine's boot and not by its daemon's run, which the mask and the gate both use.
+
+All that would save a round trip and a force after two daemons crash together, or a wait if another group is closed at that time too. It would not help after a power loss, and SIGTERM needs no fence anyway. So we left it out.

@@ -206,7 +206,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A true log is given up if its daemon has just been started on a backup](true-log-after-a-backup.md) | **open** |
 |  | [A server that waited for no force put four times as much ahead of every decision as one that does](server-got-far-ahead-of-the-disks.md) | fixed |
 |  | [Transactions that were handed over and never taken counted against their user's limit for an hour after they had ended](ended-hand-overs-counted-for-an-hour.md) | fixed |
-|  | [A deep chain of nested calls over slow links never commits](deep-chains-outlast-the-vote.md) | **open** |
+|  | [A deep chain of nested calls over slow links never commits](deep-chains-outlast-the-vote.md) | fixed |
 |  | [A host whose clock was behind starved the owners of all other hosts at a busy key](wrong-clock-starved-a-queue.md) | fixed |
 |  | [A rotation that reached only a cut-off machine voided the certificate of its later replacement](rotation-voided-a-replacement.md) | fixed |
 |  | [With the defaults, hot keys and narrow networks are overrun by a load that they used to carry](defaults-carry-less-load.md) | fixed |
@@ -442,6 +442,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A vote waited for ever for an id that its birth host had forgotten](vote-for-a-forgotten-id.md) | fixed |
 |  | [Five faults in the first version of the commit with one force](faults-of-the-one-force-commit.md) | fixed |
 |  | [Three faults around the fence](faults-around-the-fence.md) | fixed |
+|  | [Three needless waits: after a stop, for a rebuilding host, and for a hung log](three-needless-waits.md) | fixed |
 |  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | **open** |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
 |  | [`rescue` served copies of different times as one state](rescue-shows-a-mix.md) | fixed |

@@ -11,7 +11,7 @@ In a fleet that was made with `--replicas 5`, a group that has lost two members 
 
 ## The fix
 None exists without a generation. Three replicas whose two others are dead hold the same bits as a reverted ward and two laggards, whose two others have a commit. Data comes first.
-The wait ends when a host returns, or with `amalgam fleet reopen`. Six replicas bear two dead hosts, and so do five with `machines_are_never_set_back`.
+The wait ends when a host returns, or with `amalgam fleet reopen`. A setting once let five go by a majority, at the risk of a lost commit. It is gone.
 
 ## Tests
-`three_replicas_of_five_decide` is expected to fail. `they_do_where_machines_are_never_set_back` and `a_group_of_five_is_reopened_from_three` pass.
+`three_replicas_of_five_decide` is expected to fail. `a_group_of_five_is_reopened_from_three` passes.

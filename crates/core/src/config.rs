@@ -201,13 +201,6 @@ pub struct Config {
     /// A host that has had no call for so long records that all its votes are on disk. Its next call then takes
     /// a force, and after a loss of power it waits for no other group.
     pub trust_idle: Duration,
-    /// The site's word that no machine is ever reverted to a snapshot with its memory. A majority of five or
-    /// seven replicas is then a quorum, so such a group bears one more dead host, and a reopening needs no
-    /// word from the operator about that. If the word is false, one such revert can lose a commit.
-    ///
-    /// It makes no commit faster. It is off because a host cannot count on being told of a revert. Turn it on,
-    /// for all hosts alike, only where no memory is ever resumed. See `journal/bugs/set-back-with-five-replicas.md`.
-    pub machines_are_never_set_back: bool,
     /// No host is ever started from a backup, a snapshot or a copy of its directory. A replica at the
     /// gate then waits only 1.5 s for a silent one, so a group opens by itself after a power loss that
     /// leaves a member down. If it is not true, an old disk or an old copy beside another bad disk can
@@ -241,7 +234,6 @@ impl Config {
             grace: Duration::from_secs(600),
             coordinator_log: true,
             trust_idle: Duration::from_secs(10),
-            machines_are_never_set_back: false,
             disks_are_never_restored: false,
         }
     }

@@ -26,6 +26,7 @@ mod peers;
 pub mod replica;
 mod room;
 mod servers;
+mod stopping;
 mod txn;
 
 pub use amalgam_wire::Time;

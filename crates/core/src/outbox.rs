@@ -118,6 +118,7 @@ impl Outbox {
             | Message::Dishonoured(_) => "messages_calls",
             Message::Fence(_)
             | Message::Fenced(_)
+            | Message::Fences(_)
             | Message::AskSettled(_)
             | Message::Settled(_) => "messages_fencing",
             Message::Witnessed(_) | Message::Prove(_) => "messages_proofs",

@@ -18,6 +18,7 @@ impl Message {
             Self::Abort(it) => Some(&mut it.news),
             Self::Verdicts(it) => Some(&mut it.news),
             Self::Fenced(it) => Some(&mut it.news),
+            Self::Fences(it) if !it.answers.is_empty() => Some(&mut it.news),
             _ => None,
         }
     }

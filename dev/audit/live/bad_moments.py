@@ -53,13 +53,6 @@ def five_replicas_lose_two_hosts(seed):
 
 
 @hazard
-def five_replicas_that_are_never_set_back_lose_two_hosts(seed):
-    trace, script = five_replicas_lose_two_hosts(seed)
-    trace.header["settings"] = "machines_are_never_set_back = true\n"
-    return trace, script
-
-
-@hazard
 def harms_with_five_replicas(seed):
     return harms_at_random(seed, 6, replicas=5)
 

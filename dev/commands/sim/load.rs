@@ -47,11 +47,6 @@ pub struct Args {
     /// Charge nothing for wake-ups, acknowledgements and handshakes
     #[arg(long, conflicts_with = "cores")]
     no_overheads: bool,
-    // It is off so that a run measures the defaults. Turn it on to measure a site that has the
-    // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
-    /// Commit with the coordinator log, as the setting of this name does
-    #[arg(long)]
-    machines_are_never_set_back: bool,
     /// How many seconds to go on at most, after the last transaction was due
     #[arg(long, default_value_t = 10)]
     drain: u64,
@@ -88,7 +83,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         cpu: ms(args.cpu_us / 1000.0)?,
         slow_cpu: ms(args.slow_cpu_us / 1000.0)?,
         overheads: (!args.no_overheads).then(|| Overheads::measured(args.cores)),
-        machines_are_never_set_back: args.machines_are_never_set_back,
         drain: Duration::from_secs(args.drain),
     };
     let (stories, counters) = play(&trace, conditions, args.workload.seed);

@@ -24,7 +24,7 @@ pub struct Args {
     /// How many seeds to run at once; one for each core if this is left out
     #[arg(long)]
     threads: Option<NonZero<usize>>,
-    /// Leave `machines_are_never_set_back` off, as the defaults do. This adds 2^41 to the seed
+    /// Roll a machine back in more of the runs, as the default settings must bear. This adds 2^41 to the seed
     #[arg(long)]
     defaults: bool,
     /// Make short runs that each revert a whole machine to a snapshot with its memory. This adds 2^43 to the seed

@@ -44,7 +44,6 @@ pub fn config(host: HostId) -> Config {
         checkpoint_bytes: 500,
         outcome_retention: Duration::from_millis(400),
         trust_idle: Duration::from_millis(100),
-        machines_are_never_set_back: true,
         ..Config::new(host, Placement::ring(HOSTS, HOSTS - 1))
     }
 }

@@ -121,7 +121,8 @@ impl Heckler {
             2 | 3 => {
                 let heir = peer::Heir { txn: self.txns.any(rng), timeout_ms: 500 };
                 let (heir, hosts) = (rng.random_ratio(1, 3).then_some(heir), (0..HOSTS).collect());
-                peer::Prepare { txn, branch, round, hosts, heir, news: None }.into()
+                peer::Prepare { txn, branch, round, hosts, distant: Vec::new(), heir, news: None }
+                    .into()
             }
             4 => peer::Voted { txn, round, ballots: self.ballots(rng), proof, news: None }.into(),
             5 => {
@@ -225,7 +226,8 @@ fn heckle_as_peers(rng: &mut SmallRng) -> (u64, Cluster) {
             let txn = heckler.txns.any(rng);
             let mut parts = heckler.parts(rng, txn);
             // The log lacks this one.
-            parts[0].position.term = page.fence.term;
+            parts[0].position =
+                Stamp { term: page.fence.term.saturating_sub(1), sequence: 1 << 40 };
             return Some(Input::Message(*from, peer::Fenced { parts, ..page.clone() }.into()));
         }
         // A step may be answered, and the answers must not feed on each other.

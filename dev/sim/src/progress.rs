@@ -266,14 +266,10 @@ impl World {
             && known.is_none_or(|known| self.reaches_majority_of(host, ward, &known.members))
     }
 
-    /// How many of a group's replicas are owed a decision. Five take four, unless no machine is ever set back:
+    /// How many of a group's replicas are owed a decision. Five take four:
     /// journal/bugs/three-of-five-replicas-wait.md.
     pub fn quorum(&self, replicas: usize) -> usize {
-        if replicas == 5 && !self.mix.config.machines_are_never_set_back {
-            4
-        } else {
-            replicas / 2 + 1
-        }
+        if replicas == 5 { 4 } else { replicas / 2 + 1 }
     }
 
     /// Whether `host` is in touch with a majority of these replicas, and they with each other.

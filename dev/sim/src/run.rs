@@ -66,8 +66,7 @@ const AUDIT_KEY: u8 = u8::MAX;
 /// One seed in four gives the gate its timeout. With this bit a seed draws the same, but for that setting.
 pub const TWIN: u64 = 1 << 40;
 
-/// Seeds set `machines_are_never_set_back`, which changes reopenings and the quorum of five replicas. With this bit
-/// a seed draws the same, but leaves that off as the defaults do, and is more likely to have a machine set back.
+/// With this bit a seed draws the same, but is more likely to have a machine set back.
 pub const DEFAULTS: u64 = 1 << 41;
 
 /// With this bit a third of the servers' replies ask for a last call.
@@ -103,7 +102,6 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
             mix.suit_a_revert(&mut dice, hosts);
         }
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
-        mix.config.machines_are_never_set_back = seed & DEFAULTS == 0;
         mix.workload.has_last_calls = seed & LAST_CALLS != 0;
         (mix, dice)
     };

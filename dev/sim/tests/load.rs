@@ -23,7 +23,6 @@ fn at_the_limit_of_the_hot_keys_the_mix_commits_and_convoys_beside_it_lose_nobod
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
         overheads: None,
-        machines_are_never_set_back: false,
         drain: ms(15_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -65,7 +64,6 @@ fn forces(replicas: u32, pauses: impl IntoIterator<Item = (u16, u64, u64)>) -> (
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
         overheads: None,
-        machines_are_never_set_back: false,
         drain: ms(1000),
     };
     let (stories, counters) = play(&trace, conditions, 1);
@@ -131,7 +129,6 @@ fn pause_at_hot_keys(speed: u32) {
         cpu: ms(0),
         slow_cpu: Duration::ZERO,
         overheads: None,
-        machines_are_never_set_back: false,
         drain: ms(10_000),
     };
     let (stories, _) = play(&trace, conditions, 1);
@@ -341,7 +338,6 @@ fn wide(packets_per_second: Option<u32>) -> Conditions {
         cpu: Duration::ZERO,
         slow_cpu: Duration::ZERO,
         overheads: None,
-        machines_are_never_set_back: false,
         drain: Duration::from_secs(10),
     }
 }

@@ -125,6 +125,12 @@ fn a_wrong_config_is_refused_with_its_line() {
         (
             "amalgam.toml",
             "[settings]",
+            "[settings]\nmachines_are_never_set_back = true",
+            "line 13: the setting machines_are_never_set_back was removed in 0.2.0",
+        ),
+        (
+            "amalgam.toml",
+            "[settings]",
             "[settings]\nmachines_never_freeze = true",
             "line 13: the setting machines_never_freeze was removed in 0.2.0, because calls no longer use leases. Delete that line",
         ),

@@ -35,7 +35,7 @@ fn time_to_decide(
     megabytes: [usize; 2],
     fsync_delay: Option<Duration>,
 ) -> Duration {
-    let cluster = Fixture::implicit(8, |spec| {
+    let cluster = Fixture::start(8, |spec| {
         Spec { rigged: fsync_delay.is_some(), ..spec }.service("files", ["freight", "files"])
     });
     let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();

@@ -154,7 +154,7 @@ fn a_process_runs_again_only_when_all_faults_on_it_are_healed() {
 
 #[test]
 fn without_a_majority_a_participant_waits_and_says_why_until_one_returns() {
-    let cluster = Fixture::implicit(8, |spec| spec);
+    let cluster = Fixture::start(8, |spec| spec);
     let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();
     let group = |host: HostId| -> Vec<HostId> {
         let guardians = file.hosts[host as usize].guardians.iter();

@@ -52,14 +52,6 @@ impl Fixture {
         })
     }
 
-    /// Its site has promised that no machine is ever reverted.
-    pub fn implicit(hosts: u32, adjust: impl FnOnce(Spec) -> Spec) -> Self {
-        Self::start(hosts, |mut spec| {
-            spec.settings.machines_are_never_set_back = Some(true);
-            adjust(spec)
-        })
-    }
-
     pub fn rigged(hosts: u32) -> Self {
         Self::start(hosts, |spec| Spec { rigged: true, ..spec })
     }

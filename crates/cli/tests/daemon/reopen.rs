@@ -97,8 +97,8 @@ fn two_survivors_of_a_power_loss_reopen_their_copyset_with_every_commit() {
 }
 
 #[test]
-fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
-    let cluster = Fixture::implicit(8, |mut spec| {
+fn survivors_that_have_run_all_along_keep_running() {
+    let cluster = Fixture::start(8, |mut spec| {
         spec.settings.trust_idle_s = Some(1);
         spec
     });
@@ -108,7 +108,7 @@ fn survivors_that_have_run_all_along_need_no_assurance_and_keep_running() {
     (0..2).for_each(|host| await_idle(&cluster, host));
     assert_says(&fleet(directory, "reopen")["message"], "Every log has a majority");
     let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
-    fleet(directory, "reopen 0 1 --machines-off 2,3");
+    fleet(directory, "reopen 0 1 --no-disk-was-restored --machines-off 2,3");
     cluster.deposit(0, &[0, 1]);
 
     let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();

@@ -86,7 +86,7 @@ fn half_of_each_copyset_founds_a_cluster_with_every_commit() {
 #[test]
 fn a_rescue_after_a_crash_in_mid_commit_leaves_no_transaction_half_applied() {
     for is_implicit in [false, true] {
-        let old = if is_implicit { Fixture::implicit(8, |it| it) } else { Fixture::plain(8) };
+        let old = if is_implicit { Fixture::start(8, |it| it) } else { Fixture::plain(8) };
         let mut commits = 0;
         std::thread::scope(|scope| {
             scope.spawn(|| {
@@ -246,7 +246,7 @@ fn records_that_are_damaged_on_one_disk_are_taken_from_another() {
 
 #[test]
 fn hosts_keep_their_ids_and_options_through_removals_and_a_move_to_new_machines() {
-    let old = Fixture::implicit(5, |spec| spec);
+    let old = Fixture::busy(5);
     let added = start(old.directory(), add(old.directory()));
     let committed = old.deposit(1, &[0, 5]);
     fleet(old.directory(), "remove 1 --yes");
@@ -256,7 +256,7 @@ fn hosts_keep_their_ids_and_options_through_removals_and_a_move_to_new_machines(
     let left = [0, 2, 3, 4];
 
     let (new, said) = rescue(&old, &left, &format!("--machines {machines} --port 20000"));
-    assert_says(said, "share: settings.machines_are_never_set_back");
+    assert_says(said, "share: settings.trust_idle_s");
     let shown = fleet(new.directory(), "show --wait");
     assert_eq!(shown["hosts"][1]["state"], "removed");
     assert_ne!(shown["hosts"][0]["address"], report["hosts"][0]["address"]);

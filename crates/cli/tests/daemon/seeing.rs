@@ -49,7 +49,7 @@ fn find(list: &Value, is_it: impl Fn(&Value) -> bool) -> Result<&Value> {
 
 #[test]
 fn with_a_majority_cut_off_the_commands_alone_lead_to_the_waiter_its_holder_and_the_reason() {
-    let cluster = Fixture::implicit(8, |spec| Spec { rigged: true, ..spec });
+    let cluster = Fixture::start(8, |spec| Spec { rigged: true, ..spec });
     let file = Cluster::load(&cluster.layout().cluster_file()).unwrap();
     let guardians = |host: HostId| -> Vec<HostId> {
         file.hosts[host as usize].guardians.iter().map(|name| file.find(name).unwrap()).collect()

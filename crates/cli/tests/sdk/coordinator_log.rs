@@ -219,14 +219,15 @@ async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_gro
 
 #[tokio::test]
 async fn closed_stores_open_once_an_operator_reopens_the_birth_group_as_status_suggests() {
-    let stage = Stage::new(|spec| spec.settings.machines_are_never_set_back = Some(true)).await;
+    let stage = Stage::new(|_| {}).await;
     stage.fleet.call(stage.participant, "logged", "put key second").await;
     let _for_good = stage.restart_without_birth_group(stage.crash_with_a_guardian(Fault::Wipe));
     let parts = ["waits for the groups of host 0", "`amalgam fleet reopen` gives the groups of"];
     assert_eq!(stage.status_says(&parts).await, 1);
 
     let off = format!("{BIRTH},{}", guardians(&stage.fleet, BIRTH)[0]);
-    let mut reopen = amalgam(&["fleet", "reopen", "--machines-off", &off, "--dir"]);
+    let mut reopen =
+        amalgam(&["fleet", "reopen", "--no-disk-was-restored", "--machines-off", &off, "--dir"]);
     let output = reopen.arg(stage.fleet.cluster.directory()).output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(stage.call_nearby("logged", "get key").await, "second");

@@ -269,6 +269,7 @@ fn spoken_for(message: &Message) -> BTreeSet<HostId> {
         Message::Commit(it) => [it.txn.birth].into(),
         Message::Verdicts(it) => it.verdicts.iter().map(|verdict| verdict.txn.birth).collect(),
         Message::Fenced(it) => [it.fence.birth].into(),
+        Message::Fences(it) => it.answers.iter().map(|answer| answer.fence.birth).collect(),
         _ => BTreeSet::new(),
     }
 }

@@ -17,6 +17,7 @@ use amalgam_wire::{
 use prost::Message;
 use rustc_hash::FxHashMap;
 
+use super::relay::{self, Relay};
 use crate::{
     State, Time,
     context::Context,
@@ -30,7 +31,7 @@ const ASK_INTERVAL: Duration = Duration::from_secs(4);
 const ASK_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub(crate) struct Custodian {
+pub(super) struct Custodian {
     has_opened: bool,
     /// The latest fence of each host at each group that waits, who brought it, and for what it waits.
     postponed: BTreeMap<(HostId, HostId), (HostId, Fence, Awaited)>,
@@ -54,7 +55,13 @@ impl Custodian {
         self.has_opened = true;
     }
 
-    pub fn handle_fence(&mut self, cx: &mut Context, from: HostId, mut fence: Fence) {
+    pub fn handle_fence(
+        &mut self,
+        cx: &mut Context,
+        relay: &mut Relay,
+        from: HostId,
+        mut fence: Fence,
+    ) {
         let (Fence { host, term, birth, .. }, is_early) =
             (fence, fence.is_early.take() == Some(true));
         if host.max(birth) >= cx.config.placement.hosts() {
@@ -67,7 +74,7 @@ impl Custodian {
                 .is_some_and(|it| it.news().term(host) >= term || planted!("stale-replica-answers"))
         };
         if cx.replicas.is_dissolved(birth) || is_logged(cx) {
-            return answer(cx, from, fence);
+            return answer(cx, relay, from, fence);
         }
         if let Some(waiting) = self.postponed.get_mut(&(birth, host)).filter(|it| it.1 == fence) {
             waiting.0 = from;
@@ -80,10 +87,12 @@ impl Custodian {
         } else if let Some(takeover) = cx.replicas.confirm_takeover(cx.now, birth, &mut cx.out) {
             self.postponed.insert((birth, host), (from, fence, Awaited::Takeover(takeover)));
         } else if !is_early && cx.replicas.guardians(birth).contains(&cx.config.host) {
-            // Either the birth host answers, or a guardian takes over. The asker may reach neither.
-            let own = cx.config.host;
-            for member in cx.who_answers_for(birth, true).into_iter().filter(|&it| it != own) {
-                cx.send(member, Fence { is_early: Some(true), ..fence });
+            // Either the birth host answers, or a guardian takes over. The asker may reach neither, and in a small
+            // fleet has no other relay to try.
+            for member in cx.who_answers_for(birth, true) {
+                if member != cx.config.host && !relay::is_used(cx) {
+                    cx.send(member, Fence { is_early: Some(true), ..fence });
+                }
             }
             cx.replicas.doubt(cx.now, birth, &mut cx.out);
         }
@@ -107,7 +116,7 @@ impl Custodian {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &mut Context, relay: &mut Relay) {
         self.postponed.retain(|_, &mut (from, fence, awaited)| {
             let is_done = match awaited {
                 Awaited::Force(ticket) => {
@@ -121,7 +130,7 @@ impl Custodian {
                 } else {
                     "fences_by_takeover"
                 });
-                answer(cx, from, fence);
+                answer(cx, relay, from, fence);
             }
             is_done == Some(false)
         });
@@ -167,7 +176,7 @@ fn ask_settled(cx: &mut Context, host: HostId) {
 }
 
 /// A page is about as large as a step of any other copying.
-fn answer(cx: &mut Context, to: HostId, fence: Fence) {
+fn answer(cx: &mut Context, relay: &mut Relay, to: HostId, fence: Fence) {
     cx.news.learn_from_ledger(fence.birth, &mut cx.replicas);
     let page_bytes = (cx.config.segment_bytes as usize / 8).min(1 << 20);
     let held = cx.replicas.ledger(fence.birth).map(|ledger| ledger.held());
@@ -181,5 +190,5 @@ fn answer(cx: &mut Context, to: HostId, fence: Fence) {
         parts.push(next.clone());
     }
     cx.out.add("fence_pages", has_more.into());
-    cx.send(to, Fenced { fence, parts, has_more, news: None });
+    relay.send_answer(cx, to, Fenced { fence, parts, has_more, news: None });
 }

@@ -11,7 +11,10 @@ use amalgam_wire::{
     record::{Part, Witnesses},
 };
 
-use super::restore;
+use super::{
+    relay::{self, Relay},
+    restore,
+};
 use crate::{
     Fatal, Output, Time,
     context::Context,
@@ -29,7 +32,7 @@ const ASK_INTERVAL_MAX: Duration = Duration::from_millis(400);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(crate) struct Gap {
+pub(super) struct Gap {
     closed: Vec<ServerId>,
     open: Option<Open>,
 }
@@ -39,10 +42,10 @@ struct Open {
     /// Once this is done, the ledger has all that this run has written in earlier terms.
     force: Ticket,
     since: Time,
-    fencing: Option<Fencing>,
+    fencing: Option<Collection>,
 }
 
-struct Fencing {
+struct Collection {
     groups: Vec<HostId>,
     /// What each group has yet to answer.
     awaited: BTreeMap<HostId, Fence>,
@@ -75,8 +78,8 @@ impl Gap {
     }
 
     /// Takes one page of an answer.
-    pub fn handle_fenced(&mut self, cx: &mut Context, page: Fenced) {
-        let Some(fencing) = self.open.as_mut().and_then(|open| open.fencing.as_mut()) else {
+    pub fn handle_fenced(&mut self, cx: &mut Context, relay: &mut Relay, page: Fenced) {
+        let Some(Open { fencing: Some(fencing), since, .. }) = &mut self.open else {
             return;
         };
         let is_it = |it: &&mut Fence| **it == page.fence || planted!("answer-to-an-old-fence");
@@ -84,14 +87,14 @@ impl Gap {
         match page.parts.last().filter(|_| page.has_more && !planted!("first-page-only")) {
             Some(last) => {
                 fence.after = Some(last.txn);
-                ask(cx, fence, Duration::ZERO);
+                relay.ask(cx, *fence, *since, false);
             }
             None => drop(fencing.awaited.remove(&page.fence.birth)),
         }
         fencing.parts.extend(page.parts);
     }
 
-    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+    pub fn flush(&mut self, cx: &mut Context, relay: &mut Relay, txns: &mut Manager) {
         let Some(open) = self.open.as_mut().filter(|it| it.term == cx.replicas.own_ledger().term())
         else {
             return;
@@ -108,10 +111,10 @@ impl Gap {
         if memory == Memory::Unknown && cx.now.since(open.since) < MEMORY_PATIENCE {
             return;
         }
-        let fencing = open.fencing.get_or_insert_with(|| Fencing::begin(cx, term));
-        fencing.repeat(cx, cx.now.since(open.since));
+        let fencing = open.fencing.get_or_insert_with(|| Collection::begin(cx, relay, term));
+        fencing.repeat(cx, relay, open.since);
         if fencing.awaited.is_empty() && open.force <= cx.replicas.forced() {
-            let Fencing { groups, parts, .. } = open.fencing.take().expect("it was just used");
+            let Collection { groups, parts, .. } = open.fencing.take().expect("it was just used");
             let missing = restore::missing(cx, &parts);
             if !missing.is_empty()
                 && self.closed.iter().any(|&server| cx.servers[server].has_started())
@@ -139,7 +142,7 @@ impl Gap {
         }
     }
 
-    fn fencing(&self) -> Option<&Fencing> {
+    fn fencing(&self) -> Option<&Collection> {
         self.open.as_ref()?.fencing.as_ref()
     }
 
@@ -156,8 +159,8 @@ impl Gap {
     }
 }
 
-impl Fencing {
-    fn begin(cx: &mut Context, term: u64) -> Self {
+impl Collection {
+    fn begin(cx: &mut Context, relay: &mut Relay, term: u64) -> Self {
         let (host, ledger) = (cx.config.host, cx.replicas.own_ledger());
         let births = ledger
             .news()
@@ -166,8 +169,8 @@ impl Fencing {
             .filter(|&birth| birth != host);
         let fence = |birth| (birth, Fence { host, term, birth, ..Fence::default() });
         let awaited: BTreeMap<_, _> = births.map(fence).collect();
-        awaited.values().for_each(|fence| ask(cx, fence, Duration::ZERO));
-        let (ask_at, warn_at) = (cx.now + ASK_INTERVAL_MIN, cx.now + WARNING_INTERVAL);
+        awaited.values().for_each(|&fence| relay.ask(cx, fence, cx.now, false));
+        let (ask_at, warn_at) = (next_ask(cx, cx.now), cx.now + WARNING_INTERVAL);
         Self {
             groups: awaited.keys().copied().collect(),
             awaited,
@@ -177,10 +180,10 @@ impl Fencing {
         }
     }
 
-    fn repeat(&mut self, cx: &mut Context, waited: Duration) {
+    fn repeat(&mut self, cx: &mut Context, relay: &mut Relay, since: Time) {
         if self.ask_at <= cx.now {
-            self.ask_at = cx.now + (waited / 2).clamp(ASK_INTERVAL_MIN, ASK_INTERVAL_MAX);
-            self.awaited.values().for_each(|fence| ask(cx, fence, waited));
+            self.ask_at = next_ask(cx, since);
+            self.awaited.values().for_each(|&fence| relay.ask(cx, fence, since, true));
         }
         if self.warn_at <= cx.now {
             self.warn_at = cx.now + WARNING_INTERVAL;
@@ -190,16 +193,7 @@ impl Fencing {
     }
 }
 
-/// A repeat goes to the guardians too, who may have taken over already. But they are asked to do so only
-/// if the birth host is down or overdue. In a large fleet a start makes hundreds of links at once, and an
-/// answer that is merely behind those must not cause a takeover.
-fn ask(cx: &mut Context, fence: &Fence, waited: Duration) {
-    if fence.birth >= cx.config.placement.hosts() {
-        // This host's map is old, and will be brought up to date.
-        return;
-    }
-    let is_overdue = waited >= cx.config.patience || cx.peers.is_down(cx.now, fence.birth);
-    for host in cx.who_answers_for(fence.birth, is_overdue || !waited.is_zero()) {
-        cx.send(host, Fence { is_early: (!is_overdue).then_some(true), ..*fence });
-    }
+fn next_ask(cx: &Context, since: Time) -> Time {
+    let least = if relay::is_used(cx) { ASK_INTERVAL_MAX } else { ASK_INTERVAL_MIN };
+    cx.now + (cx.now.since(since) / 2).clamp(least, ASK_INTERVAL_MAX)
 }

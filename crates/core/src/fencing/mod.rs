@@ -15,18 +15,88 @@
 
 mod custodian;
 mod gap;
+mod relay;
 mod restore;
 
-use amalgam_wire::{HostId, TxnId, peer::Settled};
+use amalgam_wire::{
+    HostId, TxnId,
+    peer::{Ballot, Message, Settled},
+};
 
-pub(crate) use self::{custodian::Custodian, gap::Gap};
-use crate::context::Context;
+use self::{custodian::Custodian, gap::Gap, relay::Relay};
+use crate::{Time, context::Context, txn::Manager};
 
 /// A host votes from memory only while no more than this waits for its own log. That bounds what others hold for it.
 const UNLOGGED_BYTES_MAX: usize = 4 << 20;
 
 /// With more exceptions than this, what is [`settled`] does not ride a ballot. The birth host asks for it.
 pub(crate) const EXCEPTIONS_MAX: usize = 64;
+
+/// One host's part in its own fences, and in those of others.
+#[derive(Default)]
+pub(crate) struct Fencing {
+    gap: Gap,
+    custodian: Custodian,
+    relay: Relay,
+}
+
+impl Fencing {
+    /// The host leads its group in a new term.
+    pub fn handle_opened(&mut self, cx: &mut Context, term: u64) {
+        self.custodian.handle_opened();
+        self.gap.handle_opened(cx, term);
+    }
+
+    /// Takes any message that is about fences or parts.
+    pub fn handle_message(&mut self, cx: &mut Context, from: HostId, message: Message) {
+        let Self { gap, custodian, relay } = self;
+        match message {
+            Message::Fence(fence) => custodian.handle_fence(cx, relay, from, fence),
+            Message::Fenced(it) if it.fence.host == cx.config.host => {
+                gap.handle_fenced(cx, relay, it)
+            }
+            Message::Fenced(it) if it.fence.host < cx.config.placement.hosts() => {
+                relay.send_answer(cx, it.fence.host, it)
+            }
+            Message::Fences(batch) => {
+                batch.to_pass_on.into_iter().for_each(|it| relay.ask_group(cx, it, false));
+                batch.fences.into_iter().for_each(|it| custodian.handle_fence(cx, relay, from, it));
+                batch.answers.into_iter().for_each(|it| self.handle_message(cx, from, it.into()));
+            }
+            Message::AskSettled(_) => {
+                settled(cx, from).into_iter().for_each(|it| cx.send(from, it))
+            }
+            Message::Settled(settled) => custodian.handle_settled(cx, from, &settled),
+            _ => {}
+        }
+    }
+
+    /// What a ballot says is settled comes from its host's ledger, and so needs no proof.
+    pub fn hear_settled(&mut self, cx: &mut Context, ballots: &[Ballot]) {
+        for (host, settled) in ballots.iter().filter_map(|it| Some((it.host, it.settled.as_ref()?)))
+        {
+            self.custodian.handle_settled(cx, host, settled);
+        }
+    }
+
+    /// The birth hosts whose groups have yet to answer this host's fence.
+    pub fn awaited(&self) -> Vec<HostId> {
+        self.gap.awaited()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+        self.gap.flush(cx, &mut self.relay, txns);
+        self.custodian.flush(cx, &mut self.relay);
+        self.relay.flush(cx);
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Time> {
+        [self.gap.wake_at(cx), self.custodian.wake_at(), self.relay.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
 
 /// Whether this host would get a vote back from that birth host, after a gap.
 pub(crate) fn would_collect(cx: &Context, birth: HostId) -> bool {

@@ -25,7 +25,7 @@ use crate::{
     comparison::Comparison,
     context::Context,
     deadlock::Detector,
-    fencing::{Custodian, Gap},
+    fencing::Fencing,
     gossip::Gossip,
     inspect::Inspector,
     log::Storage,
@@ -33,6 +33,7 @@ use crate::{
     peers::Peers,
     replica::{Replicas, Standing},
     servers::{Servers, Streams, Succession},
+    stopping::Stopping,
     txn::{Intake, Manager},
 };
 
@@ -41,8 +42,8 @@ use crate::{
 pub struct Host {
     cx: Context,
     txns: Manager,
-    gap: Gap,
-    custodian: Custodian,
+    fencing: Fencing,
+    stopping: Stopping,
     lost_terms: LostTerms,
     admission: Admission,
     streams: Streams,
@@ -82,8 +83,8 @@ impl Host {
         Ok(Self {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
-            gap: Gap::default(),
-            custodian: Custodian::default(),
+            fencing: Fencing::default(),
+            stopping: Stopping::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),
             streams: Streams::default(),
@@ -217,13 +218,12 @@ impl Host {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
             self.flush_admission();
-            let Self { cx, txns, gap, custodian, streams, detector, .. } = self;
+            let Self { cx, txns, fencing, streams, detector, .. } = self;
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
-            gap.flush(cx, txns);
+            fencing.flush(cx, txns);
             txns.flush(cx);
-            custodian.flush(cx);
             streams.flush(cx, txns.table());
             cx.replicas.set_stopping(txns.intake() == Intake::Nothing);
             cx.replicas.flush(now, &mut cx.out);
@@ -232,6 +232,8 @@ impl Host {
             }
         }
         self.backups.flush(&mut self.cx);
+        let has_finished = self.has_finished();
+        self.stopping.flush(&mut self.cx, self.txns.intake() == Intake::Nothing, has_finished);
         if self.gossip.is_due(now) {
             let replicas = &self.cx.replicas;
             let is_stalled = replicas.standing() != Standing::Open
@@ -256,6 +258,10 @@ impl Host {
 
     /// Whether it could stop now, and leave nobody waiting and nothing to recover.
     pub fn is_drained(&self) -> bool {
+        self.has_finished() && self.stopping.wake_at().is_none()
+    }
+
+    fn has_finished(&self) -> bool {
         self.txns.len() == 0 && self.cx.replicas.is_all_forced()
     }
 
@@ -285,8 +291,8 @@ impl Host {
             self.txns.wake_at(),
             self.streams.wake_at(),
             self.backups.wake_at(),
-            self.gap.wake_at(&self.cx),
-            self.custodian.wake_at(),
+            self.fencing.wake_at(&self.cx),
+            self.stopping.wake_at(),
             self.admission.wake_at(),
             self.cx.marks.wake_at(),
             self.detector.wake_at(),

@@ -4,19 +4,13 @@ use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
     local::{HandOver, Refused, Request, Status, Welcome},
-    peer::{Ballot, Call, Fenced, Message, Ping, Pong},
+    peer::{Call, Message, Ping, Pong},
 };
 
 use super::{Host, View, planted};
 use crate::{
-    Fatal, Output, Placement, SessionId, State, Time,
-    backup::Backups,
-    context::{Context, Violation},
-    fencing::{self, Custodian},
-    gossip::Gossip,
-    log::DiskReply,
-    replica::Event,
-    txn,
+    Fatal, Output, Placement, SessionId, State, Time, backup::Backups, context::Violation,
+    gossip::Gossip, log::DiskReply, replica::Event, txn,
 };
 
 /// One thing that happened outside.
@@ -75,6 +69,7 @@ impl Host {
                 cx.news.handle_link_lost(peer);
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);
+                self.stopping.handle_link_lost(peer);
                 self.inspector.handle_link_lost(cx, peer);
                 self.succession.handle_link_lost(cx, peer);
             }
@@ -206,7 +201,7 @@ impl Host {
     }
 
     fn handle_message(&mut self, from: HostId, message: Message) {
-        let Self { cx, txns, custodian, admission, detector, .. } = self;
+        let Self { cx, txns, fencing, admission, detector, .. } = self;
         match message {
             Message::Call(Call { txn, marks, .. }) => {
                 cx.marks.set(txn, marks.into());
@@ -228,11 +223,11 @@ impl Host {
                         admission.time_round_trip(cx.now, from, &mut cx.out);
                     }
                 }
-                hear_settled(cx, custodian, &returned.ballots);
+                fencing.hear_settled(cx, &returned.ballots);
                 txns.handle_message(cx, from, message);
             }
             Message::Voted(ref voted) => {
-                hear_settled(cx, custodian, &voted.ballots);
+                fencing.hear_settled(cx, &voted.ballots);
                 txns.handle_message(cx, from, message);
             }
             Message::Blocking(blocking) => {
@@ -260,19 +255,21 @@ impl Host {
             Message::AskNews(_) => cx.out.send(from, cx.news.all_for(from)),
             Message::News(all) => cx.news.handle_all(cx.now, from, all, &mut cx.replicas),
 
-            Message::Fence(fence) => custodian.handle_fence(cx, from, fence),
-            Message::Fenced(fenced) => self.handle_fenced(fenced),
-            Message::AskSettled(_) => {
-                fencing::settled(cx, from).into_iter().for_each(|it| cx.send(from, it))
-            }
-            Message::Settled(settled) => custodian.handle_settled(cx, from, &settled),
+            Message::Fence(_)
+            | Message::Fenced(_)
+            | Message::Fences(_)
+            | Message::AskSettled(_)
+            | Message::Settled(_) => fencing.handle_message(cx, from, message),
+
+            Message::AskToStop(_) => self.stopping.handle_ask(from),
+            Message::MayStop(_) => self.stopping.handle_answer(from),
 
             Message::Mark(mark) => self.succession.handle_mark(cx, txns.table(), from, mark),
             Message::Marked(marked) => self.succession.handle_marked(cx, from, marked),
 
             Message::Asked(asked) => {
                 let mut answer = self.inspector.answer(cx, txns.table(), detector, asked);
-                answer.report.summary.awaited_groups = self.gap.awaited();
+                answer.report.summary.awaited_groups = self.fencing.awaited();
                 cx.send(from, answer);
             }
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
@@ -293,16 +290,6 @@ impl Host {
                 let view = View { txns: txns.table(), servers: &cx.servers };
                 detector.handle_message(cx.now, from, message, &view, &mut cx.out);
             }
-        }
-    }
-
-    fn handle_fenced(&mut self, fenced: Fenced) {
-        let (cx, host) = (&mut self.cx, fenced.fence.host);
-        if host == cx.config.host {
-            self.gap.handle_fenced(cx, fenced);
-        } else if host < cx.config.placement.hosts() {
-            // This host passed the fence on, as a guardian.
-            cx.send(host, fenced);
         }
     }
 
@@ -394,12 +381,5 @@ impl Host {
             }
             any = true;
         }
-    }
-}
-
-/// What a ballot says is settled comes from its host's ledger, and so needs no proof.
-fn hear_settled(cx: &mut Context, custodian: &mut Custodian, ballots: &[Ballot]) {
-    for (host, settled) in ballots.iter().filter_map(|it| Some((it.host, it.settled.as_ref()?))) {
-        custodian.handle_settled(cx, host, settled);
     }
 }

@@ -28,7 +28,7 @@ impl Host {
             transactions: self.txns.len() as u64,
             in_doubt: self.txns.table().in_doubt(cx.now).take(IN_DOUBT_SHOWN_MAX).collect(),
             counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
-            awaited_groups: self.gap.awaited(),
+            awaited_groups: self.fencing.awaited(),
             caught_up: Some(cx.replicas.is_caught_up()),
         }
     }
@@ -38,7 +38,7 @@ impl Host {
     pub fn depends_on(&self) -> BTreeSet<HostId> {
         let logged = self.cx.replicas.own_ledger().open().keys().map(|txn| txn.birth);
         let running = self.txns.table().births();
-        logged.chain(running).chain(self.gap.awaited()).collect()
+        logged.chain(running).chain(self.fencing.awaited()).collect()
     }
 
     /// The hosts that have not said that their own logs have the commits which this one holds.

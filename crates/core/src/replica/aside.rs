@@ -131,7 +131,7 @@ impl Replicas {
         }
         self.cleaner.rename(group, name);
         store.set_aside(Aside { name, excess: excess.map(str::to_owned), at: None }, disk);
-        self.groups.push(Group::new(store, disk, &self.shared.directory, now));
+        self.groups.push(Group::new(store, disk, now));
         out.count(if excess.is_some() {
             "copies_set_aside_with_excess"
         } else {

@@ -30,7 +30,6 @@ pub struct Directory {
     pub machine: u32,
     pub grace: Duration,
     pub disks_are_never_restored: bool,
-    pub machines_are_never_set_back: bool,
     /// The latest roster of each group that has left its first, which is in the map.
     changed: BTreeMap<HostId, Roster>,
     /// The segment that holds each of them.
@@ -76,7 +75,6 @@ impl Directory {
             grace,
             machine: config.machine,
             disks_are_never_restored: config.disks_are_never_restored,
-            machines_are_never_set_back: config.machines_are_never_set_back,
             changed: BTreeMap::new(),
             written_in: BTreeMap::new(),
             bytes: 0,

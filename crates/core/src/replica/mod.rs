@@ -167,10 +167,7 @@ impl Replicas {
         let mut rng = SmallRng::seed_from_u64(seed ^ now.0);
         Ok(Self {
             indexer,
-            groups: stores
-                .into_iter()
-                .map(|store| Group::recovered(store, &disk, &directory, now))
-                .collect(),
+            groups: stores.into_iter().map(|store| Group::recovered(store, &disk, now)).collect(),
             writer: Writer::new(rng.random_range(1..u64::MAX), disk.limits.batch_bytes),
             witnessing: Witnessing::new(config),
             stalled_reads: Vec::new(),

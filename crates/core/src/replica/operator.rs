@@ -177,7 +177,7 @@ impl Replicas {
     /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.
     pub fn state(&self, group: HostId) -> Option<ReplicaState> {
         let group = self.groups.iter().find(|it| it.store.group == group && !it.is_learner())?;
-        Some(group.state(&self.shared.disk, &self.shared.directory, self.writer.run()))
+        Some(group.state(&self.shared.disk, self.writer.run()))
     }
 
     /// Takes one step of a reopening, if it still can. [`Self::state`] shows whether it has.

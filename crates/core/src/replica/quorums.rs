@@ -35,7 +35,7 @@ pub struct Quorums {
 
 impl Quorums {
     /// The quorums of a group with so many replicas.
-    pub fn of(replicas: usize, machines_are_never_set_back: bool) -> Self {
+    pub fn of(replicas: usize) -> Self {
         assert!(replicas > 0, "a group has a replica");
         let majority = replicas / 2 + 1;
         let overlap = replicas - majority + 1;
@@ -43,9 +43,7 @@ impl Quorums {
         // Two majorities of an odd number may share only a machine that was rolled back, and has
         // forgotten the first. So they take one replica more. Three cannot, or no host could die.
         let may_share_only_one = replicas % 2 == 1 && replicas >= 5;
-        let takes_one_more = may_share_only_one
-            && !machines_are_never_set_back
-            && !planted!("five-go-by-a-majority");
+        let takes_one_more = may_share_only_one && !planted!("five-go-by-a-majority");
         let commit = majority + usize::from(takes_one_more);
         let bears_rollback = 2 * commit - replicas >= 2 && !planted!("two-witnesses-suffice");
 
@@ -78,8 +76,8 @@ impl Quorums {
 }
 
 /// How many replicas it takes to commit. For a dissolved group that is one, which it never has.
-pub fn quorum(replicas: usize, machines_are_never_set_back: bool) -> usize {
-    Quorums::of(replicas.max(1), machines_are_never_set_back).commit
+pub fn quorum(replicas: usize) -> usize {
+    Quorums::of(replicas.max(1)).commit
 }
 
 #[cfg(test)]
@@ -88,8 +86,7 @@ mod tests {
 
     #[test]
     fn the_sizes_are_those_of_the_table() {
-        let row =
-            |size: fn(Quorums) -> usize| [1, 2, 3, 4, 5, 6].map(|it| size(Quorums::of(it, false)));
+        let row = |size: fn(Quorums) -> usize| [1, 2, 3, 4, 5, 6].map(|it| size(Quorums::of(it)));
         assert_eq!(row(|it| it.commit), [1, 2, 2, 3, 4, 4]);
         assert_eq!(row(|it| it.overlap), [1, 1, 2, 2, 3, 3]);
         assert_eq!(row(|it| it.recovery), [1, 2, 3, 4, 5, 5]);
@@ -99,11 +96,10 @@ mod tests {
     #[test]
     fn a_recovery_by_count_hears_more_holders_of_each_commit_than_may_be_bad() {
         for replicas in 1..=64 {
-            for quorums in [false, true].map(|setting| Quorums::of(replicas, setting)) {
-                assert_eq!(quorums.recovers_by_count(), replicas >= 6);
-                let holders_heard = quorums.recovery + quorums.majority - replicas;
-                assert!(holders_heard > BAD_DISKS_BORNE || replicas < 4);
-            }
+            let quorums = Quorums::of(replicas);
+            assert_eq!(quorums.recovers_by_count(), replicas >= 6);
+            let holders_heard = quorums.recovery + quorums.majority - replicas;
+            assert!(holders_heard > BAD_DISKS_BORNE || replicas < 4);
         }
     }
 }

@@ -110,15 +110,12 @@ impl Reopening {
 
         let (sound, needed) = (survivors.len(), survivors_needed(roster.members.len()));
         let at_gate = survivors.iter().find(|host| states[host].at_gate);
-        let unsure = survivors.iter().find(|host| !states[host].is_never_set_back());
-        match (at_gate, unsure) {
+        match (at_gate, survivors.first()) {
             _ if sound + usize::from(planted!("reopen-from-too-few") && sound > 0) < needed => {
                 Err(Refusal::TooFew { sound, needed })
             }
             _ if answering > needed => Err(Refusal::NotNeeded),
-            (None, _) if sound >= super::quorum(roster.members.len(), unsure.is_none()) => {
-                Err(Refusal::NotNeeded)
-            }
+            (None, _) if sound >= super::quorum(roster.members.len()) => Err(Refusal::NotNeeded),
             (Some(&host), _) if !no_disk_is_old => Err(Refusal::MayBeOld(host)),
             (_, Some(&host)) if !no_disk_is_old => Err(Refusal::MayBeSetBack(host)),
             _ => Ok(Self { roster, survivors, first_look: states.clone(), no_disk_is_old }),

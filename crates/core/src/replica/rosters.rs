@@ -189,12 +189,7 @@ impl Replicas {
             let promises = self.groups[at].store.promises.clone();
             self.drop_replica(at);
             let disk = &mut self.shared.disk;
-            self.groups.push(Group::new(
-                Store::create(promises, disk),
-                disk,
-                &self.shared.directory,
-                now,
-            ));
+            self.groups.push(Group::new(Store::create(promises, disk), disk, now));
             out.count("apprentices_dismissed");
         }
     }
@@ -315,8 +310,7 @@ impl Replicas {
             ticket,
             ..Store::first_promises(host, roster)
         };
-        let mut group =
-            Group::new(Store::create(promises, turn.disk), turn.disk, turn.directory, now);
+        let mut group = Group::new(Store::create(promises, turn.disk), turn.disk, now);
         if let Some(incarnation) = incarnation.filter(|_| is_member && !is_own) {
             group.begin_with(incarnation, origin, turn);
         }

@@ -1,6 +1,6 @@
 //! The ballots that a branch has received. The root keeps each host's latest, and the others pass them on.
 
-use amalgam_wire::{HostId, TxnId, Vote, peer::Ballot, record::Part};
+use amalgam_wire::{HostId, Stamp, TxnId, Vote, peer::Ballot, record::Part};
 use prost::Message;
 
 use super::accounts::{Accounts, is_confirmed};
@@ -68,6 +68,17 @@ impl Ballots {
             }
         }
         hosts
+    }
+
+    /// Those of these hosts that begin a new stretch of so many levels below the root, with their branches.
+    pub fn every_nth_level(&self, hosts: &[HostId], levels: usize) -> Vec<(HostId, Stamp)> {
+        let above = |it: &&Ballot| self.0.iter().find(|above| Some(above.host) == it.superior);
+        let is_first = |it: &&Ballot| {
+            let between = std::iter::successors(above(it), above).take(self.0.len()).count();
+            between > 0 && between % levels == 0
+        };
+        let asked = self.0.iter().filter(|it| hosts.contains(&it.host));
+        asked.filter(is_first).map(|it| (it.host, it.branch)).collect()
     }
 
     /// The servers that want a last call, and their hosts.

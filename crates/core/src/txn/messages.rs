@@ -253,7 +253,7 @@ impl Manager {
             }
             if self.table.get(txn).is_some_and(|it| it.awaits(&prepare)) {
                 self.step(cx, txn, |it, cx, shared| {
-                    it.start_round(cx, shared, prepare.round, prepare.hosts)
+                    it.start_round(cx, shared, prepare.round, prepare.hosts, prepare.distant)
                 });
             }
         }
@@ -372,9 +372,9 @@ impl Manager {
 
     /// A link keeps its order: a probe arrives after its call, and the answer after any real return. So
     /// this fails no call that is merely slow.
-    fn handle_probe(&self, cx: &mut Context, from: HostId, probe: Probe) {
-        // A host that is not open can get none of its returns proved.
-        let returns = self.shared.proofs.returns_to(from).filter(|_| super::not_open(cx).is_none());
+    fn handle_probe(&mut self, cx: &mut Context, from: HostId, probe: Probe) {
+        let can_prove = super::not_open(cx).is_none() && !self.log_hangs(cx);
+        let returns = self.shared.proofs.returns_to(from).filter(|_| can_prove);
         let answered = BTreeSet::from_iter(returns);
         for ProbedCall { txn, call } in probe.calls {
             let (caller, host) = (Caller::Peer { host: from, call }, cx.config.host);

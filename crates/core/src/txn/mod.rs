@@ -67,6 +67,9 @@ const WATCH_INTERVAL_SETTLED: Duration = Duration::from_millis(50);
 /// With this much waiting for the disks, new work would only wait behind it.
 const BACKLOG_BYTES_MAX: usize = 64 << 20;
 
+/// A log that has forced nothing for this long is taken to hang, although its replicas answer.
+const FORCE_TIME_MAX: Duration = Duration::from_secs(3);
+
 /// Which new work a host takes. What is under way goes on regardless.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Intake {
@@ -102,6 +105,8 @@ pub(crate) struct Manager {
     watch_at: Time,
     watch_settled_at: Time,
     probe_at: Time,
+    /// How many batches were forced when the log was first seen to wait for the next, and when that was.
+    unforced_since: Option<(u64, Time)>,
 }
 
 /// What all the branches of a host use.
@@ -386,6 +391,14 @@ impl Manager {
         Err(abort)
     }
 
+    /// Whether whatever waits for a force of this host's log should give up.
+    fn log_hangs(&mut self, cx: &Context) -> bool {
+        let forced = cx.replicas.settled_batches();
+        self.unforced_since.take_if(|(before, _)| *before < forced);
+        cx.replicas.backlog_bytes() > 0
+            && cx.now.since(self.unforced_since.get_or_insert((forced, cx.now)).1) >= FORCE_TIME_MAX
+    }
+
     fn watch(&mut self, cx: &mut Context) {
         let now = cx.now;
         self.watch_at = now + WATCH_INTERVAL;
@@ -396,6 +409,13 @@ impl Manager {
         if settled_too {
             self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
             self.probe_old_calls(cx);
+            if self.log_hangs(cx) {
+                let host = cx.config.host;
+                let abort = Abort::lost(host, format!("the log of host {host} hangs"));
+                self.step_all(cx, Branch::is_proving, |it, cx, shared| {
+                    it.fail(cx, shared, abort.clone())
+                });
+            }
         }
         self.step_all(cx, |branch| branch.needs_watching(now, settled_too), Branch::watch);
     }

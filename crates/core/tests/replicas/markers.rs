@@ -21,13 +21,12 @@ impl World {
 
 #[test]
 fn beside_a_dead_host_all_other_daemons_may_restart_at_once() {
-    // As many are dead as a quorum allows. For five that is a majority only with the setting.
-    let cases = [(3, 1, false), (4, 1, false), (5, 1, false), (5, 2, true), (6, 2, false)];
-    for (replicas, dead, machines_are_never_set_back) in cases {
+    // As many are dead as a quorum allows.
+    let cases = [(3, 1), (4, 1), (5, 1), (6, 2)];
+    for (replicas, dead) in cases {
         let mut world = open(0, replicas);
         let txn = world.start_force(1);
         world.finish_force().unwrap();
-        world.machines_are_never_set_back = machines_are_never_set_back;
         let living = Vec::from_iter(dead..replicas);
         (0..living[0]).for_each(|host| world.kill(world.runs[host as usize]));
         living.iter().for_each(|&host| world.restart_daemon(host));

@@ -74,7 +74,6 @@ pub struct World {
     /// For the runs that start from now on, instead of the default.
     pub restart_segments: Option<u64>,
     pub disks_are_never_restored: bool,
-    pub machines_are_never_set_back: bool,
     pub weather: Weather,
     /// How much longer fetched records take than other messages, as if there were far more of them.
     pub fetch_delay: Duration,
@@ -132,7 +131,6 @@ impl World {
             placement,
             segment_bytes,
             restart_segments: None,
-            machines_are_never_set_back: false,
             disks_are_never_restored,
             weather: Weather::default(),
             fetch_delay: Duration::ZERO,
@@ -169,7 +167,6 @@ impl World {
             restart_segments: self.restart_segments.unwrap_or(default.restart_segments),
             force_pace: Duration::ZERO,
             disks_are_never_restored: self.disks_are_never_restored,
-            machines_are_never_set_back: self.machines_are_never_set_back,
             ..default
         }
     }

@@ -61,9 +61,12 @@ fn a_chain_of_twenty_stores_commits_over_round_trips_of_150_ms() {
     assert_eq!(end_of_a_slow_chain(20, "store"), Ok(Outcome::Committed));
 }
 
-// Known issue: journal/bugs/deep-chains-outlast-the-vote.md
 #[test]
-#[should_panic(expected = "Err(Timeout)")]
+fn a_chain_of_forty_plain_servers_commits_over_round_trips_of_150_ms() {
+    assert_eq!(end_of_a_slow_chain(40, "s"), Ok(Outcome::Committed));
+}
+
+#[test]
 fn a_chain_of_twelve_plain_servers_commits_over_round_trips_of_150_ms() {
     assert_eq!(end_of_a_slow_chain(12, "s"), Ok(Outcome::Committed));
 }

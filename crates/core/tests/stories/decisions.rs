@@ -7,7 +7,7 @@ use crate::stage::{Process, Stage, hears};
 
 /// A transaction that is ready to commit, and has waited for a lock in the store.
 fn after_a_wait(store_host: HostId) -> (Stage, Process, Process, TxnId) {
-    after_a_wait_on(Stage::implicit(12), store_host)
+    after_a_wait_on(Stage::new(12), store_host)
 }
 
 fn after_a_wait_on(mut stage: Stage, store_host: HostId) -> (Stage, Process, Process, TxnId) {
@@ -64,18 +64,21 @@ fn a_decision_that_reaches_the_log_in_a_later_term_is_not_announced() {
 }
 
 #[test]
-fn a_decision_takes_a_majority_of_any_number_of_replicas() {
+fn a_decision_takes_a_quorum_of_any_number_of_replicas() {
     for replicas in 1..=6 {
         for holders in 1..=replicas {
-            let stage =
-                Stage::implicit_with(13, |config| config.placement = Placement::ring(13, replicas));
+            let stage = Stage::with(13, |config| config.placement = Placement::ring(13, replicas));
             let (mut stage, owner, store, txn) = after_a_wait_on(stage, 6);
             stage.lose(move |from, to, it| from == 0 && to >= holders && is_append(it));
             stage.commit(owner, txn);
             // A guardian that rests is asked only after a while.
             stage.pass_ms(40);
             let has_ended = stage.next(store).is_some();
-            assert_eq!(has_ended, holders > replicas / 2, "{holders} of {replicas}");
+            assert_eq!(
+                has_ended,
+                holders >= [1, 2, 2, 3, 4, 4][replicas as usize - 1],
+                "{holders} of {replicas}"
+            );
         }
     }
 }

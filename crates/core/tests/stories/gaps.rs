@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use amalgam_core::{Placement, State};
-use amalgam_wire::{HostId, Outcome, Style, TxnId, Vote, local, peer::Message};
+use amalgam_wire::{
+    HostId, Outcome, Style, TxnId, Vote, local,
+    peer::Message,
+    replica::{Body, GroupMessage},
+};
 
 use crate::{
     restarts::{committed, end_doubts, one_store, one_store_on, start_store},
@@ -461,4 +465,25 @@ fn a_vote_from_during_a_gap_commits_after_a_restart_in_that_gap_or_after_it() {
         let plain = stage.server(4, "plain");
         assert_eq!(stage.scan(plain), [false, false]);
     }
+}
+
+#[test]
+fn guardians_answer_a_fence_while_their_ward_copies_its_servers_records() {
+    let stage = Stage::with(12, |config| config.checkpoint_bytes = u64::MAX);
+    let (mut stage, owner, store) = one_store_on(stage);
+    let large = stage.server(0, "store");
+    stage.redo_bytes = 3000;
+    (0..200).for_each(|_| _ = stage.transact(owner, &[large]));
+    let txn = stage.transact(owner, &[store]);
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Replica(GroupMessage { body: Some(Body::Fetched(_)), .. }))
+    });
+    stage.put_disk(0, Default::default());
+    stage.lose_power([0, 4, 5, 6, 7]);
+    stage.vouch();
+    assert_finds(&mut stage, &[txn], "");
+    assert!(!stage.status(0).open);
+    stage.heal();
+    stage.pass_ms(2000);
+    assert!(stage.status(0).open);
 }

@@ -234,7 +234,7 @@ fn large_redo_is_forced_by_its_own_host_before_its_return_leaves() {
 
 #[test]
 fn redo_that_does_not_fit_the_decision_is_forced_by_its_own_host() {
-    let mut stage = Stage::implicit(12);
+    let mut stage = Stage::new(12);
     let owner = stage.owner(0);
     let stores = Vec::from_iter((4..12).map(|host| stage.server(host, "store")));
     stage.warm_up(owner, &stores);
@@ -344,7 +344,7 @@ fn a_chained_transaction_asks_every_host_whose_locks_it_has_inherited() {
 
 #[test]
 fn one_setting_requires_plain_two_phase_commit_of_everybody() {
-    let mut stage = Stage::implicit_with(8, |config| config.coordinator_log = false);
+    let mut stage = Stage::with(8, |config| config.coordinator_log = false);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     (0..2).for_each(|_| _ = stage.transact(owner, &[store]));
     assert_eq!(["votes_forced", "votes_from_memory"].map(|name| stage.counter(4, name)), [2, 0]);

@@ -11,7 +11,7 @@ use crate::stage::Stage;
 const SERVERS: [&str; 2] = ["plain", "store"];
 
 fn with_replicas(replicas: u32) -> Stage {
-    Stage::implicit_with(8, |config| config.placement = Placement::ring(8, replicas))
+    Stage::with(8, |config| config.placement = Placement::ring(8, replicas))
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn the_vote_of_an_old_copy_is_soon_refused_and_the_copy_stops() {
 #[test]
 fn a_successor_collects_the_commit_of_a_vote_that_the_old_copy_gave_in_time() {
     for has_guardian_restarted in [false, true] {
-        let mut stage = Stage::implicit(8);
+        let mut stage = Stage::new(8);
         let (owner, store) = (stage.owner(0), stage.server(4, "store"));
         stage.transact(owner, &[store]);
         let txn = stage.work(owner, &[store], Vote::Recoverable);

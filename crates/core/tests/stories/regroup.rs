@@ -398,17 +398,9 @@ fn a_handover_that_only_one_of_those_who_stay_has_stored_is_completed_too() {
 
 /// Host 1 leads, gives up its own seat, and loses its disk when only host 2 has that handover. It is rebuilt
 /// from the three others, of which host 3 then copies the handover.
+/// Three of five are no quorum, so both sides wait for the cut to heal.
 #[test]
 fn followers_do_not_count_the_copy_of_a_leader_that_was_leaving_and_has_lost_its_disk() {
-    let mut stage = Stage::implicit_with(8, |config| config.placement = Placement::ring(8, 5));
-    split_after_a_leaving_leader_has_lost_its_disk(&mut stage);
-    assert!(stage.status(0).open);
-    assert_eq!(stage.host(2).replicas().epoch(0), 0, "the epoch has ended, and goes on");
-}
-
-/// There three of five are no quorum, so both sides wait for the cut to heal.
-#[test]
-fn nor_do_they_with_the_defaults() {
     let mut stage = Stage::with(8, |config| config.placement = Placement::ring(8, 5));
     split_after_a_leaving_leader_has_lost_its_disk(&mut stage);
     assert!(!stage.status(0).open);
@@ -758,7 +750,7 @@ fn a_removed_hosts_group_answers_until_nobody_is_in_doubt_and_then_goes() {
 #[test]
 fn a_host_that_dies_just_after_its_first_record_may_have_left_something_prepared() {
     for (name, is_plain) in [("s", true), ("store", false)] {
-        let mut stage = Stage::implicit(4);
+        let mut stage = Stage::new(4);
         let server = stage.server(0, name);
         stage.pass_ms(1000);
         let record = Write { lsn: 0, txn: None, data: "x".into() };

@@ -141,7 +141,7 @@ fn a_group_of_five_is_reopened_from_three() {
 
 #[test]
 fn a_commit_that_no_host_has_learnt_is_kept() {
-    let mut stage = Stage::implicit(8);
+    let mut stage = Stage::new(8);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.contended.push(store);
     let txn = stage.work(owner, &[store], Vote::Recoverable);
@@ -305,14 +305,14 @@ fn a_handover_that_may_have_been_committed_is_kept() {
 
 #[test]
 fn it_is_refused_unless_just_enough_replicas_answer_and_all_of_them_are_sound() {
-    let mut stage = Stage::implicit(8);
+    let mut stage = Stage::new(8);
     let refusal = |stage: &mut Stage, hosts: &[HostId], no_disk_is_old| {
         Reopening::begin(&states(stage, hosts), no_disk_is_old).err()
     };
     let too_few = Some(Refusal::TooFew { sound: 1, needed: 2 });
     assert_eq!(refusal(&mut stage, &[1, 2, 3], true), Some(Refusal::NotNeeded));
     commit_and_lose_0_and_3(&mut stage);
-    assert_eq!(refusal(&mut stage, &[1, 2], false), None);
+    assert_eq!(refusal(&mut stage, &[1, 2], false), Some(Refusal::MayBeSetBack(1)));
     assert_eq!(refusal(&mut stage, &[1], true), too_few);
     stage.restart(2);
     assert_eq!(refusal(&mut stage, &[1, 2], false), Some(Refusal::MayBeOld(2)));
@@ -325,11 +325,11 @@ fn it_is_refused_unless_just_enough_replicas_answer_and_all_of_them_are_sound() 
 /// Neither the first look nor the operator's word says anything of what happens afterwards.
 #[test]
 fn a_survivor_that_goes_back_in_time_after_the_first_look_loses_no_commit() {
-    for (has_word, is_set_back) in [(false, false), (true, false), (true, true)] {
-        let twin = || Stage::with(8, |it| it.machines_are_never_set_back = !has_word);
+    for is_set_back in [false, true] {
+        let twin = || Stage::new(8);
         let (mut stage, snapshot) = (twin(), twin());
         let txn = commit_and_lose_0_and_3(&mut stage);
-        let reopening = Reopening::begin(&states(&mut stage, &[1, 2]), has_word).unwrap();
+        let reopening = Reopening::begin(&states(&mut stage, &[1, 2]), true).unwrap();
         match is_set_back {
             true => stage.set_back(2, snapshot),
             false => stage.swap_disk(2, snapshot.backup(2)),
@@ -337,7 +337,7 @@ fn a_survivor_that_goes_back_in_time_after_the_first_look_loses_no_commit() {
         finish_if_possible(&mut stage, &reopening);
         [0, 3].into_iter().for_each(|host| stage.restart(host));
         stage.pass_ms(5000);
-        assert_eq!(stage.outcome(4, txn), Outcome::Committed, "{has_word}, {is_set_back}");
+        assert_eq!(stage.outcome(4, txn), Outcome::Committed, "{is_set_back}");
     }
 }
 
@@ -501,9 +501,9 @@ fn the_one_replica_that_has_what_three_old_disks_lost_says_so_and_keeps_it() {
 }
 
 #[test]
-fn a_last_write_that_the_survivors_never_had_raises_an_alert_only_if_they_were_vouched_for() {
-    for (may_be_set_back, have_restarted) in [(false, false), (false, true), (true, false)] {
-        let mut stage = Stage::with(8, |it| it.machines_are_never_set_back = !may_be_set_back);
+fn a_last_write_that_the_survivors_never_had_raises_an_alert() {
+    for have_restarted in [false, true] {
+        let mut stage = Stage::new(8);
         let server = stage.server(0, "s");
         stage.pass_ms(1000);
         stage.lose(|from, to, _| from == 0 && to != 3);
@@ -516,8 +516,7 @@ fn a_last_write_that_the_survivors_never_had_raises_an_alert_only_if_they_were_v
         stage.publish(roster, &[1, 2, 6]);
         stage.restart(0);
         stage.pass_ms(5000);
-        let were_vouched_for = have_restarted || may_be_set_back;
-        assert_eq!(stage.host(0).replicas().copies_aside().len(), usize::from(were_vouched_for));
+        assert_eq!(stage.host(0).replicas().copies_aside().len(), 1);
     }
 }
 

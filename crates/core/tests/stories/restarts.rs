@@ -203,7 +203,7 @@ fn the_guardians_of_a_dead_birth_host_take_over_and_answer() {
 
 /// Host 0 is silent, and its links do not break.
 fn restart_beside_a_silent_birth_host(has_been_taken_over: bool) -> (Stage, Process) {
-    let mut stage = Stage::implicit_with(12, |config| config.patience = Duration::from_secs(1));
+    let mut stage = Stage::with(12, |config| config.patience = Duration::from_secs(1));
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
     stage.transact(owner, &[store]);
     stage.pass_ms(1000);

@@ -1107,11 +1107,10 @@ fn a_learner_takes_three_replicas_of_five_for_no_commit() {
 }
 
 /// The ward and a guardian are dead, or two guardians.
-fn decides_beside_two_dead_hosts_of_five(machines_are_never_set_back: bool) {
+fn decides_beside_two_dead_hosts_of_five() {
     for dead in [[0, 1], [1, 2]] {
         let mut stage = Stage::with(10, |config| {
             config.placement = Placement::ring(10, 5);
-            config.machines_are_never_set_back = machines_are_never_set_back;
         });
         let (owner, server) = (stage.owner(0), stage.server(5, "s"));
         let txn = stage.begin(owner);
@@ -1128,12 +1127,7 @@ fn decides_beside_two_dead_hosts_of_five(machines_are_never_set_back: bool) {
 #[test]
 #[should_panic(expected = "three of five run, and nothing is decided")]
 fn three_replicas_of_five_decide() {
-    decides_beside_two_dead_hosts_of_five(false);
-}
-
-#[test]
-fn they_do_where_machines_are_never_set_back() {
-    decides_beside_two_dead_hosts_of_five(true);
+    decides_beside_two_dead_hosts_of_five();
 }
 
 /// Each guardian has one of two branches, and may or may not have heard that it is committed.
@@ -1281,10 +1275,9 @@ fn assert_both_branches_are_kept(lengths: &[(u64, u64)]) {
     }
 }
 
-/// So it is while the setting is being changed, one host at a time.
 #[test]
-fn calls_that_wait_for_their_pledges_abort_nothing_on_a_host_that_makes_none() {
-    let mut stage = Stage::with(8, |config| config.machines_are_never_set_back = config.host == 4);
+fn calls_whose_records_wait_for_their_proofs_abort_nothing() {
+    let mut stage = Stage::new(8);
     let (owner, local, far) = (stage.owner(0), stage.server(0, "s"), stage.server(4, "s"));
     let (vouched, plain) = (stage.begin(owner), stage.begin(owner));
     stage.call(vouched, &[owner, local]);
@@ -1297,37 +1290,32 @@ fn calls_that_wait_for_their_pledges_abort_nothing_on_a_host_that_makes_none() {
 }
 
 #[test]
-fn hosts_with_and_without_the_setting_commit_and_abort_together() {
-    for mask in 0..8 {
-        let mut stage = Stage::with(12, |config| {
-            config.machines_are_never_set_back = mask >> (config.host / 4) & 1 == 1;
-        });
-        let (owner, stores) = (stage.owner(0), [4, 8].map(|host| stage.server(host, "store")));
-        for commits in [true, false, true] {
-            let (txn, voter) = (stage.begin(owner), stage.server(0, "voter"));
-            stores.iter().for_each(|&store| stage.offer(store, txn, Vote::Recoverable));
-            stage.call(txn, &[owner, voter, stores[0], stores[1]]);
-            stage.commit(owner, txn);
-            stage.vote(voter, if commits { Vote::Recoverable } else { Vote::Abort });
-            assert_eq!(stage.finished(owner).is_ok(), commits, "{mask}");
-            assert_eq!(stores.map(|store| stage.ended(store)), [commits; 2], "{mask}");
-            stage.kill(voter);
-        }
-        assert!(stage.is_idle());
+fn stores_below_a_plain_server_commit_and_abort_together() {
+    let mut stage = Stage::new(12);
+    let (owner, stores) = (stage.owner(0), [4, 8].map(|host| stage.server(host, "store")));
+    for commits in [true, false, true] {
+        let (txn, voter) = (stage.begin(owner), stage.server(0, "voter"));
+        stores.iter().for_each(|&store| stage.offer(store, txn, Vote::Recoverable));
+        stage.call(txn, &[owner, voter, stores[0], stores[1]]);
+        stage.commit(owner, txn);
+        stage.vote(voter, if commits { Vote::Recoverable } else { Vote::Abort });
+        assert_eq!(stage.finished(owner).is_ok(), commits);
+        assert_eq!(stores.map(|store| stage.ended(store)), [commits; 2]);
+        stage.kill(voter);
     }
+    assert!(stage.is_idle());
 }
 
-/// An upgrade is such a change, since earlier versions behaved as if they had the setting.
 #[test]
-fn commits_with_implicit_votes_survive_a_crash_after_which_the_setting_is_off() {
+fn commits_with_implicit_votes_survive_crashes_of_their_hosts_in_any_order() {
     for order in [&[4][..], &[0, 4], &[4, 0], &[4, 5, 6, 7, 0, 1, 2, 3]] {
-        let mut stage = Stage::implicit(8);
+        let mut stage = Stage::new(8);
         let (owner, store) = (stage.owner(0), stage.server(4, "store"));
         (0..3).for_each(|_| _ = stage.transact(owner, &[store]));
         let undecided = stage.work(owner, &[store], Vote::Recoverable);
         order.iter().for_each(|&host| stage.crash(host));
         for &host in order {
-            stage.reconfigure(host, |config| config.machines_are_never_set_back = false);
+            stage.restart(host);
         }
         stage.pass_ms(15_000);
         let (store, in_doubt) = stage.attach(4, "store", Style::TwoPhase);

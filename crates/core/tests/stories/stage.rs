@@ -84,18 +84,6 @@ impl Stage {
         Self::with(hosts, |_| {})
     }
 
-    /// The site has given its word that no machine is set back.
-    pub fn implicit(hosts: u32) -> Self {
-        Self::implicit_with(hosts, |_| {})
-    }
-
-    pub fn implicit_with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
-        Self::with(hosts, |config| {
-            config.machines_are_never_set_back = true;
-            adjust(config);
-        })
-    }
-
     pub fn with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
         let config = |host| {
             let mut config = Config::new(host, Placement::ring(hosts, 4));

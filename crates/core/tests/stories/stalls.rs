@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use amalgam_core::{Config, Input};
 use amalgam_wire::{
-    Outcome, TxnId, Vote,
+    Outcome, Reason, TxnId, Vote,
     deadlock::{Change, Claim, Open, Report, Standing, ToDetector},
     local,
     peer::Message,
@@ -146,4 +146,17 @@ fn any_other_branch_waits_out_the_patience_first_however_long_that_is() {
     assert_eq!(stage.next(server), None);
     stage.pass_ms(2500);
     assert!(!stage.ended(server));
+}
+
+/// An owner that has abandoned the call must still wait for its end before it can commit.
+#[test]
+fn a_call_to_a_group_with_two_hung_disks_fails_long_before_its_deadline() {
+    for hung in [[4, 5], [5, 6], [6, 7]] {
+        let mut stage = Stage::new(12);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        stage.hang_disks(hung);
+        stage.write_once(owner, store);
+        stage.pass_ms(4500);
+        assert_eq!(stage.returned(owner), Err(Reason::Failure), "{hung:?}");
+    }
 }

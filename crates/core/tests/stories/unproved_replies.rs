@@ -127,7 +127,7 @@ fn assert_successor_dooms(stage: &mut Stage, (reader, txn): (Process, TxnId)) {
 
 #[test]
 fn a_quiet_host_that_restarts_twice_commits_no_earlier_read() {
-    let mut stage = Stage::implicit(8);
+    let mut stage = Stage::new(8);
     let server = stage.server(4, "s");
     let readers = [(); 5].map(|()| {
         stage.pass_ms(500);

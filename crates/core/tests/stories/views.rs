@@ -2,10 +2,7 @@
 
 use amalgam_wire::{Abort, Outcome, Reason, Vote, local::Quit, peer::Message};
 
-use crate::{
-    scene::{HOSTS, Scene, Servers, casts},
-    stage::Stage,
-};
+use crate::scene::{HOSTS, Scene, Servers, casts};
 
 impl Scene {
     /// The host starts again, and nobody is told.
@@ -133,15 +130,11 @@ fn news_outlives_the_crash_of_a_whole_group_that_only_read() {
 
 #[test]
 fn a_reader_needs_no_word_from_an_earlier_host_when_a_later_one_has_restarted() {
-    for never_set_back in [false, true] {
-        for cast in casts() {
-            let stage = Stage::with(HOSTS, |it| it.machines_are_never_set_back = never_set_back);
-            let mut scene = Scene::on(stage, cast, 0);
-            scene.read(scene.x);
-            scene.restart(8);
-            scene.stage.lose(|from, _, _| from == 4);
-            assert_eq!([scene.read_y(), scene.read_y()], [Some(Ok(())); 2]);
-        }
+    for cast in casts() {
+        let mut scene = Scene::having_read_x(cast);
+        scene.restart(8);
+        scene.stage.lose(|from, _, _| from == 4);
+        assert_eq!([scene.read_y(), scene.read_y()], [Some(Ok(())); 2]);
     }
 }
 

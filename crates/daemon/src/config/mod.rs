@@ -129,10 +129,17 @@ impl HostConfig {
 
 /// What to do, if the error is about a setting that an earlier release had.
 fn upgrade_step(error: &toml::de::Error) -> Option<&'static str> {
-    error.message().starts_with("unknown field `machines_never_freeze`").then_some(
-        "the setting machines_never_freeze was removed in 0.2.0, because calls no longer use \
-         leases. Delete that line from the config of every host",
-    )
+    match error.message().strip_prefix("unknown field `")?.split_once('`')?.0 {
+        "machines_never_freeze" => Some(
+            "the setting machines_never_freeze was removed in 0.2.0, because calls no longer use \
+             leases. Delete that line from the config of every host",
+        ),
+        "machines_are_never_set_back" => Some(
+            "the setting machines_are_never_set_back was removed in 0.2.0, because commits are as \
+             fast without it. Delete that line from the config of every host",
+        ),
+        _ => None,
+    }
 }
 
 /// The text of a TOML file, kept so that errors can name their line.

@@ -36,8 +36,6 @@ pub struct Settings {
     /// See [`Config::trust_idle`].
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
     pub trust_idle_s: Option<u64>,
-    /// See [`Config::machines_are_never_set_back`].
-    pub machines_are_never_set_back: Option<bool>,
     /// See [`Config::disks_are_never_restored`].
     pub disks_are_never_restored: Option<bool>,
 }
@@ -63,7 +61,6 @@ impl Settings {
                 .coordinator_log
                 .unwrap_or(default.coordinator_log && is_replicated),
             trust_idle: self.trust_idle_s.map_or(default.trust_idle, Duration::from_secs),
-            machines_are_never_set_back: self.machines_are_never_set_back.unwrap_or_default(),
             disks_are_never_restored: self
                 .disks_are_never_restored
                 .unwrap_or(default.disks_are_never_restored),
@@ -84,7 +81,6 @@ impl Settings {
             grace_s: Some(core.grace.as_secs()),
             coordinator_log: Some(core.coordinator_log),
             trust_idle_s: Some(core.trust_idle.as_secs()),
-            machines_are_never_set_back: Some(core.machines_are_never_set_back),
             disks_are_never_restored: Some(core.disks_are_never_restored),
         }
     }

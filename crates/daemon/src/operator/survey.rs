@@ -193,8 +193,7 @@ impl Fleet {
                     .filter(move |&host| current(host).is_some_and(|it| wanted(it.1)))
             };
             let (sound, leader) = (those(|it| it.caught_up).collect(), those(|it| it.leads).next());
-            let mut states = reports.iter().filter_map(|(_, it)| it.state.as_ref());
-            let quorum = quorum(members.len(), states.all(|it| it.is_never_set_back()));
+            let quorum = quorum(members.len());
             Some(GroupView { ward, epoch, members, sound, leader, quorum })
         };
         (0..placement.hosts()).filter_map(view).collect()

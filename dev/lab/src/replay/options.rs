@@ -19,11 +19,6 @@ pub struct Options {
     /// The least time between the starts of two fsyncs on a host [default: the daemon's]
     #[arg(long)]
     pub force_pace_us: Option<u64>,
-    // It is off so that a run measures the defaults. Turn it on to measure a site that has the
-    // setting, whose gain and risk are told in `Config`. See journal/cost-of-the-fixes.md.
-    /// Commit with the coordinator log, as the setting of this name does
-    #[arg(long)]
-    pub machines_are_never_set_back: bool,
     /// Add to the history's header which hosts guard which, so that `check` can excuse fewer delays
     #[arg(long)]
     pub note_groups: bool,
@@ -47,7 +42,7 @@ pub struct Options {
 
     /// Use the fresh cluster that `amalgam init` made in this directory
     #[arg(long, value_name = "DIR", help_heading = SEVERAL)]
-    #[arg(conflicts_with_all = ["data", "replicas", "force_pace_us", "machines_are_never_set_back"])]
+    #[arg(conflicts_with_all = ["data", "replicas", "force_pace_us"])]
     pub cluster: Option<PathBuf>,
     /// This machine's hosts, such as 0-7; it runs the transactions that are born there
     #[arg(long, value_name = "HOSTS", requires = "cluster", help_heading = SEVERAL)]

@@ -179,7 +179,6 @@ fn spec(
     spec.rigged = faults.iter().any(|line| needs_rig(line.fault.kind));
     spec.cores_each = options.pin.map(usize::from);
     spec.settings.force_pace_us = options.force_pace_us;
-    spec.settings.machines_are_never_set_back = options.machines_are_never_set_back.then_some(true);
     spec.hosts = match options.cluster {
         Some(_) => Hosts::Existing(share.iter().map(|&host| host.into()).collect()),
         None => Hosts::New { count: header.hosts.into(), replicas: options.replicas },

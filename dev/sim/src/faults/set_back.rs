@@ -54,15 +54,6 @@ impl World {
             }
         }
         self.run_until(Time(back_at.0 - 1));
-        // A site that says that this never happens is safe only if the host has logged something since.
-        let last_at = |world: &Self, replica| {
-            let daemon = world.machine_of(replica).daemon.as_ref();
-            daemon.and_then(|it| it.host.replicas().state(host)).map_or(0, |it| it.last.index)
-        };
-        let ahead = guardians.iter().filter(|&&it| last_at(self, it) > last_at(&twin, host) + 2);
-        if self.mix.config.machines_are_never_set_back && ahead.count() <= guardians.len() / 2 {
-            return self.work_until = self.now();
-        }
         let is_killed = self.dice.chance(500) || !owners.is_empty();
         for guardian in guardians {
             if self.dice.chance(if guardian == laggard { 300 } else { 600 }) {

@@ -51,8 +51,6 @@ pub struct Conditions {
     pub slow_cpu: Duration,
     /// Without these, wake-ups, acknowledgements and handshakes are free.
     pub overheads: Option<Overheads>,
-    /// See [`Config::machines_are_never_set_back`].
-    pub machines_are_never_set_back: bool,
     /// How long to go on after the last transaction was due.
     pub drain: Duration,
 }
@@ -139,7 +137,6 @@ fn mix(hosts: u32, conditions: Conditions) -> Mix {
     let domain = |host| host / (hosts / replicas);
     let mut config = Config::new(0, in_copysets((0..hosts).map(domain), replicas));
     config.segment_bytes = 1 << 20;
-    config.machines_are_never_set_back = conditions.machines_are_never_set_back;
     let (latency, jitter) = (round_trip * 2 / 5, round_trip / 10);
     let speeds =
         Speeds { latency, jitter, tail, socket: us(40), fsync, turn: us(40), cpu, slow_cpu };

@@ -33,6 +33,11 @@ fn unpack(format: u32) -> TempDir {
     }
     let copies = ALL.map(|host| layout.host(host).join("cluster.toml"));
     copies.into_iter().chain([layout.cluster_file()]).for_each(|it| fs::write(it, &map).unwrap());
+    // The changelog's upgrade step.
+    for config in ALL.map(|host| layout.host(host).join("amalgam.toml")) {
+        let text = fs::read_to_string(&config).unwrap();
+        fs::write(config, text.replace("machines_are_never_set_back = true\n", "")).unwrap();
+    }
     if !layout.log(0).join("cluster").exists() {
         name_the_cluster(&layout);
     }

@@ -262,7 +262,11 @@ impl Group {
     fn campaign_at(&self) -> Option<Time> {
         let Election { doubt, campaign_at, .. } = &self.election;
         let is_wanted = doubt.as_ref().is_some_and(|doubt| *campaign_at < doubt.campaigns_until);
-        let wants_to_lead = self.seat == WARD || is_wanted;
+        // A new ward could answer no fence while it copies its servers' records, so its guardians may lead till then.
+        let is_ready = self.run.led_in.is_some()
+            || !self.store.lacks_records()
+            || planted!("ward-leads-while-it-copies");
+        let wants_to_lead = self.seat == WARD && is_ready || is_wanted;
         let is_free = !self.is_leader() && self.role.votes() && self.copying.pull.is_none();
         (wants_to_lead && is_free).then_some(*campaign_at)
     }

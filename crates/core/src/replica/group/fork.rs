@@ -170,7 +170,7 @@ impl Group {
 
     /// A guardian that is back from beyond its trail may just have helped to commit, so its mark cannot wait for work.
     pub(super) fn note_acknowledged(&mut self, from: Seat, turn: &mut Turn) {
-        let may_fork = !turn.directory.machines_are_never_set_back && self.seats() == 3;
+        let may_fork = self.seats() == 3;
         let Some(leader) = self.role.leader_mut().filter(|_| may_fork && self.seat == WARD) else {
             return;
         };

@@ -68,7 +68,6 @@ pub use self::{census::census_panel, incarnation::count_of, role::Condition};
 use super::{
     Event, Quorums, Seat, Standing, Turn, WARD,
     consensus::{self, Node},
-    directory::Directory,
     directory::is_sensible,
     disk::Disk,
     store::{Store, handover},
@@ -110,12 +109,12 @@ pub struct Group {
 
 impl Group {
     /// It begins by recovering, unless it has no seat.
-    pub fn new(store: Store, disk: &Disk, directory: &Directory, now: Time) -> Self {
+    pub fn new(store: Store, disk: &Disk, now: Time) -> Self {
         let members = &store.promises.roster.members;
         let seat = members.iter().position(|&host| host == store.promises.host);
         let seat = seat.filter(|_| store.promises.aside.is_none()).unwrap_or(members.len());
         let batch_bytes = disk.limits.batch_bytes;
-        let quorums = Quorums::of(members.len(), directory.machines_are_never_set_back);
+        let quorums = Quorums::of(members.len());
         let mut node = Node::new(
             seat,
             members.len(),
@@ -158,8 +157,8 @@ impl Group {
     }
 
     /// For a replica that the host's start has found on the disk.
-    pub fn recovered(store: Store, disk: &Disk, directory: &Directory, now: Time) -> Self {
-        let mut group = Self::new(store, disk, directory, now);
+    pub fn recovered(store: Store, disk: &Disk, now: Time) -> Self {
+        let mut group = Self::new(store, disk, now);
         group.earlier_runs.were_in_epoch = true;
         group
     }

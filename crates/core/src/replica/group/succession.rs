@@ -168,7 +168,7 @@ impl Group {
         *self = Self {
             witness: self.witness,
             run: self.run,
-            ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.directory, turn.now)
+            ..Self::new(std::mem::take(&mut self.store), turn.disk, turn.now)
         };
         (self.post.term_frame, self.post.promises_frame) = (self.store.written, self.store.written);
         if established.is_some() {

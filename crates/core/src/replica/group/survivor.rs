@@ -8,13 +8,13 @@ use super::Group;
 use crate::replica::{
     Turn,
     consensus::NUMBER_MAX,
-    directory::{Directory, bare, is_sensible},
+    directory::{bare, is_sensible},
     disk::Disk,
     store::handover,
 };
 
 impl Group {
-    pub fn state(&self, disk: &Disk, directory: &Directory, run: u64) -> ReplicaState {
+    pub fn state(&self, disk: &Disk, run: u64) -> ReplicaState {
         let vote = (0..self.seats()).find(|&seat| self.node.has_voted_for(seat));
         ReplicaState {
             roster: bare(self.roster()),
@@ -26,7 +26,6 @@ impl Group {
             at_gate: self.is_recovering(),
             lacks_records: self.store.lacks_records(),
             on_disk: disk.is_durable(self.store.written),
-            is_never_set_back: Some(directory.machines_are_never_set_back),
             run: Some(run),
             checksum: self.node.end().checksum,
         }

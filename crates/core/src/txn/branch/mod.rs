@@ -66,6 +66,8 @@ pub(super) struct Branch {
     moved_at: Time,
     /// The last round of Prepare that it has seen.
     round: u32,
+    /// That came straight from the root, which is not its superior.
+    is_distant: bool,
     /// The owner has asked to commit, as far as this host knows. No new lock is taken after that.
     is_late: bool,
     /// It has sent a vote.
@@ -125,6 +127,8 @@ struct Subordinate {
     stamp: Stamp,
     /// It owes an answer to Prepare, or to a Commit that wants one.
     is_awaited: bool,
+    /// It is far below the root, and counts as its subordinate only until it has answered Prepare.
+    is_distant: bool,
 }
 
 impl State {
@@ -178,6 +182,7 @@ impl Branch {
             arrived_at: now,
             moved_at: now,
             round: 0,
+            is_distant: false,
             is_late: false,
             is_bound: false,
             is_relied_on: false,

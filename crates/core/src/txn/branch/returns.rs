@@ -150,7 +150,12 @@ impl Branch {
                 && ballot.superior == Some(host)
                 && self.subordinates.iter().all(|it| it.host != from)
             {
-                self.subordinates.push(Subordinate { host: from, stamp, is_awaited: false });
+                self.subordinates.push(Subordinate {
+                    host: from,
+                    stamp,
+                    is_awaited: false,
+                    is_distant: false,
+                });
             }
             if !planted!("ballots-rest-on-nothing") {
                 self.rest_on(HostTerm { host: voter, term: ballot.position.term });

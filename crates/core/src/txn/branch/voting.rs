@@ -1,7 +1,8 @@
 //! Asking for the votes that did not come with the returns, as in plain two-phase commit.
 //!
 //! Prepare goes down the tree towards the hosts that have not voted. Servers may make calls while they vote. Those
-//! bring new ballots, so the root asks until none lacks a vote.
+//! bring new ballots, so the root asks until none lacks a vote. In a deep tree it also asks every fourth level
+//! directly, so that the votes take no longer at any depth.
 //!
 //! Readers let go as these votes are collected, so no voter may take a lock. A server that has put off such work
 //! gets a *last call* before that, which is a call like any other. And the root first has an entry proved, so that
@@ -14,7 +15,7 @@ use amalgam_wire::{
     peer::{Prepare, Voted},
 };
 
-use super::{Branch, DEADLINE_SLACK, State, Unproved};
+use super::{Branch, DEADLINE_SLACK, State, Subordinate, Unproved};
 use crate::{
     SessionId,
     context::Context,
@@ -27,6 +28,8 @@ use crate::{
 const VOTING_TIME: Duration = Duration::from_secs(3);
 /// Servers that keep calling each other as they vote would never be done.
 const ROUNDS_MAX: u32 = 64;
+/// Each level that Prepare goes down takes two round trips and a force.
+const LEVELS_MAX: usize = 4;
 
 impl Branch {
     /// Whether its owner may end it, or hand it over.
@@ -88,12 +91,32 @@ impl Branch {
     pub(super) fn start_first_round(&mut self, cx: &mut Context, shared: &mut Shared) {
         // Every host must hear of a chained transaction, whether or not it has voted.
         let hosts = self.ballots.paths_to(|it| it.vote.is_none() || self.chain.next.is_some());
-        self.start_round(cx, shared, 1, hosts);
+        self.start_round_at_root(cx, shared, hosts);
+    }
+
+    fn start_round_at_root(&mut self, cx: &mut Context, shared: &mut Shared, hosts: Vec<HostId>) {
+        let mut distant = Vec::new();
+        for (host, stamp) in self.ballots.every_nth_level(&hosts, LEVELS_MAX) {
+            // The links of the tree may work although this one does not.
+            if host < cx.config.placement.hosts() && !cx.peers.is_down(cx.now, host) {
+                self.subordinates.push(Subordinate {
+                    host,
+                    stamp,
+                    is_awaited: false,
+                    is_distant: true,
+                });
+                distant.push(host);
+            }
+        }
+        self.start_round(cx, shared, self.round + 1, hosts, distant);
     }
 
     /// Whether this is the branch that a Prepare is meant for, and it can still vote.
     pub fn may_prepare(&self, from: HostId, prepare: &Prepare) -> bool {
-        self.stamp == prepare.branch && self.superior() == Some(from) && self.failure().is_none()
+        let may_ask = self
+            .superior()
+            .is_some_and(|it| from == it || from == self.txn.birth && !prepare.distant.is_empty());
+        self.stamp == prepare.branch && may_ask && self.failure().is_none()
     }
 
     /// Whether a Prepare is no repeat.
@@ -108,16 +131,24 @@ impl Branch {
         shared: &mut Shared,
         round: u32,
         hosts: Vec<HostId>,
+        distant: Vec<HostId>,
     ) {
         let heir = self.chain.next.filter(|_| round == 1);
         self.enter(cx.now, State::Preparing);
         let slack = if self.is_root() { Duration::ZERO } else { DEADLINE_SLACK };
         self.deadline = self.deadline.min(cx.now + VOTING_TIME + slack);
         (self.round, self.is_late) = (round, true);
-        for below in self.subordinates.iter_mut().filter(|below| hosts.contains(&below.host)) {
+        self.is_distant = distant.contains(&cx.config.host);
+        let is_asked = |it: &&mut Subordinate| {
+            hosts.contains(&it.host) && it.is_distant == distant.contains(&it.host)
+        };
+        for below in self.subordinates.iter_mut().filter(is_asked) {
             below.is_awaited = true;
             let (txn, branch, hosts) = (self.txn, below.stamp, hosts.clone());
-            cx.send(below.host, Prepare { txn, branch, round, hosts, heir, news: None });
+            cx.send(
+                below.host,
+                Prepare { txn, branch, round, hosts, distant: distant.clone(), heir, news: None },
+            );
         }
         self.participants.ask(cx, self.ending(Outcome::Undecided), &self.calls);
         self.advance(cx, shared);
@@ -154,6 +185,7 @@ impl Branch {
     ) {
         let is_timely = matches!(self.state, State::Preparing) && voted.round == self.round;
         if is_timely && self.take_answer(from) {
+            self.subordinates.retain(|it| it.is_awaited || !it.is_distant);
             match self.take_ballots(cx, from, voted.ballots) {
                 Ok(()) => self.advance(cx, shared),
                 Err(abort) => self.fail(cx, shared, abort),
@@ -167,7 +199,7 @@ impl Branch {
             return;
         }
         if let Some(superior) = self.superior() {
-            return self.vote(cx, shared, superior);
+            return self.vote(cx, shared, if self.is_distant { self.txn.birth } else { superior });
         }
         let unvoted = self.unvoted();
         if self.owes_answers() {
@@ -177,14 +209,14 @@ impl Branch {
             self.decide(cx, shared);
         } else if self.round < ROUNDS_MAX {
             cx.out.count("extra_rounds");
-            self.start_round(cx, shared, self.round + 1, unvoted);
+            self.start_round_at_root(cx, shared, unvoted);
         } else {
             self.fail(cx, shared, Abort::new(Reason::Vetoed, "its servers never stopped calling"));
         }
     }
 
     /// A subordinate answers Prepare. If a late call has given it more to do, it answers without a vote.
-    fn vote(&mut self, cx: &mut Context, shared: &mut Shared, superior: HostId) {
+    fn vote(&mut self, cx: &mut Context, shared: &mut Shared, asker: HostId) {
         let vote = self.has_all_votes().then(|| {
             // A call for its heir will pass for the outcome, which is sound only if this vote is the true one.
             let must_force = !self.records.is_empty()
@@ -205,7 +237,7 @@ impl Branch {
         let (ballots, basis) = self.cast(cx, shared, vote, self.round);
         self.enter(cx.now, State::Working);
         let voted = Voted { txn: self.txn, round: self.round, ballots, news: None, proof: None };
-        shared.proofs.send(cx, superior, voted.into(), basis);
+        shared.proofs.send(cx, asker, voted.into(), basis);
         self.chain.vote_force = vote.and(self.chain.next).map(|_| cx.replicas.force());
     }
 

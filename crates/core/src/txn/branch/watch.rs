@@ -155,7 +155,7 @@ impl Branch {
     }
 
     /// Whether it waits for its own group.
-    pub(super) fn is_proving(&self) -> bool {
+    pub fn is_proving(&self) -> bool {
         !self.unproved.is_empty() || matches!(self.state, State::Confirming(_))
     }
 

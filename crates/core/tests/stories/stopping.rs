@@ -1,0 +1,77 @@
+//! Hosts that are asked to stop, as by SIGTERM. The owner is on host 0, and the store on host 4.
+
+use amalgam_core::{Input, Intake};
+use amalgam_wire::{HostId, Vote};
+
+use crate::{
+    restarts::{one_store, start_store},
+    stage::Stage,
+};
+
+/// Asks each host to stop at its millisecond, and ends it as soon as it allows that. Says how many passed.
+fn stop(stage: &mut Stage, hosts: &[(HostId, u64)]) -> u64 {
+    for ms in 0..3000 {
+        for &(host, _) in hosts.iter().filter(|&&(_, at)| at == ms) {
+            stage.host(host).set_intake(Intake::Nothing);
+        }
+        stage.crawl_ms(1, 1);
+        for &(host, _) in hosts.iter().filter(|&&(_, at)| at <= ms) {
+            if stage.is_up(host) && stage.host(host).is_drained() {
+                end(stage, host);
+            }
+        }
+        if hosts.iter().all(|&(host, _)| !stage.is_up(host)) {
+            return ms;
+        }
+    }
+    panic!("some host cannot finish its work");
+}
+
+fn end(stage: &mut Stage, host: HostId) {
+    stage.crash(host);
+    let now = stage.now;
+    for other in Vec::from_iter((0..12).filter(|&it| stage.is_up(it))) {
+        stage.host(other).handle(now, Input::LinkLost(host));
+    }
+}
+
+#[test]
+fn a_store_opens_without_its_birth_group_after_all_hosts_have_stopped_under_load() {
+    let orders: [fn(HostId) -> u64; 3] = [|_| 0, |it| it.into(), |it| 30 * u64::from(it % 4 == 0)];
+    for at in orders {
+        let (mut stage, owner, store) = one_store();
+        let txn = stage.work(owner, &[store], Vote::Recoverable);
+        let (now, commit) = (stage.now, amalgam_wire::local::Commit { tag: 1, txn });
+        stage.host(0).handle(now, Input::Request(owner.session, commit.into()));
+        let took = stop(&mut stage, &Vec::from_iter((0..12).map(|host| (host, at(host)))));
+        assert!(took < 100, "the stop took {took} ms");
+
+        stage.lose_power(4..8);
+        stage.vouch();
+        let store = start_store(&mut stage);
+        assert_eq!(stage.attached(store), Some(vec![]));
+        assert_eq!(stage.scan(store), [false]);
+    }
+}
+
+#[test]
+fn a_rolling_restart_of_guardians_waits_for_no_ward() {
+    let (mut stage, owner, store) = one_store();
+    for guardian in 5..8 {
+        stage.transact(owner, &[store]);
+        assert!(stop(&mut stage, &[(guardian, 0)]) < 10);
+        stage.restart(guardian);
+        stage.pass_ms(200);
+    }
+}
+
+#[test]
+fn a_guardian_waits_only_a_second_for_a_ward_that_works_on_or_is_silent() {
+    let (mut stage, owner, store) = one_store();
+    stage.work(owner, &[store], Vote::Recoverable);
+    assert!(stop(&mut stage, &[(5, 0), (6, 0)]) <= 1010);
+
+    let (mut stage, ..) = one_store();
+    stage.crash(4);
+    assert!(stop(&mut stage, &[(5, 0)]) <= 1010);
+}
