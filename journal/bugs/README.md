@@ -442,6 +442,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A vote waited for ever for an id that its birth host had forgotten](vote-for-a-forgotten-id.md) | fixed |
 |  | [Five faults in the first version of the commit with one force](faults-of-the-one-force-commit.md) | fixed |
 |  | [Three faults around the fence](faults-around-the-fence.md) | fixed |
+|  | [A rolled-back host agreed to forget a commit that it had yet to collect](consent-to-forget-outlived-its-term.md) | fixed |
 |  | [Three needless waits: after a stop, for a rebuilding host, and for a hung log](three-needless-waits.md) | fixed |
 |  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | **open** |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |

@@ -54,8 +54,16 @@ pub(super) struct Forgetter {
     /// When this host was first seen to lead each estate.
     led_since: BTreeMap<HostId, Time>,
     /// This host's own answers wait for a force, and then for a confirmation.
-    forces: Awaiting<(HostId, NoDoubts)>,
-    confirmations: Awaiting<(HostId, NoDoubts)>,
+    forces: Awaiting<Consent>,
+    confirmations: Awaiting<Consent>,
+}
+
+struct Consent {
+    asker: HostId,
+    answer: NoDoubts,
+    /// It holds only in this term of the own log. A later one may begin with a gap, or with votes that a
+    /// rollback had erased here.
+    term: u64,
 }
 
 struct Canvass {
@@ -169,7 +177,8 @@ impl Forgetter {
             let map = &cx.config.placement;
             let shut_outs = Some(map.shut_outs()).filter(|&count| count > 0);
             let answer = NoDoubts { below, estate, hosts: map.hosts(), shut_outs };
-            self.forces.push(cx.replicas.force(), (from, answer));
+            let term = cx.replicas.own_ledger().term();
+            self.forces.push(cx.replicas.force(), Consent { asker: from, answer, term });
         }
     }
 
@@ -180,8 +189,10 @@ impl Forgetter {
     }
 
     pub fn handle_confirmed(&mut self, cx: &mut Context, done: Ticket) {
-        while let Some((asker, answer)) = self.confirmations.pop_done(done) {
-            cx.send(asker, answer);
+        while let Some(Consent { asker, answer, term }) = self.confirmations.pop_done(done) {
+            if term == cx.replicas.own_ledger().term() || planted!("consent-outlives-its-term") {
+                cx.send(asker, answer);
+            }
         }
     }
 

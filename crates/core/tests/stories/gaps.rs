@@ -296,6 +296,31 @@ fn a_commit_comes_back_after_its_birth_group_has_replaced_every_guardian() {
 }
 
 #[test]
+fn a_rolled_back_host_does_not_agree_to_forget_a_commit_that_it_has_yet_to_collect() {
+    let warm = || {
+        let stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
+        let (mut stage, owner, store) = one_store_on(stage);
+        stage.warm_up(owner, &[store]);
+        (stage, owner, store)
+    };
+    let ((snapshot, ..), (mut stage, owner, store)) = (warm(), warm());
+    stage.hang_disks(4..8);
+    let txn = stage.transact(owner, &[store]);
+    stage.lose(|from, to, it| (from == 4 || to == 4) && matches!(it, Message::Replica(_)));
+    stage.set_back(4, snapshot);
+    stage.lose_power(5..8);
+    stage.resume_disks();
+    // It is asked now, and knows of no gap. Its answer is ready only in the next term, which has one.
+    stage.pass_ms(3000);
+    stage.lose(|_, _, it| matches!(it, Message::Fenced(_)));
+    stage.pass_ms(5000);
+    assert!(stage.host(4).replicas().own_ledger().has_gap());
+    stage.restart(4);
+    stage.heal();
+    assert_finds(&mut stage, &[txn], "");
+}
+
+#[test]
 fn a_fence_waits_for_no_group_that_has_been_dissolved() {
     for removed in [0..1, 0..4] {
         let stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
