@@ -16,7 +16,7 @@ use nix::{
 use crate::poller::{Poller, Source};
 
 /// Starts at the wall clock and then runs evenly, whatever is done to that. It counts the time for
-/// which the machine was suspended, as a lease must.
+/// which the machine was suspended, so that deadlines pass then too.
 pub struct Clock {
     started: Duration,
     started_at: Time,

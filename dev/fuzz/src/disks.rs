@@ -213,7 +213,7 @@ fn recover_store(records: Vec<LogRecord>, in_doubt: Vec<TxnId>) {
     let ends: Vec<_> =
         in_doubt.iter().map(|&txn| End { txn, committed: true, reason: None }.into()).collect();
     let start: [Notice; 3] = [
-        Attached { tag: 1, tail: 0, next: u32::MAX.into(), in_doubt, takes_subjects: None }.into(),
+        Attached { tag: 1, tail: 0, next: u32::MAX.into(), in_doubt }.into(),
         Scanned { tag: 1, records, next: None }.into(),
         CheckpointWanted {}.into(),
     ];

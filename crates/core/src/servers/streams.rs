@@ -368,8 +368,7 @@ impl Streams {
                         in_doubt.iter().map(|&(txn, first)| (txn, first.unwrap_or(next))).collect();
                     let in_doubt = in_doubt.into_iter().map(|(txn, _)| txn).collect();
                     self.cursors.insert(session, cursor);
-                    let takes_subjects = Some(true);
-                    cx.notify(session, Attached { tag, tail, next, in_doubt, takes_subjects });
+                    cx.notify(session, Attached { tag, tail, next, in_doubt });
                 }
             }
         }

@@ -3,15 +3,14 @@
 //! State that is kept outside the log, as in a database, can pass from one server to another. If it then goes
 //! back to before that, only the first server's own log can tell it that it has missed something. So the
 //! successor has that log *marked* before it serves. A mark is an empty and aborted record, which a server that
-//! does not look for it passes over. One that is left long after the move has a *subject*, a number by which its
-//! finder can tell whether it is meant.
+//! does not look for it passes over.
 
 use std::collections::BTreeMap;
 
 use amalgam_wire::{
     HostId, Lsn, Predecessor, TxnId,
     local::{Follow, Followed},
-    peer::{Mark, Marked, Subject},
+    peer::{Mark, Marked},
     plain_name,
     record::{Data, Pledge},
 };
@@ -33,8 +32,8 @@ pub(crate) struct Succession {
     /// What each server of this host has asked of another.
     questions: BTreeMap<SessionId, Question>,
     markings: Awaiting<Marking>,
-    /// The last mark that this run has written for each server, and its subject. The ledger may not show it yet.
-    marks: BTreeMap<ServerId, (Lsn, u64)>,
+    /// The last mark that this run has written for each server. The ledger may not show it yet.
+    marks: BTreeMap<ServerId, Lsn>,
 }
 
 struct Question {
@@ -47,8 +46,6 @@ struct Question {
 struct Marking {
     asker: HostId,
     id: u64,
-    /// 0 if the mark is for whoever has the name.
-    subject: u64,
     /// Those whose marks are yet to be written. They are kept closed, so their logs do not grow.
     unmarked: Vec<ServerId>,
 }
@@ -60,7 +57,7 @@ impl Succession {
     }
 
     pub fn ask(&mut self, cx: &mut Context, session: SessionId, follow: Follow) {
-        let Follow { tag, host, name, subject } = follow;
+        let Follow { tag, host, name } = follow;
         let Some(server) = cx.servers.of(session).filter(|&it| !cx.servers[it].name.is_empty())
         else {
             return cx.refuse(session, tag, "only a server can follow another");
@@ -75,11 +72,7 @@ impl Succession {
                 self.last_id = self.last_id.wrapping_add(1);
                 self.questions.insert(session, Question { host, id: self.last_id, tag });
                 let except = (host == cx.config.host).then(|| cx.servers[server].name.clone());
-                let (name, subject) = match subject {
-                    Some(number @ 1..) => (String::new(), Some(Subject { name, number })),
-                    _ => (name, None),
-                };
-                cx.send(host, Mark { id: self.last_id, name, except, subject });
+                cx.send(host, Mark { id: self.last_id, name, except });
             }
         }
     }
@@ -102,8 +95,7 @@ impl Succession {
     }
 
     pub fn handle_mark(&mut self, cx: &mut Context, txns: &Table, from: HostId, mark: Mark) {
-        let Mark { id, name, except, subject } = mark;
-        let (name, subject) = subject.map_or((name, 0), |it| (it.name, it.number));
+        let Mark { id, name, except } = mark;
         let reply = |it: Predecessor| Marked { id, predecessor: it.into() };
         if !txns.has_opened() || self.markings.len() >= MARKINGS_MAX {
             return cx.send(from, reply(Predecessor::Unreached));
@@ -124,35 +116,33 @@ impl Succession {
         unmarked.iter().for_each(|&server| cx.servers.keep_closed(server));
         // This changes nothing. But an old copy of this host, which may find nothing to mark, cannot force it.
         cx.replicas.write(Pledge { checksum: id as u32 }.into());
-        self.markings.push(cx.replicas.force(), Marking { asker: from, id, subject, unmarked });
+        self.markings.push(cx.replicas.force(), Marking { asker: from, id, unmarked });
     }
 
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
-        while let Some(Marking { asker, id, subject, unmarked }) = self.markings.pop_done(done) {
+        while let Some(Marking { asker, id, unmarked }) = self.markings.pop_done(done) {
             if unmarked.is_empty() {
                 cx.send(asker, Marked { id, predecessor: Predecessor::Told.into() });
                 continue;
             }
             for server in unmarked {
-                self.write_mark(cx, server, asker, subject);
+                self.write_mark(cx, server, asker);
                 cx.servers.let_open(server);
             }
-            let marked = Marking { asker, id, subject, unmarked: Vec::new() };
+            let marked = Marking { asker, id, unmarked: Vec::new() };
             self.markings.push(cx.replicas.force(), marked);
         }
     }
 
-    /// A log that ends with a mark needs no second one with the same subject.
-    fn write_mark(&mut self, cx: &mut Context, id: ServerId, successor: HostId, subject: u64) {
-        let Some(next) = next_of(cx, id) else { return };
-        let lsn = match self.marks.get(&id).filter(|&&(lsn, _)| next <= lsn + 1) {
-            Some(&(_, last)) if last == subject => return,
-            Some(&(lsn, _)) => lsn + 1,
-            None => next,
-        };
-        self.marks.insert(id, (lsn, subject));
+    /// A log that ends with a mark needs no second one.
+    fn write_mark(&mut self, cx: &mut Context, id: ServerId, successor: HostId) {
+        let Some(lsn) = next_of(cx, id) else { return };
+        if self.marks.get(&id).is_some_and(|&last| lsn <= last + 1) {
+            return;
+        }
+        self.marks.insert(id, lsn);
         let server = cx.servers[id].name.clone();
-        let txn = Some(TxnId { sequence: subject, ..TxnId::none_at(successor) });
+        let txn = Some(TxnId::none_at(successor));
         cx.replicas.write(Data { server, lsn, txn, void: true, ..Data::default() }.into());
     }
 }

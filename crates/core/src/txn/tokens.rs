@@ -10,10 +10,10 @@
 //! twice. So the call stays outstanding until the issuer recalls the token, and says whether the
 //! response came with the bearer's receipt.
 //!
-//! A request must be complete before its token is issued, which the SDKs ensure. So the vouchers
-//! that the issuer's host sends with the call cover all that the request says.
+//! A request must be complete before its token is issued, which the SDKs ensure. So the call that the
+//! issuer's host makes names all the hosts on whose locks the request rests.
 //!
-//! The transport does not wait for [pledges](super::pledges), so a request may outlive a rollback of
+//! The transport does not wait for [proofs](super::proofs), so a request may outlive a rollback of
 //! its issuer's machine. If the snapshot is older than the token, the token is refused, because it
 //! depends on the time of its issue. If it is newer, the host still knows all that the request rests on.
 

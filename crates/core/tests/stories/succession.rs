@@ -23,7 +23,7 @@ fn write(stage: &mut Stage, server: Process, lsn: u64) {
 }
 
 fn follow(stage: &mut Stage, successor: Process) {
-    stage.ask(successor, Follow { tag: 1, host: 4, name: "old-db".into(), subject: None });
+    stage.ask(successor, Follow { tag: 1, host: 4, name: "old-db".into() });
 }
 
 fn answer(stage: &mut Stage, successor: Process) -> Predecessor {
@@ -111,27 +111,4 @@ fn a_retired_name_stays_without_records() {
     assert_eq!(answer(&mut stage, successor), Predecessor::Told);
     let former = stage.server(4, "old_db");
     assert_eq!(marks(&mut stage, former), []);
-}
-
-/// Each comes from a server of its own, and all at once. The last is for whoever has the name.
-#[test]
-fn a_mark_with_a_subject_does_not_stand_for_one_with_another() {
-    let (mut stage, former, _) = two_servers();
-    let subjects = [7, 7, 8, 0];
-    let successors = ["a", "b", "c", "d"].map(|name| stage.server(0, name));
-    stage.kill(former);
-    stage.lose(|from, _, it| from == 4 && matches!(it, Message::Replica(_)));
-    for (successor, subject) in successors.into_iter().zip(subjects.map(Some)) {
-        stage.ask(successor, Follow { tag: 1, host: 4, name: "old-db".into(), subject });
-    }
-    stage.heal();
-    stage.pass_ms(2000);
-    for successor in successors {
-        assert_eq!(answer(&mut stage, successor), Predecessor::Told);
-    }
-    let former = stage.server(4, "old_db");
-    stage.ask(former, local::Scan { tag: 1, from: 1, limit: None, txn: None });
-    let records = hears!(stage, former, Scanned).records;
-    let found = Vec::from_iter(records.iter().map(|it| (it.lsn, it.txn.unwrap().sequence)));
-    assert_eq!(found, [(1, 7), (2, 8), (3, 0)]);
 }

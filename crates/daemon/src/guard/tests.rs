@@ -92,7 +92,7 @@ fn only_a_server_whose_user_is_named_for_that_may_have_anothers_log_marked() {
     "#;
     let mut guard = Guard::new(toml::from_str(policy).unwrap(), Limits::default(), 4096);
     for (uid, may) in [(0, true), (1001, false), (1003, false), (1004, true)] {
-        let follow = Follow { tag: 2, host: 1, name: "billing".into(), subject: None };
+        let follow = Follow { tag: 2, host: 1, name: "billing".into() };
         let mut client = client(&mut guard, uid);
         assert!(ask(&mut guard, &mut client, follow.clone()).is_none(), "it is no server yet");
         ask(&mut guard, &mut client, Attach { name: "billing".into(), ..Attach::default() })

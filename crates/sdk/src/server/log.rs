@@ -85,7 +85,7 @@ impl Log {
     /// log. It then [finds out](Scan::last_mark) if it starts again. `name` is in its
     /// [plain form](crate::plain_name). This waits for as long as its host is silent.
     pub async fn follow(&self, host: HostId, name: &str) -> Result<Predecessor> {
-        match self.link.ask(|tag| Follow { tag, host, name: name.into(), subject: None }).await? {
+        match self.link.ask(|tag| Follow { tag, host, name: name.into() }).await? {
             Notice::Followed(followed) => Ok(followed.predecessor()),
             other => Err(unexpected(other)),
         }

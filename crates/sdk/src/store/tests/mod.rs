@@ -85,13 +85,7 @@ impl Rig {
             match request {
                 Request::Attach(local::Attach { tag, .. }) => {
                     let in_doubt = self.voted.keys().copied().collect();
-                    self.tell(Attached {
-                        tag,
-                        tail: self.tail,
-                        next,
-                        in_doubt,
-                        takes_subjects: None,
-                    });
+                    self.tell(Attached { tag, tail: self.tail, next, in_doubt });
                 }
                 Request::Scan(local::Scan { tag, from, .. }) => {
                     let records = self.log.iter().skip(from as usize).take(2).cloned().collect();
