@@ -41,6 +41,8 @@ enum Command {
     Txns(inspect::txns::Args),
     /// Show one transaction's tree, votes and locks, and say why it waits
     Txn(inspect::txn::Args),
+    /// List the slowest recent transactions, and where their time went
+    Slow(inspect::slow::Args),
     /// Show who waits for whom
     Waits(inspect::waits::WaitsArgs),
     /// Show the latest deadlocks and their victims
@@ -70,6 +72,8 @@ enum Command {
     Relay(relay::Args),
     /// Make a daemon read the [access] and [limits] of its config again
     Reload(inspect::Daemons),
+    /// Abort a transaction that is not decided yet; exits 1 if it is not aborted
+    Abort(inspect::abort::Args),
     /// Delete the records of a service that is gone for good
     Retire(admin::Retire),
 }
@@ -98,6 +102,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Top(args) => inspect::exit_code(inspect::top::run(args)),
         Command::Txns(args) => inspect::exit_code(inspect::txns::run(args)),
         Command::Txn(args) => inspect::exit_code(inspect::txn::run(args)),
+        Command::Slow(args) => inspect::exit_code(inspect::slow::run(args)),
+        Command::Abort(args) => inspect::exit_code(inspect::abort::run(args)),
         Command::Waits(args) => inspect::exit_code(inspect::waits::waits(args)),
         Command::Deadlocks(args) => inspect::exit_code(inspect::waits::deadlocks(args)),
         Command::Outcome(args) => inspect::exit_code(inspect::outcome::run(args)),

@@ -1,12 +1,14 @@
 //! Lets a process on any host look into every other. Each part of a host describes itself in a
 //! file of this name; this one passes questions on, and joins the descriptions into a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use amalgam_wire::{
     HostId,
     frame::FRAME_BYTES_MAX,
-    inspect::{Answered, Asked, Figures, Inspect, Inspected, Question, Report, Summary},
+    inspect::{
+        Answered, Asked, Figures, Inspect, Inspected, Process, Question, Report, Slow, Summary,
+    },
 };
 use prost::Message as _;
 
@@ -17,6 +19,8 @@ use crate::{
 /// These keep the making of a report short.
 const OLDEST_MAX: u32 = 4096;
 const ABOUT_MAX: usize = 64;
+const SLOW_KEPT: usize = 256;
+const ABORT_CHARS_MAX: usize = 300;
 const REPORT_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
 pub(crate) struct Inspector {
@@ -25,11 +29,36 @@ pub(crate) struct Inspector {
     last_id: u64,
     /// The id and the tag of each question that is under way.
     waiting: BTreeMap<(HostId, SessionId), (u64, u64)>,
+    processes: BTreeMap<SessionId, Process>,
+    /// Each with the time of its end.
+    slow: VecDeque<(Time, Slow)>,
 }
 
 impl Inspector {
     pub fn new(now: Time, seed: u64) -> Self {
-        Self { started: now, last_id: seed, waiting: BTreeMap::new() }
+        Self {
+            started: now,
+            last_id: seed,
+            waiting: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            slow: VecDeque::new(),
+        }
+    }
+
+    pub fn note_process(&mut self, session: SessionId, process: Process) {
+        self.processes.insert(session, process);
+    }
+
+    pub fn note_slow(&mut self, now: Time, slow: Slow, owner: Option<SessionId>) {
+        if self.slow.len() == SLOW_KEPT {
+            self.slow.pop_front();
+        }
+        let abort = slow.abort.map(|it| it.chars().take(ABORT_CHARS_MAX).collect());
+        self.slow.push_back((now, Slow { owner: self.process(owner), abort, ..slow }));
+    }
+
+    fn process(&self, session: Option<SessionId>) -> Option<Process> {
+        self.processes.get(&session?).copied()
     }
 
     pub fn ask(&mut self, cx: &mut Context, session: SessionId, inspect: Inspect) {
@@ -64,6 +93,7 @@ impl Inspector {
     }
 
     pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.processes.remove(&session);
         self.waiting.retain(|&(_, asker), _| asker != session);
     }
 
@@ -75,6 +105,14 @@ impl Inspector {
         cx.replicas.inspect(&question, &mut report);
         txns.inspect(cx, &question, &mut report);
         waits.inspect(cx.now, &question, &mut report);
+        for branch in &mut report.branches {
+            branch.owner = self.process(txns.last_owner(branch.txn));
+        }
+        if question.slow() {
+            let dated =
+                |(at, it): &(Time, Slow)| Slow { ago_ms: cx.now.millis_since(*at), ..it.clone() };
+            report.slow = self.slow.iter().map(dated).collect();
+        }
         // The detector bounds its own lists, but a branch is as large as its callers make it.
         while !report.branches.is_empty() && report.encoded_len() > REPORT_BYTES_MAX {
             report.branches.truncate(report.branches.len() / 2);

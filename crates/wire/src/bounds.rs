@@ -59,6 +59,7 @@ impl Request {
             | Self::Commit(_)
             | Self::Cancel(_)
             | Self::AskOutcome(_)
+            | Self::Terminate(_)
             | Self::Confirm(_)
             | Self::Checkpoint(_)
             | Self::Ready(_)

@@ -124,6 +124,7 @@ fn own(rng: &mut SmallRng, owner: &mut Owner, notice: Notice) -> Option<Request>
             let (busiest_locks, deadlocks, streams) = (rng.random(), true, true);
             let about = vec![txn];
             let question = Question {
+                slow: Some(true),
                 oldest: 2,
                 about,
                 busiest_locks,

@@ -3,10 +3,12 @@
 //! Each takes a [`survey`] of all hosts through the [`daemons`] that are at hand. [`groups`] and
 //! [`why`] draw the conclusions that no single host can.
 
+pub mod abort;
 mod daemons;
 mod groups;
 pub mod log;
 pub mod outcome;
+pub mod slow;
 pub mod status;
 mod survey;
 pub mod top;

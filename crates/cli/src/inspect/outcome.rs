@@ -32,8 +32,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<bool> {
     let outcome = ask(&args.daemons, args.host, args.txn)?;
     if args.json {
-        let word = words(outcome).split([',', ':']).next();
-        text::print_json(&json!({ "txn": args.txn, "outcome": word }))?;
+        text::print_json(&json!({ "txn": args.txn, "outcome": word(outcome) }))?;
     } else {
         text::print(words(outcome))?;
     }
@@ -41,6 +40,10 @@ pub fn run(args: Args) -> Result<bool> {
 }
 
 pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<Outcome> {
+    connect(daemons, host)?.outcome(txn)
+}
+
+pub fn connect(daemons: &Daemons, host: Option<HostId>) -> Result<Probe> {
     let mut sockets = daemons.sockets()?;
     sockets.retain(|(local, _)| host.zip(*local).is_none_or(|(wanted, local)| wanted == local));
     let mut probe = sockets
@@ -48,7 +51,11 @@ pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<Outcom
         .find_map(|(_, socket)| Probe::connect(socket, CONNECT_PATIENCE).ok())
         .context("no daemon answers")?;
     probe.set_patience(ANSWER_PATIENCE)?;
-    probe.outcome(txn)
+    Ok(probe)
+}
+
+pub fn word(outcome: Outcome) -> &'static str {
+    words(outcome).split([',', ':']).next().unwrap_or_default()
 }
 
 pub fn words(outcome: Outcome) -> &'static str {

@@ -114,7 +114,10 @@ impl Link {
             return Ok(());
         }
         let Self { txn, .. } = self;
-        writeln!(out, "{txn}, born on host {} {} ago", txn.birth, text::time(self.age_ms))?;
+        let owner = self.branches.get(&txn.birth).and_then(|root| root.owner);
+        let owner = owner.map(|it| format!(", owned by process {} of user {}", it.pid, it.uid));
+        let owner = owner.unwrap_or_default();
+        writeln!(out, "{txn}, born on host {} {} ago{owner}", txn.birth, text::time(self.age_ms))?;
         writeln!(out, "  HOST\tPHASE\tFOR\tVOTE\tSERVERS")?;
         let mut drawn = Vec::new();
         // Then those whose superior is out of sight, or was forgotten in a restart.

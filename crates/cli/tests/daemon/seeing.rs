@@ -187,3 +187,36 @@ fn help_lists_the_commands_and_shells_complete_them() {
     assert!(at("  status ") < at("  daemon ") && at("  daemon ") < at("  bench "));
     assert_says(amalgam(".".as_ref(), &["completions", "bash"]).1, "--in-doubt");
 }
+
+#[test]
+fn an_idle_holder_is_traced_to_its_process_and_aborted_and_a_commit_is_not() {
+    let cluster = Fixture::plain(4);
+    let (operator, pid) = (Operator(&cluster, 3), std::process::id());
+    let committed = cluster.deposit(0, &[1]);
+    let mut holder = cluster.begin(0).unwrap();
+    holder.call(1, "billing", "deposit acme 100").unwrap();
+    let held = holder.id;
+    let waiter = std::thread::scope(|scope| {
+        let waiter = scope.spawn(|| cluster.try_deposit(2, &[1]).unwrap());
+        operator.sees("waits", &["acme"]);
+        operator.sees(&format!("txn {held}"), &[&format!("owned by process {pid} of user")]);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        assert_eq!(operator.run(&format!("abort {held}")).0, 0);
+        waiter.join().unwrap()
+    });
+    assert_says(holder.commit().unwrap_err(), "an operator");
+    assert_eq!(
+        operator.sees(&format!("abort {committed}"), &["NOT aborted. It is committed"]).0,
+        1
+    );
+    assert_eq!(operator.sees("abort 9.1.1", &["there is no host 9"]).0, 2);
+    assert_eq!(cluster.balance(1), 2);
+
+    operator.sees("slow", &[&held.to_string(), "aborted"]);
+    let slow = operator.json("slow");
+    let [held, waiter] = [held, waiter].map(|id| find(&slow, |it| it["txn"] == json!(id)).unwrap());
+    assert!(held["owner_ms"].as_u64() >= Some(200) && held["abort"].is_string(), "{held}");
+    assert!(waiter["calls_ms"].as_u64() >= Some(200) && waiter["abort"].is_null(), "{waiter}");
+    assert_eq!((&waiter["owner"]["pid"], &waiter["called_hosts"]), (&json!(pid), &json!([1])));
+    assert_eq!(operator.json("slow --last 0"), json!([]));
+}

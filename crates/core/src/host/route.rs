@@ -3,8 +3,8 @@
 use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
-    local::{HandOver, Refused, Request, Status, Welcome},
-    peer::{Call, Message, Ping, Pong},
+    local::{AskOutcome, HandOver, Refused, Request, Status, Terminate, Welcome},
+    peer::{Call, Message, Objection, Ping, Pong},
 };
 
 use super::{Host, View, planted};
@@ -149,6 +149,16 @@ impl Host {
                 if txns.is_owner(session, txn) {
                     cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
                 }
+            }
+            Request::Terminate(Terminate { tag, txn }) => {
+                if cx.config.placement.state(txn.birth).is_some_and(|it| it != State::Removed) {
+                    let detail = format!("an operator on host {} aborted it", cx.config.host);
+                    cx.send(
+                        txn.birth,
+                        Objection { txn, abort: Abort::new(Reason::Vetoed, detail) },
+                    );
+                }
+                txns.handle_request(cx, session, AskOutcome { tag, txn }.into())?;
             }
             Request::Commit(_)
             | Request::Confirm(_)
@@ -338,6 +348,7 @@ impl Host {
     fn handle_txn_event(&mut self, event: txn::Event) {
         let Self { cx, admission, .. } = self;
         match event {
+            txn::Event::Slow(slow, owner) => self.inspector.note_slow(cx.now, *slow, owner),
             txn::Event::Aborted { txn, age, abort } => {
                 admission.handle_ended(cx.now, txn, age, Some(&abort))
             }

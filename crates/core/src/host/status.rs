@@ -104,6 +104,11 @@ impl Host {
         self.detector.note_user(session, user);
     }
 
+    /// Says who is behind a session, for operators to see.
+    pub fn note_process(&mut self, session: SessionId, pid: i32, uid: u32) {
+        self.inspector.note_process(session, amalgam_wire::inspect::Process { pid, uid });
+    }
+
     /// The replicas that this host keeps.
     pub fn replicas(&self) -> &Replicas {
         &self.cx.replicas

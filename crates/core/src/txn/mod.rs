@@ -84,6 +84,8 @@ pub enum Intake {
 
 /// What the manager tells the rest of the host.
 pub(crate) enum Event {
+    /// A root has ended after a long time, with this last owner.
+    Slow(Box<amalgam_wire::inspect::Slow>, Option<SessionId>),
     /// A transaction that was born here has aborted. Its locks may go a little later.
     Aborted { txn: TxnId, age: u64, abort: Abort },
     /// A branch has ended here: with an abort, or else it committed or had only read.
@@ -314,6 +316,7 @@ impl Manager {
     ) -> Option<T> {
         let branch = self.table.get_mut(txn)?;
         let result = step(branch, cx, &mut self.shared);
+        branch.note_time(cx.now);
         if self.shared.proofs.take_asked() {
             self.batching.note_record(txn);
         }
@@ -356,6 +359,9 @@ impl Manager {
     fn retire(&mut self, txn: TxnId) {
         let Some(branch) = self.table.remove(txn) else { return };
         let abort = branch.end().flatten().cloned();
+        if let Some(slow) = branch.describe_if_slow() {
+            self.shared.events.push_back(Event::Slow(slow.into(), branch.last_owner()));
+        }
         self.shared.events.push_back(Event::Ended { txn, age: branch.age(), abort });
     }
 

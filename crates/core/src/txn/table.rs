@@ -188,6 +188,10 @@ impl Table {
         self.iter().filter_map(move |branch| branch.doubt(now))
     }
 
+    pub fn last_owner(&self, txn: TxnId) -> Option<crate::SessionId> {
+        self.get(txn)?.last_owner()
+    }
+
     pub fn inspect(&self, cx: &Context, question: &Question, report: &mut Report) {
         let summary = &mut report.summary;
         summary.transactions = self.len() as u64;

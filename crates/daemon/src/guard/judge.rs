@@ -108,7 +108,7 @@ impl Guard {
             }
             (Request::Follow(_), Role::Plain) => Err("only a server can follow another".into()),
             (Request::Follow(_), _) => need(rights.follow, "successors"),
-            (Request::Reload(_), _) => need(rights.administer, "admins"),
+            (Request::Reload(_) | Request::Terminate(_), _) => need(rights.administer, "admins"),
             (Request::AskStatus(_) | Request::Inspect(_), _) => need(rights.inspect, "inspectors"),
             _ => need(rights.transact, "clients"),
         }
@@ -159,6 +159,7 @@ impl Guard {
             Request::Confirm(it) => (it.tag, PLAIN),
             Request::Redeem(it) => (it.tag, PLAIN),
             Request::AskOutcome(it) => (it.tag, PLAIN),
+            Request::Terminate(it) => (it.tag, PLAIN),
             Request::Attach(it) => (it.tag, PLAIN),
             Request::Seize(it) => (it.tag, PLAIN),
             Request::Follow(it) => (it.tag, PLAIN),

@@ -55,21 +55,22 @@ fn begin(guard: &mut Guard, client: &mut Client, id: u64, age: Option<u64>) -> O
 #[test]
 fn each_user_may_do_what_the_policy_says_and_no_more() {
     let attach = |name: &str| Attach { name: name.into(), ..Attach::default() }.into();
-    let requests: [Request; 7] = [
+    let requests: [Request; 8] = [
         Begin::default().into(),
         attach("billing"),
         attach("unlisted"),
         AskStatus::default().into(),
         amalgam_wire::inspect::Inspect::default().into(),
         Reload::default().into(),
+        amalgam_wire::local::Terminate::default().into(),
         Seize::default().into(),
     ];
     let cases = [
-        (identity(0, &[]), "y.yyyyy"),
-        (identity(1000, &[7, 500]), "y......"),
-        (identity(1001, &[]), "yy....."),
-        (identity(1002, &[]), "...yy.."),
-        (identity(1003, &[]), "...yyyy"),
+        (identity(0, &[]), "y.yyyyyy"),
+        (identity(1000, &[7, 500]), "y......."),
+        (identity(1001, &[]), "yy......"),
+        (identity(1002, &[]), "...yy..."),
+        (identity(1003, &[]), "...yyyyy"),
     ];
     let mut guard = guard("");
     for (identity, expected) in cases {

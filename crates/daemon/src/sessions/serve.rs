@@ -145,11 +145,15 @@ impl Sessions {
             let (uid, name) = (session.client.identity.uid, format!("{:.128}", seize.name));
             tracing::warn!(uid, name, "an admin seizes a server's name, to retire it");
         }
+        if let (Request::Terminate(it), Some(session)) = (&request, self.open.get(&id)) {
+            tracing::warn!(uid = session.client.identity.uid, txn = %it.txn, "an admin asks to abort");
+        }
         if let (Request::Deadlock(_), Some(session)) = (&request, self.open.get(&id)) {
             host.allow_waits(self.guard.room_for_waits(&session.client));
         }
         if let (Request::Hello(_), Some(session)) = (&request, self.open.get(&id)) {
             host.note_user(id, session.client.identity.uid);
+            host.note_process(id, session.client.identity.pid, session.client.identity.uid);
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
         let waits = host.reported_waits();

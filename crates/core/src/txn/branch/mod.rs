@@ -24,6 +24,7 @@ mod calls;
 mod chain;
 mod commit;
 mod returns;
+mod timing;
 mod tokens;
 mod voting;
 mod watch;
@@ -37,7 +38,7 @@ use amalgam_wire::{
 };
 
 pub(super) use self::calls::Target;
-use self::{abort::Stop, chain::Chain, returns::Unproved, watch::Inquiry};
+use self::{abort::Stop, chain::Chain, returns::Unproved, timing::Timing, watch::Inquiry};
 use super::{
     accounts::Accounts, ballots::Ballots, call::Calls, held::Invocation, owner::Owner,
     participants::Participants, records::Records,
@@ -59,6 +60,8 @@ pub(super) struct Branch {
     stamp: Stamp,
     age: u64,
     role: Role,
+    /// It is kept when the owner has had its answer, or has handed the transaction over.
+    last_owner: Option<SessionId>,
     state: State,
     deadline: Time,
     arrived_at: Time,
@@ -92,6 +95,7 @@ pub(super) struct Branch {
     retracting: Vec<Invocation>,
     inquiry: Inquiry,
     chain: Chain,
+    timing: Timing,
 }
 
 enum Role {
@@ -172,11 +176,13 @@ impl Branch {
     }
 
     fn new(now: Time, txn: TxnId, stamp: Stamp, age: u64, role: Role, deadline: Time) -> Self {
+        let last_owner = if let Role::Root(owner) = &role { owner.session() } else { None };
         Self {
             txn,
             stamp,
             age,
             role,
+            last_owner,
             state: State::Working,
             deadline,
             arrived_at: now,
@@ -199,6 +205,7 @@ impl Branch {
             retracting: Vec::new(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),
+            timing: Timing::new(now),
         }
     }
 
@@ -261,7 +268,12 @@ impl Branch {
         }
     }
 
+    pub fn last_owner(&self) -> Option<SessionId> {
+        self.last_owner
+    }
+
     pub fn set_owner(&mut self, owner: Owner) {
+        self.last_owner = owner.session().or(self.last_owner);
         assert!(self.is_root(), "only a root has an owner");
         self.role = Role::Root(owner);
     }
@@ -413,6 +425,7 @@ impl Branch {
             called_hosts: self.calls.host_of_each().collect(),
             tokens: self.calls.tokens() as u32,
             proving: self.is_proving(),
+            owner: None,
             unanswered: self.inquiry.unanswered > 1,
             birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
         }
