@@ -249,3 +249,16 @@ fn old_cuts_and_their_pieces_are_deleted_and_the_rest_stay_whole() {
     assert!(files_in(vault.join("pieces")).len() <= 4 * 10);
     assert_eq!(restore(directory, &last["cut"]).balance(3), cluster.balance(3));
 }
+
+/// Release 0.2.0 wrote the archive. Before each of its two cuts, hosts 1 and 2 got five dollars.
+#[test]
+fn a_backup_of_format_1_is_restored() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/daemon/backup/format-1.tar.zst");
+    let mut tar = Command::new("tar");
+    assert!(tar.args(["-xf", archive]).current_dir(&directory).status().unwrap().success());
+    for (cut, dollars) in [(1, 5), (2, 10)] {
+        let restored = restore(directory.path(), cut);
+        assert_eq!(ALL.map(|host| restored.balance(host)), [0, dollars, dollars, 0]);
+    }
+}

@@ -31,6 +31,9 @@ use crate::{
     certificate, clock,
 };
 
+/// An attempt that fails later than this has been copying, and the next one keeps that.
+const WASTE_MAX: Duration = Duration::from_secs(10);
+
 /// A backup that cuts are added to.
 pub struct Backup {
     fleet: Fleet,
@@ -71,21 +74,22 @@ impl Backup {
 
     /// Adds one cut. It gives up when attempts have failed for `patience`.
     pub fn take(&mut self, patience: Duration) -> Result<Taken> {
-        let (mut first_failure, mut last_said) = (None, String::new());
+        let (mut wasted, mut last_said) = (Duration::ZERO, String::new());
         loop {
+            let began = Instant::now();
             self.fleet.canvass()?;
             let error = match self.attempt() {
                 Err(error) if error.is::<Spoiled>() => error.to_string(),
                 other => return other,
             };
-            let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
-            ensure!(failing_for < patience, "no cut was taken: {error}");
+            ensure!(wasted < patience, "no cut was taken: {error}");
             if error != last_said {
                 (self.fleet.narrate)(&format!("trying again: {error}"));
                 last_said = error;
             }
             // At random, so that two commands do not keep arming half of the hosts each.
             thread::sleep(POLL_PAUSE + POLL_PAUSE * (clock::unique_seed() % 256) as u32 / 256);
+            wasted += began.elapsed().min(WASTE_MAX);
         }
     }
 
