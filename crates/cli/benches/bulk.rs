@@ -6,6 +6,7 @@
 use std::{
     path::Path,
     pin::pin,
+    process::Stdio,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -21,7 +22,12 @@ use amalgam_lab::{
 use anyhow::{Result, ensure};
 use freight::files;
 use futures::future::try_join_all;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use tokio::{
+    process::{Child, Command},
     task::spawn_blocking,
     time::{interval, sleep},
 };
@@ -74,33 +80,19 @@ async fn backups() -> Result<()> {
     bench.upload_files().await?;
     let place = std::env::var_os("BACKUP_DIR").map_or_else(std::env::temp_dir, Into::into);
     let (vault, restored) = (tempfile::tempdir_in(place)?, tempfile::tempdir()?);
-    let amalgam = async |line: &str, directory: &Path| {
-        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_amalgam"));
+    let amalgam = |line: &str, directory: &Path| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_amalgam"));
         command.args(line.split(' ')).arg(vault.path()).arg("--dir").arg(directory);
-        let output = command.output().await?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(())
+        command.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn()
     };
-    let fleet = bench.cluster.directory();
     for _ in 0..3 {
-        bench.measure("nothing", LADEN, idle(15)).await?;
-        for (name, line) in [("a backup", "backup --to"), ("unlimited", "backup --rate 9999 --to")]
-        {
-            std::fs::remove_dir_all(vault.path())?;
-            bench.measure(name, LADEN, amalgam(line, fleet)).await?;
-        }
-        let cuts = async {
-            for _ in 0..10 {
-                tokio::try_join!(amalgam("backup --to", fleet), idle(1))?;
-            }
-            Ok(())
-        };
-        bench.measure("ten cuts", LADEN, cuts).await?;
+        std::fs::remove_dir_all(vault.path())?;
+        bench.measure_in_turns(amalgam("backup --to", bench.cluster.directory())?).await?;
     }
     drop(bench);
     for _ in 0..3 {
         let (start, new) = (Instant::now(), restored.path().join("new"));
-        amalgam("restore", &new).await?;
+        ensure!(amalgam("restore", &new)?.wait().await?.success(), "the restore failed");
         let written = start.elapsed();
         let hosts = Hosts::Existing((0..HOSTS).collect());
         let cluster = LocalCluster::start(Spec { hosts, ..spec(&new) })?;
@@ -217,7 +209,36 @@ impl Bench {
         target: HostId,
         work: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        let (start, mut work) = (Instant::now(), pin!(work));
+        let start = Instant::now();
+        let waits = self.small_commits(target, work).await?;
+        report(name, start.elapsed(), target, waits);
+        Ok(())
+    }
+
+    /// Stops the backup for every other turn, so that whatever else slows the machine hits both sides alike.
+    async fn measure_in_turns(&self, mut backup: Child) -> Result<()> {
+        let pid = Pid::from_raw(backup.id().expect("it has just started") as i32);
+        let (mut waits, mut turns) = ([Vec::new(), Vec::new()], 0);
+        while backup.try_wait()?.is_none() {
+            for (signal, waits) in [Signal::SIGSTOP, Signal::SIGCONT].into_iter().zip(&mut waits) {
+                kill(pid, signal)?;
+                waits.extend(self.small_commits(LADEN, idle(1)).await?);
+            }
+            turns += 1;
+        }
+        ensure!(backup.wait().await?.success(), "the backup failed");
+        for (name, waits) in ["no backup", "a backup"].into_iter().zip(waits) {
+            report(name, Duration::from_secs(turns), LADEN, waits);
+        }
+        Ok(())
+    }
+
+    async fn small_commits(
+        &self,
+        target: HostId,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<Vec<Duration>> {
+        let mut work = pin!(work);
         let (mut ticks, mut commits) = (interval(SMALL_GAP), Vec::new());
         loop {
             let due = tokio::select! {
@@ -233,15 +254,16 @@ impl Bench {
                 host.transact(add).await.map(|_| due.elapsed())
             }));
         }
-        let seconds = start.elapsed().as_secs_f64();
-        let mut waits = try_join_all(commits).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
-        waits.sort();
-        let ms = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_secs_f64() * 1e3;
-        let [p50, p99, max] = [50, 99, 100].map(ms);
-        println!(
-            "  {name:<12}{seconds:>5.1} s; small commits on host {target}: \
-             p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms"
-        );
-        Ok(())
+        Ok(try_join_all(commits).await?.into_iter().collect::<Result<_, _>>()?)
     }
+}
+
+fn report(name: &str, took: Duration, target: HostId, mut waits: Vec<Duration>) {
+    waits.sort();
+    let ms = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_secs_f64() * 1e3;
+    let ([p50, p99, max], seconds) = ([50, 99, 100].map(ms), took.as_secs_f64());
+    println!(
+        "  {name:<12}{seconds:>5.1} s; small commits on host {target}: \
+         p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms"
+    );
 }

@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long)]
     full: bool,
     /// Read at most so many MB a second from each host
-    #[arg(long, value_name = "MB", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "MB", default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// Give a cut up when faults have spoiled every attempt for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
