@@ -23,11 +23,11 @@ impl Deposit {
     /// Fails only if it has surely aborted. A `bulky` one has too much redo for a vote, and brings on checkpoints.
     pub fn make(cluster: &Fixture, birth: HostId, hosts: &[HostId], bulky: bool) -> Result<Self> {
         let (mut open, mut balances) = (cluster.begin(birth)?, Vec::new());
+        for other in (0..24).filter(|_| bulky) {
+            open.call(hosts[0], "billing", &format!("deposit {birth}-{other:0200} 1"))?;
+        }
         for &host in hosts {
             balances.push((host, open.call(host, "billing", "deposit acme 1")?.parse()?));
-            for other in (0..24).filter(|_| bulky) {
-                open.call(host, "billing", &format!("deposit {other:0200} 1"))?;
-            }
         }
         let (txn, asked_to_commit_at) = (open.id, SystemTime::now());
         let acknowledged_at = match open.commit() {

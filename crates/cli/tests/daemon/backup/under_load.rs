@@ -69,6 +69,17 @@ fn own(cluster: &Fixture, birth: HostId, is_over: &AtomicBool) -> Vec<Deposit> {
     history
 }
 
+/// A cut tests little unless every owner is at work.
+fn wait_for_commits(cluster: &Fixture) {
+    let commits = |host| cluster.status(host).unwrap().counters.remove("commits").unwrap_or(0);
+    for (host, before) in Vec::from_iter((0..HOSTS).map(|host| (host, commits(host)))) {
+        eventually(|| {
+            anyhow::ensure!(commits(host) >= before + 20, "host {host} commits nothing");
+            Ok(())
+        });
+    }
+}
+
 /// Takes a cut without a fault, and then one for each fault, which strikes so many milliseconds into the command.
 fn check_cuts_under(faults: Vec<(Fault, &[HostId], u64)>) {
     let cluster = &Fixture::start(HOSTS, |mut spec| {
@@ -86,9 +97,10 @@ fn check_cuts_under(faults: Vec<(Fault, &[HostId], u64)>) {
         let owners =
             Vec::from_iter((0..HOSTS).map(|it| scope.spawn(move || own(cluster, it, is_over))));
         let operator = scope.spawn(move || {
-            thread::sleep(Duration::from_millis(500));
+            wait_for_commits(cluster);
             let mut cuts = vec![back_up()];
             for (fault, hosts, after_ms) in faults {
+                wait_for_commits(cluster);
                 let command = scope.spawn(back_up);
                 thread::sleep(Duration::from_millis(after_ms));
                 cluster.during(fault, hosts, || thread::sleep(Duration::from_millis(1500)));
