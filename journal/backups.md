@@ -53,3 +53,21 @@ Recovering to the cut's time would not do, since commits on both sides of the cu
 A client could not write those records, since they name transactions that have ended, and a store's chunks name both LSNs and transactions. So the daemon imports them under their old numbers,
 and the command settles the open ones from the birth hosts' ledgers. A part of a log is no state that the service was ever in, so the ledger marks the name until the last record is there.
 We did not build a restore over an existing service.
+
+## What it costs
+`cargo bench --bench bulk -- backups`, but in the dev profile: five hosts on six cores and one disk, 1 GB on one host, and 500 small commits a second there. Other work kept the machine and its disk very busy, so only the ratios say much.
+The backup is stopped for every other second. Each figure is the p99 in ms, without and with it, at 50 MB a second:
+
+| the backup goes to | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| memory, in place of another machine's disk | 32, 35 | 222, 119 | 85, 84 |
+| the disk of the logs | 46, 66 | 342, 730 | 50, 79 |
+
+Our first method timed whole backups into memory, after 15 idle seconds with a p99 of 13.3, 4.1 and 4.2 ms. At 20 MB a second the p99 was 10.3, 5.6 and **357** ms. We did not find the cause of the last, but later saw such stalls without a backup too.
+Without any limit the copy took 3.3 to 3.9 s, with a p99 of 14.5, 5.9 and 5.3 ms, so we raised the default from 20 to 50. With a small cut every second it was 5.1, 7.5 and 12.8 ms.
+
+Nine restores of 1 GB each wrote four replicas in 3.7 to 7.7 s, and served the data after 7.1 to 15.8 s in all. `dd` wrote 1.2 GB a second there, so that is 43% to 90% of the disk's speed.
+
+## What the tests missed at first
+With the markers and the second check switched off, only one cut in eleven on real daemons was wrong: few transactions ran within a cut. The tests delay the orders to half of the hosts, and now also wait until every owner commits. Both then fail at their first cut.
+Without the adapter's hold on commits, the recovered database is refused as ahead of its log.
