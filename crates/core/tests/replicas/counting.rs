@@ -106,6 +106,46 @@ fn six_replicas_open_after_a_power_loss_while_the_rest_of_the_fleet_stays_down()
     assert_eq!(world.count("censuses"), 0);
 }
 
+#[test]
+fn a_machine_that_goes_back_with_its_marker_misleads_no_empty_disk_among_six() {
+    let mut world = open(0, 6);
+    let (disk, marker) = (world.process(1).storage.clone(), world.process(1).replicas.marker());
+    world.weather.cuts.extend([(0, 3), (0, 5)]);
+    world.force(100);
+    [0, 1, 2, 4].into_iter().for_each(|host| world.kill(world.runs[host]));
+    world.pass(ms(10));
+    world.weather.cuts.clear();
+    world.markers.insert(1, marker);
+    world.start_from(1, disk);
+    world.start_from(0, MemoryStorage::new());
+    assert_eq!(world.reopen(), None);
+    world.start(2);
+    world.reopen().unwrap();
+    assert_eq!(world.records_of_host_0(), Some(100));
+}
+
+#[test]
+fn a_lost_disk_beside_two_dead_hosts_is_rebuilt_on_the_operators_word() {
+    let mut world = open(0, 6);
+    world.force(100);
+    [0, 4, 5].into_iter().for_each(|host| world.kill(world.runs[host]));
+    world.start_from(0, MemoryStorage::new());
+    assert_eq!(world.reopen(), None);
+    world.assure([0], NO_DISK_WAS_RESTORED);
+    world.reopen().unwrap();
+    assert_eq!(world.records_of_host_0(), Some(100));
+}
+
+// Known issue: journal/bugs/reboot-beside-two-dead-hosts.md
+#[test]
+#[should_panic(expected = "four of six hosts run")]
+fn a_machine_may_reboot_while_two_of_six_hosts_are_down() {
+    let mut world = open(0, 6);
+    [0, 4, 5].into_iter().for_each(|host| world.kill(world.runs[host]));
+    world.start(0);
+    world.reopen().expect("four of six hosts run");
+}
+
 fn in_copysets(hosts: u32, replicas: usize) -> Placement {
     let site = |domain| Site { guardians: Vec::new(), domain, edge: false, state: State::Active };
     let sites = Vec::from_iter((0..hosts).map(site));

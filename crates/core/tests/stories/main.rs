@@ -28,6 +28,7 @@ mod restarts;
 mod scene;
 mod seals;
 mod set_back;
+mod six_replicas;
 mod stage;
 mod stalls;
 mod stopping;

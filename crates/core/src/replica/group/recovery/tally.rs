@@ -2,7 +2,7 @@
 
 use amalgam_wire::replica::Position;
 
-use crate::replica::{Quorums, Seat};
+use crate::replica::{Quorums, Seat, WARD};
 
 /// What another replica held, at some moment after it had noted the asker's incarnation.
 #[derive(Clone, Copy, PartialEq)]
@@ -64,8 +64,13 @@ impl Tally {
         let better = best_of(&mut self.others()).filter(|&(last, _)| last > asker.last);
         let is_matched =
             |&seat: &Seat| self.answers[seat].is_some() && self.last_of(seat) <= Some(asker.last);
+        // Only a ward that was rolled back writes two branches, so a fork shows that it has forgotten one.
+        let is_found_out = |seat| seat == WARD && self.has_met_fork && asker.needs_count;
         let vouches = |seat: &Seat| {
-            self.is_up_to_date(*seat) && is_matched(seat) && !asker.other_branch.contains(seat)
+            self.is_up_to_date(*seat)
+                && !is_found_out(*seat)
+                && is_matched(seat)
+                && !asker.other_branch.contains(seat)
         };
         let vouchers = self.others().filter(vouches).count() + usize::from(planted!("narrow-gate"));
         let has_vouchers = |needed| vouchers >= needed || planted!("no-gate");
