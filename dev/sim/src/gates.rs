@@ -27,6 +27,8 @@ struct Member {
     is_replacement: bool,
     /// The others refuse it, and its own group cannot yet show that it is no old copy.
     is_outranked: bool,
+    /// Its ward was rolled back and wrote two branches, either of which it may have forgotten.
+    is_between_branches: bool,
 }
 
 impl World {
@@ -74,6 +76,9 @@ impl World {
             is_behind,
             may_have_forgotten: may_be_lost,
             is_outranked,
+            is_between_branches: report.as_ref().is_some_and(|it| it.is_between_branches)
+                && self.machine_of(ward).was_set_back
+                && !is_intact,
             has_passed,
             is_lost,
             is_proven: has_passed || is_intact || marks.any(|it| it.group == ward),
@@ -107,7 +112,9 @@ impl World {
             let hears_enough = hears_all || others().filter(|it| !is_heard(it)).count() == 1;
             let is_enough = is_vouched_for && !member.is_replacement;
             return is_enough && member.is_proven
-                || hears_enough && (is_enough || shown >= needed && !rests_on_one_disk);
+                || hears_enough
+                    && !member.is_between_branches
+                    && (is_enough || shown >= needed && !rests_on_one_disk);
         }
         let knows_its_epoch = member.is_proven
             || vouchers > group.len() / 2

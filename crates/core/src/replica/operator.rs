@@ -26,6 +26,8 @@ pub struct Report {
     pub is_replacement: bool,
     /// It is at the gate without proof, and has been found to lack a committed entry or a run of its own.
     pub is_behind: bool,
+    /// It is at the gate, and cannot tell which branch of a fork may have commits.
+    pub is_between_branches: bool,
     /// It has heard of another copy of its host, and waits for the host's own group to rule that out.
     pub has_rival: bool,
     /// Its ledger names records that it has yet to fetch.
@@ -63,6 +65,7 @@ impl Replicas {
             caught_up: group.is_caught_up(&self.shared.disk),
             is_replacement: group.run.is_replacement(),
             is_behind: group.is_behind(),
+            is_between_branches: group.is_between_branches(),
             has_rival: group.rival_heard_at().is_some(),
             lacks_records: group.store.lacks_records(),
             records_lacking: group.store.records_lacking(),

@@ -66,9 +66,9 @@ fn write(stage: &mut Stage, server: Process, count: u64, byte: u8) {
     }
 }
 
-/// Hosts 1 to 3 have the commits, and host 4 has a longer branch that the ward wrote after its rollback.
+/// Hosts 1 to 3 have the commits, and the `misled` have a longer branch that the ward wrote after its rollback.
 /// Then host 3 gets a bad disk.
-fn roll_back_the_ward_beside(bad_disk: fn(&Stage) -> MemoryStorage) {
+fn fork_beside(bad_disk: fn(&Stage) -> MemoryStorage, misled: &'static [HostId]) -> Stage {
     let [(mut stage, server), (snapshot, _)] = [(); 2].map(|()| {
         let mut stage = stage_of(6);
         let server = stage.server(0, "s");
@@ -78,7 +78,7 @@ fn roll_back_the_ward_beside(bad_disk: fn(&Stage) -> MemoryStorage) {
     let disk = bad_disk(&stage);
     stage.lose(|from, to, _| from >= 4 || to >= 4);
     write(&mut stage, server, 3, 1);
-    stage.lose(|from, to, _| from.min(to) == 0 && from.max(to) != 4);
+    stage.lose(|from, to, _| from.min(to) == 0 && !misled.contains(&from.max(to)));
     stage.set_back(0, snapshot);
     write(&mut stage, server, 9, 2);
 
@@ -91,18 +91,31 @@ fn roll_back_the_ward_beside(bad_disk: fn(&Stage) -> MemoryStorage) {
     stage.heal();
     stage.pass_ms(5000);
     stage.kill(server);
+    stage
+}
+
+fn assert_commits_kept(mut stage: Stage) {
     let server = stage.server(0, "s");
     assert_eq!(stage.records(server), [[1]; 3], "the new branch has replaced the commits");
 }
 
 #[test]
 fn a_rolled_back_ward_does_not_lead_an_empty_disk_onto_its_new_branch() {
-    roll_back_the_ward_beside(|_| MemoryStorage::new());
+    assert_commits_kept(fork_beside(|_| MemoryStorage::new(), &[4]));
 }
 
-// Known issue: journal/bugs/cloned-machine-beside-a-bad-disk.md
 #[test]
-#[should_panic(expected = "the new branch has replaced the commits")]
 fn a_rolled_back_ward_does_not_lead_an_old_disk_onto_its_new_branch() {
-    roll_back_the_ward_beside(|stage| stage.backup(3));
+    assert_commits_kept(fork_beside(|stage| stage.backup(3), &[4]));
+}
+
+#[test]
+fn a_rebooted_guardian_between_two_equal_branches_waits_for_the_operator() {
+    let mut stage = fork_beside(|stage| stage.backup(3), &[4, 5]);
+    assert!(!stage.status(0).open);
+    let stall = stage.host(3).replicas().stall(0).unwrap();
+    assert!(stall.contains("logs differ") && stall.contains("fleet vouch"), "{stall}");
+    stage.vouch();
+    stage.pass_ms(3000);
+    assert!(!stage.host(3).replicas().state(0).unwrap().at_gate);
 }

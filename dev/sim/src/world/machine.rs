@@ -34,7 +34,7 @@ pub struct Machine {
     /// Its disk was last spoilt by being emptied.
     pub was_wiped: bool,
     /// It has been set back to a snapshot with its memory.
-    pub(super) was_set_back: bool,
+    pub was_set_back: bool,
     /// The run of its daemon that has been reverted together with its processes.
     pub(super) reverted_run: Option<RunId>,
     /// It has started from a spoilt disk, and so may not know all of its host's incarnations.

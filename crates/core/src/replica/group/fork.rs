@@ -13,16 +13,17 @@
 //! it recovers is its own doing. It takes whichever branch enough of its guardians vouch for.
 //!
 //! A branch has no commit if so many guardians hold the other that no quorum is left. A ward that holds such a branch
-//! gives it up, and a ward that meets one counts its holders' votes after all.
+//! gives it up, and a ward that meets one counts its holders' votes after all. In a group of six, a guardian that may
+//! have forgotten a branch joins neither until that is so.
 
 use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Position, Snapshot};
 use bytes::Bytes;
 use prost::{Message, encoding};
 
-use super::{Condition, Group, Leader};
+use super::{Condition, Group, Leader, recovery::Fork};
 use crate::replica::{
     Seat, Turn, WARD,
-    consensus::{end_of, points_of},
+    consensus::{are_forked, end_of, points_of},
     store::{handover, trails::TRAIL_ENTRIES},
 };
 
@@ -89,10 +90,48 @@ impl Group {
 
     /// Only the longer of two logs can tell, so it may be a pull that brings a fork to light.
     pub(super) fn look_for_fork(&mut self, turn: &mut Turn) {
-        if self.is_recovering() && self.others().any(|seat| self.is_forked_from(seat)) {
-            self.role.recovery_mut().into_iter().for_each(|it| it.tally.has_met_fork = true);
+        let is_forked = self.others().any(|seat| self.is_forked_from(seat));
+        let may_take_either = self.is_between_branches() && !self.minds_forks(turn.directory);
+        let Some(recovery) = self.role.recovery_mut() else { return };
+        if is_forked || may_take_either {
+            recovery.take_side(turn.now);
+        }
+        if is_forked {
             self.may_change_branch(turn);
         }
+    }
+
+    pub fn is_between_branches(&self) -> bool {
+        self.role.recovery().is_some_and(|it| it.tally.fork == Fork::Undecided)
+    }
+
+    /// Whether it may take a log that continues its own. A guardian of six with an old disk may have helped to commit
+    /// another branch. So where it sees a fork, it takes only a branch that leaves the other too few guardians.
+    fn may_take_side(&mut self, holder: Seat, tail: &Append, turn: &Turn) -> bool {
+        let minds_forks = self.minds_forks(turn.directory);
+        let Some(recovery) = self.role.recovery_mut().filter(|_| minds_forks) else { return true };
+        let tally = &recovery.tally;
+        let guardians =
+            tally.others().filter(|&seat| seat != WARD && tally.last_of(seat).is_some());
+        let ends = Vec::from_iter(guardians.filter_map(|seat| self.branches.ends[seat]));
+        let is_settled = |end: Point| {
+            end.position.term < end_of(tail).term
+                || end.position.index <= tail.commit.max(tail.after.index)
+        };
+        let opposes =
+            |&end: &Point| !is_settled(end) && points_of(tail).any(|it| are_forked(it, end));
+        let agrees = |&&end: &&Point| is_settled(end) || points_of(tail).any(|it| it == end);
+        if tally.fork == Fork::OnOneSide
+            || tally.fork == Fork::NoneSeen && !ends.iter().any(opposes)
+        {
+            return true;
+        }
+        let is_decided = ends.iter().filter(agrees).count() >= self.quorums.overlap;
+        match is_decided {
+            true => recovery.take_side(turn.now),
+            false => recovery.refuse_side(holder, self.node.last(), turn.now),
+        }
+        is_decided
     }
 
     pub fn note_set_back(&mut self, turn: &mut Turn) {
@@ -203,7 +242,10 @@ impl Group {
 
     /// Whether a pulled log is to replace this one.
     pub(super) fn yields_to_copy(&mut self, holder: Seat, tail: &Append, turn: &mut Turn) -> bool {
-        let Some(fork) = self.node.fork_in(tail) else { return self.node.is_worse_than(tail) };
+        let Some(fork) = self.node.fork_in(tail) else {
+            return self.node.is_worse_than(tail) && self.may_take_side(holder, tail, turn);
+        };
+        self.role.recovery_mut().into_iter().for_each(|it| it.take_side(turn.now));
         if fork.index > self.node.committed() && !self.weigh_branches(fork, tail, turn) {
             let is_settled = fork.index <= tail.commit || fork.term < end_of(tail).term;
             let is_own_settled = fork.term < self.node.last().term;

@@ -22,7 +22,10 @@ use std::time::Duration;
 
 use amalgam_wire::replica::{CaughtUp, Holding, Knock, Position};
 
-pub use self::{evidence::EarlierRuns, tally::Answer};
+pub use self::{
+    evidence::EarlierRuns,
+    tally::{Answer, Fork},
+};
 use self::{
     evidence::Evidence,
     tally::{Asker, Tally, Verdict},
@@ -95,6 +98,20 @@ impl Recovery {
         (self.ask_at, self.rounds) = (Some(now), 0);
     }
 
+    /// It has refused some logs while it was undecided, so it asks for those again.
+    pub fn take_side(&mut self, now: Time) {
+        if std::mem::replace(&mut self.tally.fork, Fork::OnOneSide) == Fork::Undecided {
+            self.tally.others().for_each(|seat| self.ask_again(seat, now));
+        }
+    }
+
+    /// It keeps its log, which ends at `last`, in place of that seat's. It goes on asking until the fork is settled.
+    pub fn refuse_side(&mut self, seat: Seat, last: Position, now: Time) {
+        self.tally.fork = Fork::Undecided;
+        self.tally.lower(seat, last);
+        self.ask_at.get_or_insert(now + backoff(self.rounds));
+    }
+
     /// A copy of that seat's log ends here. It may have lost entries to a new leader since it answered.
     pub fn note_copy(&mut self, seat: Seat, last: Position, now: Time) {
         if self.tally.last_of(seat) > Some(last) {
@@ -120,7 +137,9 @@ impl Group {
                 recovery.waited += backoff(recovery.rounds);
             }
             let tally = &recovery.tally;
-            let asked = Vec::from_iter(tally.others().filter(|&seat| !tally.is_up_to_date(seat)));
+            let may_have_news =
+                |&seat: &Seat| !tally.is_up_to_date(seat) || tally.fork == Fork::Undecided;
+            let asked = Vec::from_iter(tally.others().filter(may_have_news));
             recovery.rounds = recovery.rounds.saturating_add(1);
             recovery.ask_at = (!asked.is_empty()).then(|| turn.now + backoff(recovery.rounds));
             let rounds = recovery.rounds;
@@ -211,7 +230,7 @@ impl Group {
                 return self.finish_unless_epoch_ended(turn);
             }
             Verdict::Pull(holder) => self.start_pull(holder, turn),
-            Verdict::Best | Verdict::TooFewLogs => {}
+            Verdict::Best | Verdict::Wait => {}
         }
         self.census.ask_at = None;
     }
@@ -224,19 +243,28 @@ impl Group {
             true => self.quorums.majority - 1,
             false => self.quorums.overlap_of_others(),
         };
-        let may_go_by_vouchers = self.run.is_up_to_date
-            || recovery.is_count_waived
-            || directory.disks_are_never_restored;
         let is_removed =
             |&seat: &Seat| directory.map.state(self.roster().members[seat]) == Some(State::Removed);
         Asker {
             last: self.node.last(),
             vouchers_needed: (!must_be_heard).then_some(vouchers_needed),
-            needs_count: self.quorums.recovers_by_count() && !may_go_by_vouchers,
+            needs_count: self.needs_count(directory),
+            minds_forks: self.minds_forks(directory),
             removed: self.others().filter(is_removed).collect(),
             fellow_survivors: self.fellow_survivors(directory).collect(),
             other_branch: self.others().filter(|&seat| self.could_change_to(seat)).collect(),
         }
+    }
+
+    fn needs_count(&self, directory: &Directory) -> bool {
+        self.role.recovery().is_some_and(|it| !it.is_count_waived)
+            && self.quorums.recovers_by_count()
+            && !(self.run.is_up_to_date || directory.disks_are_never_restored)
+    }
+
+    /// A ward and a lost disk need not, since they can change branch until they have recovered.
+    pub(super) fn minds_forks(&self, directory: &Directory) -> bool {
+        self.needs_count(directory) && self.seat != WARD && !self.store.promises.rebuilding
     }
 
     /// For a replica that has the best of the logs that it was shown.
@@ -262,10 +290,12 @@ impl Group {
         self.role.recovery().is_some_and(is_complete)
     }
 
-    /// Whether so many disks are bad that one more would go unnoticed, which only the operator can rule out.
+    /// Whether one more bad disk could lose a commit unnoticed, which only the operator can rule out.
     fn needs_operator(&self, recovery: &Recovery, directory: &Directory) -> bool {
         !directory.disks_are_never_restored
-            && (self.rests_on_one_disk(recovery) || self.is_majority_behind(recovery))
+            && (recovery.tally.fork == Fork::Undecided
+                || self.rests_on_one_disk(recovery)
+                || self.is_majority_behind(recovery))
     }
 
     /// Whether a commit may be in only one of the logs that it knows of, and that log be old.

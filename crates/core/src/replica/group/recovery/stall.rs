@@ -2,7 +2,7 @@
 
 use amalgam_wire::HostId;
 
-use super::{Answer, Group, Recovery};
+use super::{Answer, Fork, Group, Recovery};
 use crate::replica::{Seat, directory::Directory};
 
 /// After so many rounds of questions, 750 ms, a recovery counts as stalled.
@@ -95,6 +95,10 @@ impl Group {
 
     fn why_it_needs_the_operator(&self, recovery: &Recovery) -> Option<String> {
         Some(match self.rests_on_one_disk(recovery) {
+            _ if recovery.tally.fork == Fork::Undecided => format!(
+                "the others' logs differ, since the machine that wrote them was reverted to a \
+                 snapshot, and it may have forgotten either. If no disk was restored, {VOUCH}. {LAST_RESORT}"
+            ),
             true => format!(
                 "it waits for an operator, since so many copies are lost that a commit may be only \
                  on {}, and that may be old. If no disk was restored, {VOUCH}. {LAST_RESORT}",
@@ -111,8 +115,11 @@ impl Group {
 
     /// Its recovery, once that is taking long and is not for want of a pull.
     fn stalled(&self) -> Option<&Recovery> {
-        let is_stalled = |it: &&Recovery| it.rounds >= ROUNDS_UNTIL_STALLED;
-        self.role.recovery().filter(is_stalled).filter(|_| self.copying.pull.is_none())
+        let is_stalled = |it: &&Recovery| {
+            it.rounds >= ROUNDS_UNTIL_STALLED
+                && (self.copying.pull.is_none() || it.tally.fork == Fork::Undecided)
+        };
+        self.role.recovery().filter(is_stalled)
     }
 
     /// It has all that it needs of the members, and has waited long for the census.

@@ -22,6 +22,8 @@ pub struct Asker {
     pub vouchers_needed: Option<usize>,
     /// Even with those, it needs the count of answers and the best of all their logs.
     pub needs_count: bool,
+    /// It must not copy a branch unawares, since it could not leave that again. So it pulls only once it has its count.
+    pub minds_forks: bool,
     /// The seats whose hosts were removed. Their disks count as lost.
     pub removed: Vec<Seat>,
     /// The seats that alone know what it promised in a reopening.
@@ -39,7 +41,17 @@ pub enum Verdict {
     /// The asker's log is the best of several that overlap every majority. Some of those may be old, so
     /// it also takes [`Tally::has_count`].
     Best,
-    TooFewLogs,
+    Wait,
+}
+
+/// Where the asker stands if the logs have [forked](crate::replica::group::fork). The longest log then need not
+/// be the one with the commits.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fork {
+    NoneSeen,
+    /// Its log may end before the fork, and it may have forgotten either branch.
+    Undecided,
+    OnOneSide,
 }
 
 pub struct Tally {
@@ -47,14 +59,13 @@ pub struct Tally {
     own: Seat,
     /// By seat.
     answers: Vec<Option<Answer>>,
-    /// It has seen two branches, so the longest log need not be the one with the commits.
-    pub has_met_fork: bool,
+    pub fork: Fork,
 }
 
 impl Tally {
     pub fn new(quorums: Quorums, own: Seat) -> Self {
         assert!(own < quorums.replicas, "only a member recovers");
-        Self { quorums, own, answers: vec![None; quorums.replicas], has_met_fork: false }
+        Self { quorums, own, answers: vec![None; quorums.replicas], fork: Fork::NoneSeen }
     }
 
     pub fn verdict(&self, asker: &Asker) -> Verdict {
@@ -65,7 +76,7 @@ impl Tally {
         let is_matched =
             |&seat: &Seat| self.answers[seat].is_some() && self.last_of(seat) <= Some(asker.last);
         // Only a ward that was rolled back writes two branches, so a fork shows that it has forgotten one.
-        let is_found_out = |seat| seat == WARD && self.has_met_fork && asker.needs_count;
+        let is_found_out = |seat| seat == WARD && self.fork == Fork::OnOneSide && asker.needs_count;
         let vouches = |seat: &Seat| {
             self.is_up_to_date(*seat)
                 && !is_found_out(*seat)
@@ -76,9 +87,14 @@ impl Tally {
         let has_vouchers = |needed| vouchers >= needed || planted!("no-gate");
         let matches_survivors = asker.fellow_survivors.iter().all(is_matched)
             || planted!("survivor-forgets-the-reopening");
-        let has_best_of_count = self.has_count(asker) && (better.is_none() || self.has_met_fork);
+        let has_best_of_count =
+            self.has_count(asker) && (better.is_none() || self.fork == Fork::OnOneSide);
 
-        if asker.vouchers_needed.is_some_and(has_vouchers)
+        if asker.minds_forks && !self.has_count(asker)
+            || self.fork == Fork::Undecided && better.is_none()
+        {
+            return Verdict::Wait;
+        } else if asker.vouchers_needed.is_some_and(has_vouchers)
             && matches_survivors
             && (has_best_of_count || !asker.needs_count)
         {
@@ -87,7 +103,7 @@ impl Tally {
         match better.or(best_of(&mut asker.other_branch.iter().copied())) {
             Some((_, holder)) => Verdict::Pull(holder),
             None if self.logs() >= self.quorums.overlap_of_others() => Verdict::Best,
-            None => Verdict::TooFewLogs,
+            None => Verdict::Wait,
         }
     }
 
@@ -141,6 +157,7 @@ impl Tally {
         use Answer::{Empty, MayBeOld, UpToDate};
         assert_ne!(seat, self.own, "a replica does not answer itself");
         self.answers[seat] = Some(match (self.answers[seat], answer) {
+            _ if self.fork == Fork::Undecided => answer,
             (Some(UpToDate(one)), UpToDate(other)) => UpToDate(one.min(other)),
             (Some(MayBeOld(one)), MayBeOld(other)) => MayBeOld(one.min(other)),
             (Some(earlier @ UpToDate(_)), _) | (Some(earlier), Empty) => earlier,
