@@ -69,6 +69,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Slow is not dead](slow-is-not-dead.md) | When is a silent host given up? | After a second, or sooner if somebody waits for its locks |
 | [The gate](gate.md) | What if a disk is an old backup? | No replica can tell, so each catches up after every start |
 | [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
+| [Replicas by counting](replicas-by-counting.md) | How can a fleet open after a power loss with a host down? | With six replicas, of which a rebooted one hears five |
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |
 | [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
 | [Two histories](two-histories.md) | What could a machine that is set back contradict? | **Replaced.** Each message was forced first, or harmless |

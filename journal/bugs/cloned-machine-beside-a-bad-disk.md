@@ -16,6 +16,10 @@ The three cannot tell this from one bad disk beside a dead host, where promise 2
 [The hypervisor's generation](hypervisor-generation-was-ignored.md) now gives that for snapshots and clones with memory, where the kernel shows one. No fix exists for a machine that is shown nothing, or for a
 clone that boots with the same id, name and card: the count does not tell machines apart. [A clone with another name or network card](clone-with-the-same-machine-id.md) is told apart. `amalgam fleet replace` rules out the clone, since it voids the old certificate.
 
+## With six replicas
+The bad disk must hear five, and so a sound holder of the commit. That ends the case above: `a_machine_that_goes_back_with_its_marker_misleads_no_empty_disk_among_six`.
+A rolled-back ward could still lead the bad disk onto its new branch, until [two more rules](../replicas-by-counting.md#forks) ended that. So this is now open only for smaller groups.
+
 ## Tests
 `a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
 

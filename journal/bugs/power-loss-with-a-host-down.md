@@ -19,8 +19,8 @@ It is the price of [surviving two old disks](two-old-disks.md). No protocol has 
 A, B and D hold the same bits in both, and get the same messages. If they go on in the first, they lose a confirmed commit in the second. The commit cannot wait for D either, since D may be dead.
 
 ## The fix
-There is none that keeps the data. The marker confines the wait to reboots. A site that never restores a disk can set `disks_are_never_restored`. Six replicas could safely go on without one silent host, since
-a commit is then on four; that is not done.
+There is none that keeps the data. The marker confines the wait to reboots. A site that never restores a disk can set `disks_are_never_restored`. [Six replicas](../replicas-by-counting.md) go on without one silent host, since
+a commit is then on four. So this is now open only for smaller groups.
 
 ## Tests
 `a_majority_that_is_back_from_a_power_loss_decides_without_an_operator` is expected to fail. `a_fleet_that_lost_power_waits_for_a_host_that_stays_down_or_for_the_operator` and

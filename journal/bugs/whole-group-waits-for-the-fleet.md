@@ -20,7 +20,7 @@ It is the price of [the census](restored-host-revives-an-ended-epoch.md). Take h
 The four hold the same bits in both. If they open in the first, they serve stale reads in the second, where the present group has just one bad disk.
 
 ## The fix
-None is safe. That all members answer, or that none knows of a move, is true in both histories. So is a note of a clean stop, since a backup carries it. A site that never restores a disk can set `disks_are_never_restored`.
+[Groups of six](../replicas-by-counting.md) take no census, and do not wait. For smaller ones no fix is safe. That all members answer, or that none knows of a move, is true in both histories. So is a note of a clean stop, since a backup carries it. A site that never restores a disk can set `disks_are_never_restored`.
 
 Nor can a bare majority do. Let hosts 0 and 1 of five be cut off, hosts 2 and 3 reopen their group with host 4, and host 2 come back on a backup beside the first two. Those three hold the same bits as after a plain reboot of host 2.
 For the like reason one of the hosts that answer must be no member, if the fleet has two such.

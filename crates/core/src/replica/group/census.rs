@@ -5,8 +5,9 @@
 //! since. So a replica that is not up to date, and has not heard a majority that is, asks the group's *panel*:
 //! the whole fleet, or a fixed dozen of its hosts.
 //!
-//! Most of the panel knows of every ended epoch but the last. A reopening is a decree, which most hosts
-//! have stored. A move begins only after a census has found that the panel knows the present epoch, and a
+//! Most of the panel knows of every ended epoch but the last. A reopening is a decree, which most hosts of the
+//! fleet have stored, and the members that it leaves out are off.
+//! A move begins only after a census has found that the panel knows the present epoch, and a
 //! single move leaves just one member behind. Two quorums of the panel share two hosts, so one of those may
 //! have a bad disk. With more bad disks a census relies on rosters reaching all hosts, as they do within seconds.
 //!
