@@ -301,6 +301,7 @@ fn a_rolled_back_host_does_not_agree_to_forget_a_commit_that_it_has_yet_to_colle
         let stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(1));
         let (mut stage, owner, store) = one_store_on(stage);
         stage.warm_up(owner, &[store]);
+        stage.pass_ms(2000);
         (stage, owner, store)
     };
     let ((snapshot, ..), (mut stage, owner, store)) = (warm(), warm());
