@@ -175,3 +175,21 @@ A ward that writes on after a handover had only ever been caught by one lucky se
 | A replica counts as holding the records that it has not read back | `four_replicas_survive_two_wiped_disks` | Atomicity, seed 86 |
 | The index that was read back replaces what has been logged since the start | `nothing_forced_is_lost_and_every_group_recovers` | Atomicity, seed 63 |
 | The last resort gives up records that have not been read back | `the_last_resort_waits_for_the_readback_and_so_gives_up_no_record` | - |
+
+## The commit with one force
+Its 55 bugs were each switched on against the stories about commits, proofs, gaps and views. Those caught 46. The simulator was not tried.
+No rule turned out to be needless. Each of the other nine got a story that fails with the bug, and passes without it.
+
+| planted bug | story |
+| --- | --- |
+| `any-entry-is-proved` | `a_host_confirms_no_entry_that_its_log_lacks` |
+| `witnesses-end-at-once` | `a_host_that_went_idle_unheard_by_its_guardians_fences_after_a_loss_of_power` |
+| `witnesses-of-an-old-term` | `a_record_of_no_witnesses_closes_no_gap_when_it_is_proposed_again_in_a_later_term` |
+| `late-call-unproved` | `a_late_call_leaves_only_once_it_is_proved` |
+| `digest-without-content` | `two_histories_give_different_names_to_different_ballots_in_one_position` |
+| `lost-entries-unheeded` | `a_witness_whose_entry_the_new_term_has_truncated_closes_no_gap` |
+| `refusal-is-final` | `a_handler_is_stopped_in_time_when_its_caller_is_refused_without_a_proof` |
+| `heir-rests-on-nothing` | `an_heirs_handler_is_stopped_in_time_when_the_host_of_an_inherited_lock_restarts` |
+| `unissued-id-stays-undecided` | `a_vote_is_freed_although_its_birth_host_has_forgotten_giving_out_the_id` |
+
+The first five check that the rule is followed, and do not play the whole race that needs it. The last four play the race.

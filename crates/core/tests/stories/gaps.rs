@@ -6,6 +6,7 @@ use amalgam_core::{Placement, State};
 use amalgam_wire::{
     HostId, Outcome, Style, TxnId, Vote, local,
     peer::Message,
+    record::Witnesses,
     replica::{Body, GroupMessage},
 };
 
@@ -512,4 +513,48 @@ fn guardians_answer_a_fence_while_their_ward_copies_its_servers_records() {
     stage.heal();
     stage.pass_ms(2000);
     assert!(stage.status(0).open);
+}
+
+/// It may have been rolled back, and only its guardians could have told it.
+#[test]
+fn a_host_that_went_idle_unheard_by_its_guardians_fences_after_a_loss_of_power() {
+    let (mut stage, ..) = one_store();
+    stage.pass_ms(8900);
+    stage.lose(|from, _, _| from == 4);
+    stage.pass_ms(200);
+    stage.lose_power(4..8);
+    stage.heal();
+    assert_finds(&mut stage, &[], "");
+    assert_eq!(stage.counter(4, "gaps_closed_by_fence"), 1);
+}
+
+#[test]
+fn a_record_of_no_witnesses_closes_no_gap_when_it_is_proposed_again_in_a_later_term() {
+    let mut ledger = one_store().0.host(4).replicas().own_ledger().clone();
+    let term = ledger.term();
+    ledger.apply(term + 1, [&Witnesses { term, ..Witnesses::default() }.into()]);
+    assert!(ledger.has_gap());
+}
+
+/// Hosts 5 and 6 prove the vote. Host 4 is rolled back, host 6 loses power, and host 5 misses the election.
+#[test]
+fn a_witness_whose_entry_the_new_term_has_truncated_closes_no_gap() {
+    let ((mut stage, owner, store), (snapshot, ..)) = (one_store(), one_store());
+    stage.lose(|from, to, _| (from, to) == (4, 7));
+    stage.hang_disks(4..8);
+    let txn = stage.transact(owner, &[store]);
+    stage.lose_power([4, 6]);
+    stage.set_back(4, snapshot);
+    stage.lose(|from, to, it| from == 5 || to == 5 || matches!(it, Message::Fence(_)));
+    stage.resume_disks();
+    stage.pass_ms(2000);
+    stage.vouch();
+    stage.pass_ms(3000);
+    assert!(stage.host(4).replicas().own_ledger().has_gap());
+    stage.lose(|_, _, it| matches!(it, Message::Fence(_)));
+    stage.pass_ms(3000);
+    assert!(stage.host(4).replicas().own_ledger().has_gap());
+    stage.heal();
+    stage.pass_ms(3000);
+    assert_finds(&mut stage, &[txn], "");
 }

@@ -861,3 +861,35 @@ fn a_handlers_confirmation_fails_if_a_caller_above_it_has_forgotten_the_call() {
         }
     }
 }
+
+/// The relay's host has restarted, and answers the root's probe. It knows nothing of the call that it had made.
+#[test]
+fn a_handler_is_stopped_in_time_when_its_caller_is_refused_without_a_proof() {
+    let cast = Cast { servers: Servers::Plain, is_warm: true, writes_y_first: false };
+    let mut scene = Scene::having_read_x(cast);
+    let relay = scene.stateless(2, "relay");
+    let call = scene.leave_call_in_hand(relay);
+    scene.start_call(scene.txn, relay, Some(call), scene.y);
+    scene.stage.lose(|_, _, it| {
+        matches!(it, Message::Verdicts(it) if it.verdicts[0].outcome() == amalgam_wire::Outcome::Aborted)
+    });
+    scene.stage.restart(2);
+    scene.wait_for_abort(scene.x);
+    scene.write();
+    scene.assert_stopped_in_time();
+}
+
+#[test]
+fn an_heirs_handler_is_stopped_in_time_when_the_host_of_an_inherited_lock_restarts() {
+    let cast = Cast { servers: Servers::StoresThatDie, is_warm: true, writes_y_first: false };
+    let mut scene = Scene::having_read_x(cast);
+    let checkpoint = amalgam_wire::local::Checkpoint { tag: 1, txn: scene.txn, timeout_ms: 10_000 };
+    scene.stage.ask(scene.reader, checkpoint);
+    scene.txn = crate::stage::hears!(scene.stage, scene.reader, Begun).txn;
+    scene.stage.pass_ms(1000);
+    scene.leave_call_in_hand(scene.y);
+    scene.stage.restart(4);
+    scene.x = scene.server(4);
+    scene.write();
+    scene.assert_stopped_in_time();
+}

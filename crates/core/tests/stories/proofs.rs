@@ -1,7 +1,11 @@
 //! A return counts only with a proof. The owner is on host 0, and the store on host 4, which hosts 5 to 7 guard.
 
 use amalgam_core::{Input, Placement};
-use amalgam_wire::{HostId, Outcome, Reason, peer::Message, replica::Body};
+use amalgam_wire::{
+    HostId, Outcome, Reason,
+    peer::{Message, Prove},
+    replica::{Body, Point},
+};
 
 use crate::stage::{Process, Stage};
 
@@ -128,4 +132,76 @@ fn the_restart_of_any_one_guardian_aborts_nothing() {
         assert_eq!(stage.finished(owner), Ok(Outcome::Committed), "host {guardian}");
         assert_eq!(stage.counter(guardian / 4 * 4, "guardians_readmitted"), 1);
     }
+}
+
+/// A host that was rolled back has another entry in that place.
+#[test]
+fn a_host_confirms_no_entry_that_its_log_lacks() {
+    let (mut stage, owner, store) = warm(Stage::new(12), 4);
+    stage.lose(|from, _, it| from >= 4 && matches!(it, Message::Witnessed(_)));
+    stage.write_once(owner, store);
+    let Message::Witnessed(word) = stage.lost[0].2 else { unreachable!() };
+    let other = Point { checksum: word.entry.checksum.map(|it| !it), ..word.entry };
+    for (entry, is_confirmed) in [(other, false), (word.entry, true)] {
+        stage.input(4, Input::Message(0, Prove { entry }.into()));
+        assert_eq!(stage.lost.iter().any(|&(from, ..)| from == 4), is_confirmed);
+    }
+}
+
+/// A callee that has restarted may have forgotten a cancel, which a root that was rolled back has forgotten too.
+#[test]
+fn a_reply_waits_for_a_new_proof_of_its_root_if_news_came_during_the_call() {
+    let (mut stage, owner, store) = warm(Stage::new(12), 4);
+    let (txn, other) = (stage.begin(owner), stage.owner(8));
+    stage.send_call(owner, None, txn, store);
+    let (doomed, plain) = (stage.begin(other), stage.server(4, "plain"));
+    stage.call(doomed, &[other, plain]);
+    stage.kill(plain);
+
+    stage.lose(|from, _, it| from == 0 && is_append(it));
+    stage.reply_if_called(store);
+    assert_eq!(stage.next(owner), None);
+    stage.deliver_lost();
+    assert_eq!(stage.returned(owner), Ok(()));
+}
+
+/// Its callee may have voted, and could not take the call back if its caller were rolled back.
+#[test]
+fn a_late_call_leaves_only_once_it_is_proved() {
+    let (mut stage, owner, _) = warm(Stage::new(12), 4);
+    let (voter, callee, txn) = (stage.server(4, "a"), stage.server(8, "b"), stage.begin(owner));
+    stage.call(txn, &[owner, voter]);
+    stage.commit(owner, txn);
+    stage.lose(|from, _, it| from == 4 && is_append(it));
+    stage.send_call(voter, None, txn, callee);
+    assert_eq!(stage.next(callee), None);
+    stage.deliver_lost();
+    assert!(stage.next(callee).is_some());
+}
+
+/// A decision names a ballot by its digest, and must not commit the other history's.
+#[test]
+fn two_histories_give_different_names_to_different_ballots_in_one_position() {
+    let [one, other] = [4, 5].map(|redo_bytes| {
+        let (mut stage, owner, store) = warm(Stage::new(12), 4);
+        stage.redo_bytes = redo_bytes;
+        stage.lose(|_, _, it| matches!(it, Message::Return(_)));
+        stage.write_once(owner, store);
+        let Message::Return(returned) = &stage.lost[0].2 else { unreachable!() };
+        returned.ballots[0].clone()
+    });
+    assert_eq!(one.position, other.position);
+    assert_ne!(one.digest, other.digest);
+}
+
+/// No guardian has the root's record, so nothing shows the rollback.
+#[test]
+fn a_vote_is_freed_although_its_birth_host_has_forgotten_giving_out_the_id() {
+    let [(mut stage, owner, store), (snapshot, ..)] = [(); 2].map(|()| warm(Stage::new(12), 4));
+    stage.lose(|from, _, it| from == 0 && is_append(it));
+    stage.write_once(owner, store);
+    stage.set_back(0, snapshot);
+    stage.heal();
+    stage.pass_ms(4000);
+    assert!(!stage.ended(store));
 }
