@@ -31,7 +31,7 @@ mod supervisor;
 mod telemetry;
 mod upgrade;
 
-pub use config::{Cluster, HostConfig, Member, Settings};
+pub use config::{Address, Cluster, HostConfig, Member, Settings};
 pub use disk::Files;
 pub use event_loop::{Superseded, run, run_with};
 pub use examine::Finding;

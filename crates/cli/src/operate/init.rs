@@ -1,19 +1,20 @@
 //! `amalgam init`
 
 use std::{
-    collections::BTreeSet,
-    net::{SocketAddr, ToSocketAddrs},
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     process::ExitCode,
 };
 
 use amalgam_daemon::{
-    Settings,
+    Address, Settings,
     setup::{self, Layout, REPLICAS_DEFAULT, Site},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::text::count;
+
+pub(super) const PORT_DEFAULT: u16 = 7400;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,9 +28,12 @@ pub struct Args {
     /// [default: this machine, with a failure domain for each host]
     #[arg(long, value_delimiter = ',')]
     machines: Vec<String>,
-    /// The port of each machine's first host; the others follow it
-    #[arg(long, default_value_t = 7400, requires = "machines")]
-    port: u16,
+    /// The port of each machine's first host; the others follow it [default: 7400, or free ones without --machines]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
+    /// Take the machines' names unchecked, since they do not exist yet or are unknown here
+    #[arg(long, requires = "machines")]
+    no_lookup: bool,
     /// The numbers of hosts that are too flaky to guard the logs of others
     #[arg(long, value_delimiter = ',')]
     edge: Vec<usize>,
@@ -40,10 +44,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let hosts = args.hosts.unwrap_or(args.machines.len() as u32);
-    let mut sites = match args.machines.is_empty() {
-        true => setup::loopback_sites(hosts)?,
-        false => machine_sites(&args.machines, hosts as usize, args.port)?,
+    let mut sites = match (&args.machines[..], args.port) {
+        ([], None) => setup::loopback_sites(hosts)?,
+        ([], Some(port)) => {
+            let sites = machine_sites(&["127.0.0.1".into()], hosts as usize, port)?.into_iter();
+            sites.map(|site| Site { failure_domain: site.address.to_string(), ..site }).collect()
+        }
+        (machines, port) => machine_sites(machines, hosts as usize, port.unwrap_or(PORT_DEFAULT))?,
     };
+    if !args.no_lookup {
+        check_machines(&mut sites)?;
+    }
     for host in args.edge {
         sites.get_mut(host).with_context(|| format!("there is no host {host}"))?.edge = true;
     }
@@ -89,7 +100,7 @@ pub fn explain_replicas(replicas: u32) -> String {
     format!("Each log has {}: {}.", count(replicas, "replica"), setup::what_replicas_buy(replicas))
 }
 
-/// Names are looked up now, so that no daemon depends on a name server.
+/// Each machine gets a run of hosts.
 pub(super) fn machine_sites(
     machines: &[String],
     hosts: usize,
@@ -97,17 +108,43 @@ pub(super) fn machine_sites(
 ) -> Result<Vec<Site>> {
     let mut sites = Vec::new();
     for (index, machine) in machines.iter().enumerate() {
-        let address = (machine.as_str(), 0).to_socket_addrs().ok().and_then(|mut all| all.next());
-        let ip = address.with_context(|| format!("cannot find the machine {machine}"))?.ip();
         let share = (hosts * (index + 1)).div_ceil(machines.len()) - sites.len();
         for port in (usize::from(first_port)..).take(share) {
-            let address = SocketAddr::new(ip, port.try_into().context("too few ports")?);
+            let address = Address::new(machine, port.try_into().context("too few ports")?)?;
             ensure!(
                 sites.iter().all(|site: &Site| site.address != address),
                 "the machine {machine} is listed twice"
             );
-            sites.push(Site { address, failure_domain: machine.clone(), edge: false });
+            sites.push(Site { failure_domain: address.machine(), address, edge: false });
         }
     }
     Ok(sites)
+}
+
+/// Looks the names up once, to catch one that is mistyped, or two for one machine.
+pub(super) fn check_machines(sites: &mut [Site]) -> Result<()> {
+    let mut found = BTreeMap::new();
+    for site in sites.iter_mut() {
+        let (socket, machine) = (site.address.look_up()?[0], site.address.machine());
+        ensure!(found.insert(socket, site).is_none(), "the machine {machine} is listed twice");
+    }
+    let is_one_machine = found.keys().all(|socket| socket.ip().is_loopback());
+    let mut notes = BTreeSet::new();
+    for (socket, site) in found.into_iter().filter(|(socket, _)| socket.ip().is_loopback()) {
+        let ip = socket.ip();
+        match &site.address {
+            // With a name the daemons would listen to the network too.
+            _ if is_one_machine => site.address = socket.into(),
+            Address::Ip(_) => bail!("the other machines cannot reach the loopback address {ip}"),
+            Address::Name(name, _) => {
+                ensure!(name != "localhost", "the other machines cannot reach localhost");
+                notes.insert(format!(
+                    "Here {name} has the loopback address {ip}. The cluster keeps the name, so the \
+                     other machines must know its real address."
+                ));
+            }
+        }
+    }
+    notes.iter().for_each(|note| println!("{note}"));
+    Ok(())
 }

@@ -7,7 +7,7 @@ use amalgam_daemon::setup::{Layout, Remains, Site};
 use amalgam_wire::HostId;
 use anyhow::Result;
 
-use super::init::{explain_replicas, machine_sites};
+use super::init::{PORT_DEFAULT, check_machines, explain_replicas, machine_sites};
 use crate::text::{self, count};
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',')]
     machines: Vec<String>,
     /// The port of each machine's first host; the others follow it
-    #[arg(long, default_value_t = 7400, requires = "machines")]
+    #[arg(long, default_value_t = PORT_DEFAULT, requires = "machines")]
     port: u16,
     /// Copies of each host's log [default: as before]
     #[arg(long)]
@@ -43,7 +43,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let remains = Remains::read(&args.directories)?;
     let mut sites = remains.sites();
     if !args.machines.is_empty() {
-        let moved = machine_sites(&args.machines, sites.len(), args.port)?;
+        let mut moved = machine_sites(&args.machines, sites.len(), args.port)?;
+        check_machines(&mut moved)?;
         move_to(&mut sites, moved);
     }
     let replicas = args.replicas.unwrap_or(remains.replicas());
@@ -65,7 +66,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
 
-    let addresses = Vec::from_iter(cluster.hosts.iter().map(|it| it.address));
+    let addresses = Vec::from_iter(cluster.hosts.iter().map(|it| it.address.clone()));
     let hosts = remains.found(&args.into, cluster, args.configs.as_deref())?;
     let layout = Layout(args.into);
     println!(

@@ -193,7 +193,10 @@ fn greeting(
 }
 
 fn dial(cluster: &Fixture) -> TcpStream {
-    let address = Cluster::load(&cluster.layout().cluster_file()).unwrap().hosts[1].address;
+    let address = Cluster::load(&cluster.layout().cluster_file()).unwrap().hosts[1]
+        .address
+        .look_up()
+        .unwrap()[0];
     let socket = TcpStream::connect(address).unwrap();
     socket.set_read_timeout(Some(LIMIT)).unwrap();
     socket

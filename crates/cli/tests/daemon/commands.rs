@@ -168,3 +168,21 @@ fn init_overwrites_no_key_of_an_authority() {
         amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]);
     assert_says(said, "may be the only key of another cluster");
 }
+
+#[test]
+fn init_takes_a_port_without_machines_and_refuses_machines_that_cannot_work() {
+    let directory = tempfile::tempdir().unwrap();
+    let init = |args: &str| amalgam(directory.path(), &Vec::from_iter(args.split(' ')));
+    for (machines, why) in [
+        ("127.0.1.1,10.0.0.2", "cannot reach the loopback address 127.0.1.1"),
+        ("10.0.0.2,::ffff:10.0.0.2", "listed twice"),
+        ("10.0.0.1:7400,10.0.0.2", "no DNS name or IP address"),
+    ] {
+        let (succeeded, said) = init(&format!("init --dir . --replicas 2 --machines {machines}"));
+        assert!(!succeeded, "{machines}");
+        assert_says(said, why);
+    }
+    assert!(init("init --dir . --hosts 4 --port 7500").0);
+    let cluster = Cluster::load(&directory.path().join("cluster.toml")).unwrap();
+    assert_eq!(cluster.hosts[3].address.to_string(), "127.0.0.1:7503");
+}

@@ -73,17 +73,7 @@ impl Fixture {
     }
 
     pub fn begin(&self, birth: HostId) -> Result<Txn> {
-        let mut probe = Probe::connect(&self.socket(birth), LIMIT)?;
-        match probe.ask(Begin {
-            tag: 1,
-            timeout_ms: LIMIT.as_millis() as u32,
-            age: None,
-            can_yield: None,
-        })? {
-            Notice::Begun(begun) => Ok(Txn { probe, id: begun.txn }),
-            Notice::Finished(finished) => Err(finished.abort.unwrap().into()),
-            other => panic!("{other:?}"),
-        }
+        Txn::begin(&self.socket(birth))
     }
 
     /// Tries once to put a dollar into the account on each of `hosts`.
@@ -131,6 +121,20 @@ pub struct Txn {
 }
 
 impl Txn {
+    pub fn begin(socket: &Path) -> Result<Self> {
+        let mut probe = Probe::connect(socket, LIMIT)?;
+        match probe.ask(Begin {
+            tag: 1,
+            timeout_ms: LIMIT.as_millis() as u32,
+            age: None,
+            can_yield: None,
+        })? {
+            Notice::Begun(begun) => Ok(Self { probe, id: begun.txn }),
+            Notice::Finished(finished) => Err(finished.abort.unwrap().into()),
+            other => panic!("{other:?}"),
+        }
+    }
+
     pub fn call(&mut self, host: HostId, service: &str, request: &str) -> Result<String> {
         let (service, payload) = (service.to_owned(), request.to_owned().into());
         let call = Call { tag: 2, txn: self.id, host, service, payload, within: None };

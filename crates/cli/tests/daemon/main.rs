@@ -18,6 +18,7 @@ mod last_resort;
 mod old_logs;
 mod oversize;
 mod package;
+mod pods;
 mod removal;
 mod reopen;
 mod rescue;

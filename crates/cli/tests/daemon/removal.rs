@@ -250,7 +250,8 @@ fn forge_roster_of(
         .with_client_auth_cert(chain, PrivateKeyDer::from_pem_file(file("host.key"))?)?;
     config.alpn_protocols = vec![b"amalgam".into()];
     let tls = ClientConnection::new(Arc::new(config), format!("host-{to}.amalgam").try_into()?)?;
-    let address = Cluster::load(&cluster.layout().cluster_file())?.hosts[to as usize].address;
+    let address =
+        Cluster::load(&cluster.layout().cluster_file())?.hosts[to as usize].address.look_up()?[0];
     let mut line = StreamOwned::new(tls, TcpStream::connect(address)?);
 
     let (members, incarnations) = (vec![0, 1, 2, 3], vec![0; 4]);

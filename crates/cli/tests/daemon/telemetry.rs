@@ -34,8 +34,10 @@ impl Watched {
         // if another test is just starting a child, which holds copies of our files until its exec.
         let log = fs::File::open(cluster.layout().log(0)).unwrap();
         log.lock().and_then(|()| log.unlock()).unwrap();
-        let (address, config) =
-            (setup::loopback_sites(1).unwrap()[0].address, cluster.layout().config(0));
+        let (address, config) = (
+            setup::loopback_sites(1).unwrap()[0].address.look_up().unwrap()[0],
+            cluster.layout().config(0),
+        );
         let text = fs::read_to_string(&config).unwrap();
         fs::write(&config, format!("metrics = \"{address}\"\n{text}")).unwrap();
         let (reader, mut writer) = io::pipe().unwrap();

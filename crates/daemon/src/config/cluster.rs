@@ -1,6 +1,6 @@
 //! The cluster's map: the hosts of the cluster file, as the [decrees](super::decrees) have changed them.
 
-use std::{net::SocketAddr, path::Path};
+use std::path::Path;
 
 use amalgam_core::{Placement, Seal, Site};
 use amalgam_wire::{HostId, fleet::State};
@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use super::{Document, decrees::Entry};
+use super::{Address, Document, decrees::Entry};
 use crate::certificate;
 
 /// The hosts of a cluster. A host's id is its place in the list.
@@ -29,7 +29,7 @@ pub struct Member {
     /// For people.
     pub name: String,
     /// Where its peers reach it.
-    pub address: SocketAddr,
+    pub address: Address,
     /// Hosts that may fail together share one.
     pub failure_domain: String,
     /// Too flaky to guard the logs of others.

@@ -11,7 +11,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use amalgam_wire::fleet::{Admit, Decree, DecreeFrame, Decrees, Held, Reopen, Seal, Signed, State};
+use amalgam_wire::fleet::{
+    Admit, Decree, DecreeFrame, Decrees, Held, Readdress, Reopen, Seal, Signed, State,
+};
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use rustc_hash::FxHashSet;
@@ -225,8 +227,12 @@ impl Cluster {
 
     fn fold(&mut self) -> Result<()> {
         let (mut admits, mut restates, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
+        let mut addresses = Vec::new();
         for decree in self.decrees() {
             match decree {
+                Decree::Readdress(Readdress { hosts, clock }) => {
+                    addresses.extend(hosts.iter().map(|it| (*clock, &it.address, it.host)));
+                }
                 Decree::Admit(admit) => admits.push(admit),
                 Decree::Restate(restate) => restates.push(restate),
                 Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
@@ -237,7 +243,10 @@ impl Cluster {
         // Of those that concern one host, the last counts.
         admits.sort_by_key(|it| it.serial);
         restates.sort_by_key(|it| (it.state() == State::Removed, it.clock, it.state));
-        revocations.sort_by_key(|it| (it.serial, &it.address));
+        addresses.extend(
+            revocations.iter().filter_map(|it| Some((it.serial, it.address.as_ref()?, it.host))),
+        );
+        addresses.sort_unstable();
 
         let mut hosts = self.founders.clone();
         let admits: BTreeMap<_, _> = admits.into_iter().map(|it| (it.host as usize, it)).collect();
@@ -251,9 +260,9 @@ impl Cluster {
         for revocation in revocations {
             let member = hosts.get_mut(revocation.host as usize).context(UNKNOWN)?;
             member.serial_min = member.serial_min.max(revocation.serial);
-            if let Some(address) = &revocation.address {
-                member.address = address.parse()?;
-            }
+        }
+        for (_, address, host) in addresses {
+            hosts.get_mut(host as usize).context(UNKNOWN)?.address = address.parse()?;
         }
         self.hosts = hosts;
         Ok(())

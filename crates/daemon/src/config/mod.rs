@@ -2,6 +2,7 @@
 //! Whatever is wrong in them is reported with its line, and unknown keys are refused.
 
 mod access;
+mod address;
 mod cluster;
 mod decrees;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use std::{
 };
 
 pub(crate) use access::{Access, Identity, Rights};
+pub use address::Address;
 use amalgam_wire::HostId;
 use anyhow::{Context, Error, Result, anyhow};
 pub use cluster::{Cluster, Member};
@@ -109,7 +111,7 @@ impl HostConfig {
             host,
             log: base.join(file.log),
             socket: base.join(file.socket),
-            listen: file.listen.unwrap_or(cluster.hosts[host as usize].address),
+            listen: file.listen.unwrap_or_else(|| cluster.hosts[host as usize].address.to_bind()),
             metrics: file.metrics,
             vmclock: file.vmclock.map(|it| base.join(it)),
             tls: TlsFiles {

@@ -27,7 +27,7 @@ pub struct Ahead {
 impl Ahead {
     pub fn new(config: &HostConfig) -> Self {
         let members = &config.cluster.hosts;
-        let machine = |host: HostId| members[host as usize].address.ip();
+        let machine = |host: HostId| members[host as usize].address.machine();
         // Each host begins with its successor, so that nobody is dialled by all at once.
         let in_turn = (config.host..members.len() as HostId).chain(0..config.host);
         let (here, mut untried): (Vec<_>, Vec<_>) =

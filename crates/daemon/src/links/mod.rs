@@ -16,6 +16,7 @@ mod choice;
 mod connection;
 mod dials;
 mod gossip;
+mod names;
 mod queue;
 mod reunion;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use std::{
     collections::BTreeSet,
     io::{self, ErrorKind},
     sync::Arc,
+    task::Poll,
     time::Duration,
 };
 
@@ -39,6 +41,7 @@ use connection::{Connection, Greeting, Stage};
 use dials::{Dials, Need};
 pub(crate) use gossip::Mail;
 use mio::event::Event;
+use names::Names;
 use queue::Queue;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
@@ -97,6 +100,7 @@ pub(crate) struct Links {
     timers: BTreeSet<(Time, Timer)>,
     ahead: Ahead,
     dials: Dials,
+    names: Names,
     /// Those whose dials have timed out.
     unreached: BTreeSet<HostId>,
     acks: Acks,
@@ -130,6 +134,7 @@ enum Timer {
     Ahead,
     Announce,
     Redial(HostId),
+    LookUp(HostId),
     Connect(ConnectionId),
     Handshake(ConnectionId),
 }
@@ -158,6 +163,7 @@ impl Links {
             timers: BTreeSet::from([(Time(0), Timer::Ahead)]),
             ahead: Ahead::new(config),
             dials: Dials::new(),
+            names: Names::load(config.cluster_file.with_extension("addresses")),
             unreached: BTreeSet::new(),
             acks: Acks::default(),
             addressed: Vec::new(),
@@ -263,6 +269,7 @@ impl Links {
             Timer::Ahead => self.dial_ahead(turn),
             Timer::Announce => self.announce(0..self.peers.len() as HostId),
             Timer::Redial(host) => self.addressed.push(host),
+            Timer::LookUp(host) => self.dial_if_apart(host, turn),
             Timer::Connect(id) if connection(id).is_none_or(Connection::is_connected) => {}
             Timer::Handshake(id) if connection(id).is_none_or(Connection::is_in_use) => {}
             Timer::Connect(id) | Timer::Handshake(id) => {
@@ -326,16 +333,25 @@ impl Links {
     }
 
     fn dial(&mut self, host: HostId, turn: &mut Turn) -> io::Result<()> {
+        let member = self.cluster.hosts.get(host as usize);
+        let Some(member) = member.filter(|it| it.state != State::Removed) else {
+            self.peers[host as usize].dial_from = turn.now + REDIAL_PAUSE;
+            return Err(io::Error::other("it is not in the cluster"));
+        };
+        let peer = &mut self.peers[host as usize];
+        let Poll::Ready(address) = self.names.resolve(&member.address, peer.losses, turn.now)
+        else {
+            if peer.dial_from <= turn.now {
+                peer.dial_from = turn.now + REDIAL_PAUSE;
+            }
+            self.timers.insert((peer.dial_from, Timer::LookUp(host)));
+            return Ok(());
+        };
         if !self.may_dial(host, turn.now) {
             return Ok(());
         }
-        let peer = &mut self.peers[host as usize];
-        peer.dial_from = turn.now + REDIAL_PAUSE;
-        let member = self.cluster.hosts.get(host as usize);
-        let Some(address) = member.filter(|it| it.state != State::Removed).map(|it| it.address)
-        else {
-            return Err(io::Error::other("it is not in the cluster"));
-        };
+        self.peers[host as usize].dial_from = turn.now + REDIAL_PAUSE;
+        let address = address?;
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_mss(SEGMENT_BYTES_MAX)?;
         let id = self.open(socket, Some(host), turn)?;

@@ -7,7 +7,6 @@
 use std::{
     collections::BTreeMap,
     fs,
-    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
@@ -17,7 +16,10 @@ use serde::Serialize;
 use toml::Value;
 
 use super::Fleet;
-use crate::setup::{Options, options::Consensus};
+use crate::{
+    Address,
+    setup::{Options, options::Consensus},
+};
 
 /// The options for a new directory, and in words where they come from and what they lack.
 type Inheritance = (Options, String);
@@ -57,7 +59,7 @@ impl Fleet {
     pub(super) fn inherit(
         &self,
         host: HostId,
-        address: SocketAddr,
+        address: &Address,
         given: Option<&Path>,
     ) -> Result<Inheritance> {
         let (own, old_address) = (self.layout.config(host), self.address(host));
@@ -102,7 +104,7 @@ impl Fleet {
     /// For a host that is new to the fleet.
     pub(super) fn first_options(
         &self,
-        address: SocketAddr,
+        address: &Address,
         given: Option<&Path>,
     ) -> Result<Inheritance> {
         match given {
@@ -112,7 +114,7 @@ impl Fleet {
     }
 
     /// What the configs of the running hosts would each be at `address`.
-    fn consensus(&self, except: Option<HostId>, address: SocketAddr) -> Consensus {
+    fn consensus(&self, except: Option<HostId>, address: &Address) -> Consensus {
         let configs = self.copy_configs().into_iter();
         let configs = configs.map(|(host, it)| it.moved(self.address(host), address));
         let neighbours = self.cluster.present().filter(|&host| Some(host) != except);
@@ -133,7 +135,7 @@ impl Fleet {
     }
 }
 
-fn from_file(path: &Path, old: SocketAddr, new: SocketAddr) -> Result<Inheritance> {
+fn from_file(path: &Path, old: &Address, new: &Address) -> Result<Inheritance> {
     Options::read(path).map(|(options, account)| (options.moved(old, new), account))
 }
 

@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
@@ -15,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Fleet, GroupView, list};
 use crate::{
-    Files, HostConfig,
+    Address, Files, HostConfig,
     setup::{self, Options, Site, VALID_DAYS_DEFAULT},
 };
 
@@ -43,11 +42,11 @@ impl Fleet {
     /// earlier try got as far as the map, this one completes it. It takes its options from `config`, or
     /// else from the hosts that run.
     pub fn add(&mut self, site: &Site, config: Option<&Path>) -> Result<NewDirectory> {
-        let (options, config) = self.first_options(site.address, config)?;
+        let (options, config) = self.first_options(&site.address, config)?;
         let is_unfinished = |&host: &HostId| {
             let it = &self.cluster.hosts[host as usize];
-            (it.address, &it.failure_domain, it.edge)
-                == (site.address, &site.failure_domain, site.edge)
+            (&it.address, &it.failure_domain, it.edge)
+                == (&site.address, &site.failure_domain, site.edge)
                 && self.has_left_no_trace(host)
         };
         let unfinished = self.cluster.present().find(is_unfinished);
@@ -57,7 +56,7 @@ impl Fleet {
                 (self.narrate)(&format!(
                     "host {host} has never run; its earlier directory is void"
                 ));
-                let serial = self.revoke(&[(host, site.address)])?;
+                let serial = self.revoke(&[(host, site.address.clone())])?;
                 // Its guardians refuse the earlier directory now, so this cannot change any more.
                 ensure!(self.has_left_no_trace(host), "host {host} has just started; replace it");
                 ensure!(self.has_surely_never_started(host), without_a_trace(host));
@@ -76,7 +75,7 @@ impl Fleet {
 
     fn enrol(&mut self, site: &Site) -> Result<Admit> {
         loop {
-            self.ensure_free(site.address, None)?;
+            self.ensure_free(&site.address, None)?;
             let admit = Admit {
                 host: self.cluster.hosts.len() as HostId,
                 address: site.address.to_string(),
@@ -116,12 +115,13 @@ impl Fleet {
     pub fn replace(
         &mut self,
         host: HostId,
-        address: Option<SocketAddr>,
+        address: Option<Address>,
         is_off: bool,
         config: Option<&Path>,
     ) -> Result<NewDirectory> {
-        let address = address.or(self.cluster.hosts.get(host as usize).map(|it| it.address));
-        let address = address.with_context(|| format!("there is no host {host}"))?;
+        let address =
+            address.or(self.cluster.hosts.get(host as usize).map(|it| it.address.clone()));
+        let address = &address.with_context(|| format!("there is no host {host}"))?;
         let await_members = |fleet: &mut Self| {
             fleet.wait(|fleet| {
                 let mut silent = fleet.silent_besides(host);
@@ -140,14 +140,14 @@ impl Fleet {
         await_members(self)?;
         self.check_replacement(host, address, is_off)?;
         let (options, config) = self.inherit(host, address, config)?;
-        let serial = self.revoke(&[(host, address)])?;
+        let serial = self.revoke(&[(host, address.clone())])?;
         await_members(self)?;
         let aside = self.put_aside(host)?;
         self.equip(host, serial, &options)?;
         Ok(NewDirectory { host, config, aside })
     }
 
-    fn check_replacement(&self, host: HostId, address: SocketAddr, is_off: bool) -> Result<()> {
+    fn check_replacement(&self, host: HostId, address: &Address, is_off: bool) -> Result<()> {
         self.ensure_present(host)?;
         ensure!(self.reply(host).is_none(), "host {host} answers; stop its daemon first");
         ensure!(
@@ -169,9 +169,9 @@ impl Fleet {
     }
 
     /// Voids the certificates of these hosts, and returns the serial number for their next.
-    pub(super) fn revoke(&mut self, hosts: &[(HostId, SocketAddr)]) -> Result<u64> {
+    pub(super) fn revoke(&mut self, hosts: &[(HostId, Address)]) -> Result<u64> {
         let serial = self.next_number();
-        let revocation = |&(host, address): &(HostId, SocketAddr)| Revocation {
+        let revocation = |&(host, ref address): &(HostId, Address)| Revocation {
             host,
             serial,
             address: Some(address.to_string()),
@@ -232,8 +232,8 @@ impl Fleet {
         self.cluster.save(&self.layout.host(host).join("cluster.toml"))
     }
 
-    fn ensure_free(&self, address: SocketAddr, except: Option<HostId>) -> Result<()> {
-        let is_there = |&host: &HostId| self.cluster.hosts[host as usize].address == address;
+    pub(super) fn ensure_free(&self, address: &Address, except: Option<HostId>) -> Result<()> {
+        let is_there = |&host: &HostId| self.cluster.hosts[host as usize].address == *address;
         match self.cluster.present().filter(|&host| Some(host) != except).find(is_there) {
             Some(host) => bail!("{address} is the address of host {host}"),
             None => Ok(()),

@@ -17,7 +17,7 @@ use bytes::BytesMut;
 use rustls::{ClientConnection, StreamOwned, pki_types::UnixTime, time_provider::TimeProvider};
 
 use crate::{
-    Cluster,
+    Address, Cluster,
     certificate::{Facts, Holder},
     config::Authorities,
     links::{Credentials, explain},
@@ -59,7 +59,7 @@ pub fn ask(
     host: HostId,
     order: Order,
 ) -> Result<Reply> {
-    let address = cluster.hosts[host as usize].address;
+    let address = &cluster.hosts[host as usize].address;
     let (mut line, facts, generation) = connect(cluster, credentials, host)?;
     let mut exchange = |order| granted(exchange(&mut line, order), address);
     let Order { epochs, is_mending, .. } = order;
@@ -85,7 +85,7 @@ pub fn ask_at_once(
     order: Order,
 ) -> Result<Answer> {
     let (mut line, ..) = connect(cluster, credentials, host)?;
-    granted(exchange(&mut line, order), cluster.hosts[host as usize].address)
+    granted(exchange(&mut line, order), &cluster.hosts[host as usize].address)
 }
 
 /// With what a [`Reply`] says of the host's certificate.
@@ -94,9 +94,8 @@ pub fn connect(
     credentials: &Credentials,
     host: HostId,
 ) -> Result<(Line, Facts, u32)> {
-    let address = cluster.hosts[host as usize].address;
-    let socket =
-        TcpStream::connect_timeout(&address, PATIENCE).map_err(|it| plainly(it, address))?;
+    let address = &cluster.hosts[host as usize].address;
+    let socket = address.connect(PATIENCE).map_err(|it| plainly(it, address))?;
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(PATIENCE))?;
     socket.set_write_timeout(Some(PATIENCE))?;
@@ -111,7 +110,7 @@ pub fn connect(
     Ok((line, facts, generation))
 }
 
-pub fn granted(answer: io::Result<Answer>, address: std::net::SocketAddr) -> Result<Answer> {
+pub fn granted(answer: io::Result<Answer>, address: &Address) -> Result<Answer> {
     match answer.map_err(|it| plainly(it, address))? {
         Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
         answer => Ok(answer),
@@ -133,7 +132,7 @@ pub fn exchange(line: &mut Line, order: Order) -> io::Result<Answer> {
     }
 }
 
-fn plainly(error: io::Error, address: std::net::SocketAddr) -> Error {
+fn plainly(error: io::Error, address: &Address) -> Error {
     match (error.kind(), error.downcast::<rustls::Error>()) {
         (_, Ok(tls)) => anyhow!("no agreement with {address}: {}", explain(tls)),
         (ErrorKind::ConnectionRefused, _) => anyhow!("nothing listens at {address}"),

@@ -4,6 +4,7 @@
 //! command is a decree or two, and then a wait until the hosts' answers show that it has taken
 //! effect. All progress is in the map, so a command that was interrupted can simply be run again.
 
+mod addresses;
 mod assurance;
 mod backup;
 mod certificates;
@@ -25,7 +26,6 @@ mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
     thread,
     time::{Duration, Instant},
 };
@@ -46,7 +46,7 @@ pub use removal::Removal;
 pub use survey::{GroupView, HostView, Survey};
 
 use crate::{
-    Cluster,
+    Address, Cluster,
     certificate::{self, Der},
     links::Credentials,
     setup::{Authority, Layout},
@@ -248,8 +248,8 @@ impl Fleet {
         self.cluster.present().filter(|&it| it != host && self.reply(it).is_none()).collect()
     }
 
-    fn address(&self, host: HostId) -> SocketAddr {
-        self.cluster.hosts[host as usize].address
+    fn address(&self, host: HostId) -> &Address {
+        &self.cluster.hosts[host as usize].address
     }
 
     fn epoch(&self, ward: HostId) -> u64 {

@@ -89,7 +89,9 @@ impl Fleet {
         self.check_shut_out(ward)?;
         (self.narrate)(&format!("shutting out hosts {}", list(&silent)));
         self.shut_out.extend(&silent);
-        self.revoke(&Vec::from_iter(silent.iter().map(|&host| (host, self.address(host)))))?;
+        self.revoke(&Vec::from_iter(
+            silent.iter().map(|&host| (host, self.address(host).clone())),
+        ))?;
         self.ensure_majority()
     }
 }

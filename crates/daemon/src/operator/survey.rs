@@ -1,6 +1,6 @@
 //! What the hosts' answers add up to.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::collections::BTreeMap;
 
 use amalgam_core::replica::{quorum, reopening::Reopening};
 use amalgam_wire::{
@@ -10,7 +10,10 @@ use amalgam_wire::{
 use serde::Serialize;
 
 use super::{Difference, Fleet, line::Reply, list};
-use crate::certificate::{self, WARNING_DAYS};
+use crate::{
+    Address,
+    certificate::{self, WARNING_DAYS},
+};
 
 /// The whole cluster at one moment.
 #[derive(Serialize)]
@@ -41,7 +44,7 @@ pub struct HostView {
     /// Its id.
     pub host: HostId,
     /// Where its peers reach it.
-    pub address: SocketAddr,
+    pub address: Address,
     /// Shared by hosts that may fail together.
     pub failure_domain: String,
     /// It is too flaky to guard others.
@@ -146,7 +149,7 @@ impl Fleet {
         let guarded = groups.iter().filter(|it| it.ward != host && it.members.contains(&host));
         HostView {
             host,
-            address: member.address,
+            address: member.address.clone(),
             failure_domain: member.failure_domain.clone(),
             edge: member.edge,
             state: format!("{:?}", member.state).to_lowercase(),

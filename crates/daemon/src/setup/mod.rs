@@ -26,7 +26,7 @@ pub use rescue::{Logs, Remains};
 use socket2::{Domain, Socket, Type};
 
 use crate::{
-    Cluster, Files, Member, Settings, certificate, clock,
+    Address, Cluster, Files, Member, Settings, certificate, clock,
     disk::name,
     durably::{PUBLIC, SECRET, write},
 };
@@ -41,7 +41,7 @@ const THREADS: usize = 8;
 #[derive(Clone, Debug)]
 pub struct Site {
     /// Where its peers reach it.
-    pub address: SocketAddr,
+    pub address: Address,
     /// Hosts that may fail together share one.
     pub failure_domain: String,
     /// It guards nobody.
@@ -58,7 +58,11 @@ pub fn loopback_sites(hosts: u32) -> Result<Vec<Site>> {
         .map(|port| SocketAddr::from((ip, port)))
         .filter(|address| is_free(*address))
         .zip(0..hosts)
-        .map(|(address, host)| Site { address, failure_domain: host_name(host), edge: false })
+        .map(|(address, host)| Site {
+            address: address.into(),
+            failure_domain: host_name(host),
+            edge: false,
+        })
         .collect();
     ensure!(sites.len() == hosts as usize, "there are not {hosts} free ports on {ip}");
     Ok(sites)
@@ -141,7 +145,7 @@ fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
     ensure!(replicas > 0, "a log needs a replica");
     let members = (0..).zip(sites).map(|(host, site)| Member {
         name: host_name(host),
-        address: site.address,
+        address: site.address.clone(),
         failure_domain: site.failure_domain.clone(),
         edge: site.edge,
         guardians: Vec::new(),

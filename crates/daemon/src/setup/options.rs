@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use crate::{HostConfig, Settings};
+use crate::{Address, HostConfig, Settings};
 
 /// Keys are kept as they are written, so an option that a later release adds is carried over too.
 #[derive(Clone, Debug, Default)]
@@ -87,12 +87,14 @@ impl Options {
     }
 
     /// For a host whose peers reach it at `new`. What named the old address names the new one.
-    pub(crate) fn moved(mut self, old: SocketAddr, new: SocketAddr) -> Self {
+    pub(crate) fn moved(mut self, old: &Address, new: &Address) -> Self {
         for (_, value) in self.table.iter_mut().filter(|(key, _)| Self::is_address(key)) {
             let Some(at) = value.as_str().and_then(|it| it.parse::<SocketAddr>().ok()) else {
                 continue;
             };
-            let ip = if at.ip() == old.ip() { new.ip() } else { at.ip() };
+            let is_old = old.look_up().is_ok_and(|all| all.iter().any(|it| it.ip() == at.ip()));
+            let new_ip = || Some(new.look_up().ok()?.first()?.ip());
+            let ip = is_old.then(new_ip).flatten().unwrap_or(at.ip());
             let port = if at.port() == old.port() { new.port() } else { at.port() };
             *value = SocketAddr::new(ip, port).to_string().into();
         }
@@ -133,14 +135,14 @@ pub(crate) struct Consensus {
 
 impl Consensus {
     /// Of configs that are [moved](Options::moved) to `address`. The other hosts are at `neighbours`.
-    pub fn of(
+    pub fn of<'a>(
         configs: impl Iterator<Item = Options>,
-        address: SocketAddr,
-        mut neighbours: impl Iterator<Item = SocketAddr>,
+        address: &Address,
+        mut neighbours: impl Iterator<Item = &'a Address>,
     ) -> Self {
         let configs = Vec::from_iter(configs.map(|it| it.by_key()));
         // Two daemons on one machine cannot share a port.
-        let is_alone = neighbours.all(|other| other.ip() != address.ip());
+        let is_alone = neighbours.all(|other| other.machine() != address.machine());
         let keys = BTreeMap::from_iter(configs.iter().flatten());
         let (mut agreed, mut disputed) = (BTreeMap::new(), BTreeSet::new());
         for (key, value) in keys {

@@ -6,7 +6,6 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    net::TcpStream,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -160,7 +159,7 @@ impl<L: Logs> Remains<L> {
                 // It runs nowhere, but others may still ask its guardians for an outcome.
                 Err(_) => Member {
                     failure_domain: format!("removed {name}"),
-                    address: self.member(host).address,
+                    address: self.member(host).address.clone(),
                     name,
                     guardians,
                     ..model.clone()
@@ -254,14 +253,14 @@ impl<L: Logs> Remains<L> {
              --configs; an empty one gives the defaults"
         );
         let options = |host: HostId| {
-            let address = new.hosts[host as usize].address;
-            let moved = |host, it: &Options| it.clone().moved(self.member(host).address, address);
+            let address = &new.hosts[host as usize].address;
+            let moved = |host, it: &Options| it.clone().moved(&self.member(host).address, address);
             if let Some((own, account)) = known.get(&host) {
                 return (host, (moved(host, own), account.clone()));
             }
             let others = known.iter().map(|(&other, (options, _))| moved(other, options));
             let neighbours = self.cluster.present().filter(|&other| other != host);
-            let neighbours = neighbours.map(|other| new.hosts[other as usize].address);
+            let neighbours = neighbours.map(|other| &new.hosts[other as usize].address);
             (host, Consensus::of(others, address, neighbours).into_options())
         };
         Ok(self.cluster.present().map(options).collect())
@@ -310,8 +309,8 @@ fn ensure_all_stopped(cluster: &Cluster, first: &Der) -> Result<()> {
     let (authorities, clock) = (cluster.authorities(first), Arc::new(DefaultTimeProvider));
     let credentials = &Credentials::parse(&chain, &key, authorities, clock)?;
     let runs = move |host: HostId| -> Result<bool> {
-        let address = cluster.hosts[host as usize].address;
-        let Ok(mut socket) = TcpStream::connect_timeout(&address, PATIENCE) else {
+        let address = &cluster.hosts[host as usize].address;
+        let Ok(mut socket) = address.connect(PATIENCE) else {
             return Ok(false);
         };
         socket.set_read_timeout(Some(PATIENCE))?;

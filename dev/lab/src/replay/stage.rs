@@ -161,7 +161,7 @@ impl Stage {
             let member = members.get(usize::from(*host));
             Ok((
                 socket.clone(),
-                member.with_context(|| format!("there is no host {host}"))?.address,
+                member.with_context(|| format!("there is no host {host}"))?.address.look_up()?[0],
             ))
         };
         self.sockets.iter().map(route).collect()

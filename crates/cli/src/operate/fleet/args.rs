@@ -1,13 +1,9 @@
 //! What `amalgam fleet` can be told.
 
-use std::{
-    net::{SocketAddr, ToSocketAddrs},
-    path::PathBuf,
-};
+use std::path::PathBuf;
 
-use amalgam_daemon::setup::VALID_DAYS_DEFAULT;
+use amalgam_daemon::{Address, setup::VALID_DAYS_DEFAULT};
 use amalgam_wire::HostId;
-use anyhow::{Context, Result};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +31,6 @@ pub(super) enum Command {
     /// Put a new host into the map, and make its directory
     Add {
         /// Where its peers reach it, such as m5:7400
-        #[arg(value_parser = look_up)]
         address: Address,
         /// Hosts that may fail together share one [default: its machine]
         #[arg(long)]
@@ -43,6 +38,9 @@ pub(super) enum Command {
         /// It is too flaky to guard the logs of others
         #[arg(long)]
         edge: bool,
+        /// Take the machine's name unchecked, since it does not exist yet
+        #[arg(long)]
+        no_lookup: bool,
         /// An amalgam.toml to take its options from [default: what all running hosts share]
         #[arg(long, value_name = "FILE")]
         config: Option<PathBuf>,
@@ -71,7 +69,7 @@ pub(super) enum Command {
     Replace {
         host: HostId,
         /// Where the new machine is [default: where the old one was]
-        #[arg(long, value_parser = look_up)]
+        #[arg(long)]
         address: Option<Address>,
         /// You know that the old machine is off, and stays so. Otherwise all who share a log with
         /// it must answer, since it could go on with those that do not
@@ -81,6 +79,12 @@ pub(super) enum Command {
         /// all running hosts share]
         #[arg(long, value_name = "FILE")]
         config: Option<PathBuf>,
+    },
+    /// Tell the fleet that machines have new names or IP addresses. Their hosts keep their directories
+    Readdress {
+        /// Such as 10.0.0.1=m1, for all hosts of a machine, or m1:7400=m2:7500 for one
+        #[arg(required = true, value_name = "OLD=NEW")]
+        changes: Vec<String>,
     },
     /// Give the seat of one of a host's guardians to another host
     Move {
@@ -172,17 +176,4 @@ pub(super) enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
-}
-
-#[derive(Clone)]
-pub(super) struct Address {
-    pub machine: String,
-    pub socket: SocketAddr,
-}
-
-/// Names are looked up now, so that no daemon depends on a name server.
-fn look_up(text: &str) -> Result<Address> {
-    let socket = text.to_socket_addrs()?.next().context("it has no address")?;
-    let machine = text.rsplit_once(':').map_or(text, |(machine, _)| machine);
-    Ok(Address { machine: machine.trim_matches(['[', ']']).into(), socket })
 }

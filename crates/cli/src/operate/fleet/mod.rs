@@ -1,14 +1,16 @@
 //! `amalgam fleet`: has the daemon crate's operator make a change, and says what came of it.
 
+mod addresses;
 mod args;
 mod losses;
 mod table;
 mod upgrade;
 
-use std::{process::ExitCode, time::Duration};
+use std::{net::IpAddr, process::ExitCode, time::Duration};
 
 use amalgam_core::replica::reopening::Refusal;
 use amalgam_daemon::{
+    Address,
     operator::{Fleet, NewDirectory, Refounding, Removal, Survey},
     setup::{Layout, Site},
 };
@@ -17,7 +19,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 pub use self::args::Args;
-use self::args::{Address, Command};
+use self::args::Command;
 use crate::text::{count, list};
 
 #[derive(Default, Serialize)]
@@ -41,8 +43,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (layout, patience) = (Layout(args.dir), Duration::from_secs(args.timeout.into()));
     let mut fleet = Fleet::open(layout.clone(), patience, |news| eprintln!("{news}"))?;
     let shows = matches!(args.command, Command::Show { .. });
-    // Daemons that wait for an upgrade answer nothing else.
-    if !shows && !matches!(args.command, Command::Upgrade { .. }) {
+    // Daemons that wait for an upgrade answer nothing else, and nobody answers at an old address.
+    if !shows && !matches!(args.command, Command::Upgrade { .. } | Command::Readdress { .. }) {
         fleet.ensure_answers()?;
     }
     let result = execute(args.command, &mut fleet, &layout);
@@ -112,9 +114,12 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         }
         Command::AcceptLoss { accept_data_loss } => losses::accept(fleet, accept_data_loss)?,
         Command::Upgrade { without } => upgrade::go_ahead(fleet, &without)?,
-        Command::Add { address, failure_domain, edge, config } => {
+        Command::Add { address, failure_domain, edge, no_lookup, config } => {
+            if !no_lookup {
+                address.look_up()?;
+            }
             let failure_domain = failure_domain.unwrap_or_else(|| domain_of(&address, fleet));
-            let site = Site { address: address.socket, failure_domain, edge };
+            let site = Site { address, failure_domain, edge };
             let NewDirectory { host, config, .. } = fleet.add(&site, config.as_deref())?;
             let next = "When all new hosts are, `amalgam fleet regroup` gives them their duties.";
             let message = format!("Added host {host}.\n{config}\n{} {next}", start(host));
@@ -137,7 +142,7 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             fleet.settle(host).map(|()| done(format!("Host {host} is settled.")))?
         }
         Command::Replace { host, address, old_machine_is_off, config } => {
-            let address = address.map(|it| it.socket);
+            address.iter().try_for_each(|it| it.look_up().map(drop))?;
             let NewDirectory { config, aside, .. } =
                 fleet.replace(host, address, old_machine_is_off, config.as_deref())?;
             let aside = aside.map(|it| format!(" Its directory is kept as {}.", it.display()));
@@ -152,6 +157,7 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
                 start(host)
             ))
         }
+        Command::Readdress { changes } => addresses::change(fleet, &changes)?,
         Command::Move { host, from, to } => {
             let to = fleet.move_guardian(host, from, to)?;
             Effect {
@@ -234,12 +240,16 @@ fn not_done(message: String) -> Effect {
 
 /// A machine that has hosts already keeps their domain, by whatever name it is called now.
 fn domain_of(address: &Address, fleet: &Fleet) -> String {
-    let ip = address.socket.ip();
-    if ip.is_loopback() {
-        return address.socket.to_string();
+    let ip_of = |address: &Address| Some(address.look_up().ok()?.first()?.ip());
+    let (ip, hosts) = (ip_of(address), fleet.survey().hosts);
+    let is_local = |ip: Option<IpAddr>| ip.is_some_and(|ip| ip.is_loopback());
+    if is_local(ip) && hosts.iter().all(|host| is_local(host.address.ip())) {
+        return address.to_string();
     }
-    let neighbour = fleet.survey().hosts.into_iter().rfind(|host| host.address.ip() == ip);
-    neighbour.map_or(address.machine.clone(), |host| host.failure_domain)
+    let neighbour = hosts.into_iter().rfind(|host| {
+        host.address.machine() == address.machine() || ip.is_some() && ip_of(&host.address) == ip
+    });
+    neighbour.map_or(address.machine(), |host| host.failure_domain)
 }
 
 /// Who has yet to hear that a host's key is void.

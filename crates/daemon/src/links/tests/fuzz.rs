@@ -112,9 +112,14 @@ fn moved(layout: &Layout) -> Vec<HostConfig> {
         Vec::from_iter((0..5).map(|it| HostConfig::load(&layout.config(it)).unwrap()));
     let sites = setup::loopback_sites(5).unwrap();
     for (config, site) in configs.iter_mut().zip(&sites) {
-        config.listen = site.address;
+        config.listen = site.address.to_bind();
         config.cluster.hosts.truncate(OUTSIDER);
-        config.cluster.hosts.iter_mut().zip(&sites).for_each(|(it, at)| it.address = at.address);
+        config
+            .cluster
+            .hosts
+            .iter_mut()
+            .zip(&sites)
+            .for_each(|(it, at)| it.address = at.address.clone());
     }
     configs
 }
