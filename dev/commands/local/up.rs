@@ -29,6 +29,9 @@ pub struct Up {
     /// How many hosts [default: as many as the directory holds, or 5]
     #[arg(long)]
     hosts: Option<u32>,
+    /// Replicas of each log of a new cluster [default: 6, or at most 4 with fewer hosts]
+    #[arg(long)]
+    replicas: Option<u32>,
     /// The cluster's directory. A cluster that is there already goes on with its data
     #[arg(long, default_value = DEFAULT_DIRECTORY)]
     dir: PathBuf,
@@ -108,10 +111,19 @@ fn claim(directory: &Path) -> Result<File> {
 }
 
 fn spec(args: &Up) -> Result<Spec> {
-    let mut spec = Spec::new(amalgam_binary()?, &args.dir, args.hosts.unwrap_or(HOSTS_DEFAULT));
+    let hosts = Hosts::New { count: args.hosts.unwrap_or(HOSTS_DEFAULT), replicas: args.replicas };
+    let mut spec = Spec { hosts, ..Spec::new(amalgam_binary()?, &args.dir, 0) };
     let cluster_file = Layout(args.dir.clone()).cluster_file();
     if cluster_file.exists() {
-        let present: Vec<_> = Cluster::load(&cluster_file)?.present().collect();
+        let cluster = Cluster::load(&cluster_file)?;
+        let replicas = cluster.hosts[0].guardians.len() as u32 + 1;
+        ensure!(
+            args.replicas.is_none_or(|wanted| wanted == replicas),
+            "the cluster in {} was made with {}; leave --replicas out",
+            args.dir.display(),
+            count(replicas, "replica")
+        );
+        let present: Vec<_> = cluster.present().collect();
         let hosts = present.len() as u32;
         ensure!(
             args.hosts.is_none_or(|wanted| wanted == hosts),

@@ -6,6 +6,7 @@ use std::{
     process::ExitCode,
 };
 
+use amalgam_daemon::setup::replicas_default;
 use amalgam_lab::{
     bench, chaos,
     check::check,
@@ -22,6 +23,9 @@ pub struct Args {
     /// Make the updates bumps of counters, which do not wait for each other
     #[arg(long, conflicts_with = "payload_bytes")]
     counters: bool,
+    /// Replicas of each host's log [default: 6, or at most 4 with fewer hosts]
+    #[arg(long)]
+    replicas: Option<u32>,
     /// A failure leaves its trace, history and logs in a new directory inside this one
     /// [default: amalgam-chaos among the temporary files]
     #[arg(long, value_name = "DIR")]
@@ -31,13 +35,20 @@ pub struct Args {
     keep: bool,
 }
 
-pub fn run(Args { mut workload, counters, data, keep }: Args) -> Result<ExitCode> {
+pub fn run(Args { mut workload, counters, replicas, data, keep }: Args) -> Result<ExitCode> {
     workload.counters = counters;
-    workload.faults.extend(chaos::schedule(&workload));
+    let replicas = replicas.unwrap_or(replicas_default(workload.hosts.into()));
+    workload.faults.extend(chaos::schedule(&workload, replicas));
     let parent = data.unwrap_or_else(|| std::env::temp_dir().join("amalgam-chaos"));
     let directory = new_directory_in(&parent.join(format!("seed-{}", workload.seed)))?;
     let data = Some(directory.join("cluster"));
-    let options = Options { data, spare_last_copies: true, progress: true, ..Options::default() };
+    let options = Options {
+        data,
+        replicas: Some(replicas),
+        spare_last_copies: true,
+        progress: true,
+        ..Options::default()
+    };
 
     let mut history = History::new(workload.header());
     let ran = bench::record(&workload, &options, &mut history);

@@ -31,7 +31,7 @@ pub struct Args {
     /// Compare the highest rates that hold this p99, searching from --rate
     #[arg(long, value_name = "MS")]
     max_rate_for_p99: Option<f64>,
-    /// Replicas of each of Amalgam's logs; the peer has one copy, or four with --peer-durable [default: 4]
+    /// Replicas of each of Amalgam's logs; the peer has one copy, or four with --peer-durable [default: 6, or 4 with fewer hosts]
     #[arg(long)]
     replicas: Option<u32>,
     /// Put the disks of both inside this directory [default: a temporary one]

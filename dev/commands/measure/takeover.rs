@@ -31,6 +31,9 @@ pub struct Args {
     /// Try each fault on this many hosts in turn; host 0 has the hottest key, and host 1 is a busy one
     #[arg(long, default_value_t = 3)]
     victims: u16,
+    /// Replicas of each host's log [default: 6, or at most 4 with fewer hosts]
+    #[arg(long)]
+    replicas: Option<u32>,
     /// Only this kind of fault
     #[arg(long, value_parser = KINDS.map(|(name, _)| name))]
     only: Option<String>,
@@ -42,7 +45,12 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let rate = 150.0 * f64::from(args.hosts);
     let workload = Workload::new(args.hosts, args.services, rate, 1.0, args.seed);
-    let options = Options { peak_rate: rate, note_groups: true, ..Options::default() };
+    let options = Options {
+        replicas: args.replicas,
+        peak_rate: rate,
+        note_groups: true,
+        ..Options::default()
+    };
     println!(
         "| fault | host | caught committing | locks free | those under way answered | any try answered \
          | bystanders' worst p99 | healthy p99 | commits again |"

@@ -2,7 +2,7 @@
 
 use std::{fs::File, io::BufReader, path::PathBuf, process::ExitCode, time::Duration};
 
-use amalgam_daemon::setup::REPLICAS_DEFAULT;
+use amalgam_daemon::setup::replicas_default;
 use amalgam_lab::{
     history::FaultKind,
     trace::{Trace, Transaction, ops},
@@ -20,9 +20,9 @@ pub struct Args {
     trace: Option<PathBuf>,
     #[command(flatten)]
     workload: Workload,
-    /// How many replicas each log has
-    #[arg(long, default_value_t = REPLICAS_DEFAULT, value_parser = clap::value_parser!(u32).range(1..))]
-    replicas: u32,
+    /// How many replicas each log has [default: 6, or 4 with fewer hosts]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    replicas: Option<u32>,
     /// Between two hosts, without the tail
     #[arg(long, default_value_t = 1.5)]
     round_trip_ms: f64,
@@ -75,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(!all_ops.any(|op| op.is_bump), "the simulator has no counters: use `replay`");
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
     let conditions = Conditions {
-        replicas: args.replicas,
+        replicas: args.replicas.unwrap_or(replicas_default(trace.header.hosts.into())),
         round_trip: ms(args.round_trip_ms)?,
         tail: ms(args.tail_ms)?,
         packets_per_second: args.packets,

@@ -11,9 +11,12 @@ use crate::{
 const GAP_US_MEAN: f64 = 450_000.0;
 const LENGTH_US: (f64, f64) = (20_000.0, 4_000_000.0);
 
+/// After the power has failed everywhere, one host stays down for longer than a decision may wait for it.
+const STAYS_DOWN_US: u64 = 12_000_000;
+
 /// The faults for `workload`'s seed, size and length. Some of its wipes and rollbacks may be too much for
 /// a replica group: run it with [`crate::replay::Options::spare_last_copies`].
-pub fn schedule(workload: &Workload) -> Vec<Fault> {
+pub fn schedule(workload: &Workload, replicas: u32) -> Vec<Fault> {
     let rng = &mut SmallRng::seed_from_u64(!workload.seed);
     let (mut faults, mut at_us) = (Vec::new(), 0.0);
     loop {
@@ -24,7 +27,18 @@ pub fn schedule(workload: &Workload) -> Vec<Fault> {
         let kind = draw_kind(workload, at_us as u64, rng);
         let hosts = draw_hosts(workload.hosts, kind, rng);
         let for_us = Some(log_uniform(LENGTH_US, rng));
-        faults.push(Fault { kind, at_us: at_us as u64, hosts, for_us });
+        let fault = Fault { kind, at_us: at_us as u64, hosts, for_us };
+        // Fewer replicas wait for that host, as they must.
+        let is_blackout =
+            kind == FaultKind::PowerLoss && fault.hosts.len() == usize::from(workload.hosts);
+        if is_blackout && replicas >= 6 {
+            faults.push(Fault {
+                hosts: vec![fault.hosts[0]],
+                for_us: Some(STAYS_DOWN_US),
+                ..fault
+            });
+        }
+        faults.push(fault);
     }
 }
 
@@ -68,11 +82,15 @@ mod tests {
     #[test]
     fn a_minute_has_valid_faults_of_every_kind_that_overlap() {
         let workload = Workload::new(8, 3, 100.0, 60.0, 1);
-        let faults = schedule(&workload);
-        assert_eq!(faults, schedule(&workload));
+        let faults = schedule(&workload, 6);
+        assert_eq!(faults, schedule(&workload, 6));
         let kinds: HashSet<_> = faults.iter().map(|fault| fault.kind.to_string()).collect();
         assert_eq!(kinds.len(), 9);
         assert!(faults.windows(3).any(|it| it[0].until_us().min(it[1].until_us()) > it[2].at_us));
+        let long = schedule(&Workload { seconds: 600.0, ..workload.clone() }, 6);
+        assert!(
+            long.windows(2).any(|it| it[0].for_us == Some(STAYS_DOWN_US) && it[1].hosts.len() == 8)
+        );
         for fault in faults {
             FaultLine::from(fault).check(&workload.header()).unwrap();
         }

@@ -8,7 +8,7 @@ use std::{
 
 use amalgam_daemon::{
     Address, Settings,
-    setup::{self, Layout, REPLICAS_DEFAULT, Site},
+    setup::{self, Layout, REPLICAS_SAFE, Site},
 };
 use anyhow::{Context, Result, bail, ensure};
 
@@ -37,7 +37,7 @@ pub struct Args {
     /// The numbers of hosts that are too flaky to guard the logs of others
     #[arg(long, value_delimiter = ',')]
     edge: Vec<usize>,
-    /// Copies of each host's log [default: 4, which takes four failure domains]
+    /// Copies of each host's log [default: 6, or 4 with fewer than six failure domains]
     #[arg(long)]
     replicas: Option<u32>,
 }
@@ -77,17 +77,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Fewer replicas than the default give up a promise, so the user must ask for them.
+/// Fewer than four replicas give up a promise, so the user must ask for them.
 fn ensure_room_for_default(sites: &[Site]) -> Result<()> {
-    let guards = sites.iter().filter(|site| !site.edge);
-    let room = BTreeSet::from_iter(guards.map(|site| &site.failure_domain)).len() as u32;
-    let more = match REPLICAS_DEFAULT.saturating_sub(room) {
+    let room = setup::room_for_replicas(sites);
+    let more = match REPLICAS_SAFE.saturating_sub(room) {
         1 => "a fourth machine".into(),
         lacking => format!("{lacking} more machines"),
     };
     ensure!(
-        room == 0 || room >= REPLICAS_DEFAULT,
-        "cannot place {REPLICAS_DEFAULT} replicas of each log: each needs a failure domain of its \
+        room == 0 || room >= REPLICAS_SAFE,
+        "cannot place {REPLICAS_SAFE} replicas of each log: each needs a failure domain of its \
          own that is not at the edge, and there is room for {room}. Either add {more}, which may be \
          small and only guard, with no service. Or say --replicas {room}: {}",
         setup::what_replicas_buy(room)

@@ -186,3 +186,15 @@ fn init_takes_a_port_without_machines_and_refuses_machines_that_cannot_work() {
     let cluster = Cluster::load(&directory.path().join("cluster.toml")).unwrap();
     assert_eq!(cluster.hosts[3].address.to_string(), "127.0.0.1:7503");
 }
+
+#[test]
+fn init_makes_six_replicas_where_there_is_room_and_otherwise_names_the_wait() {
+    for (sites, replicas) in [("4", 4), ("5", 4), ("6 --edge 0", 4), ("6", 6), ("13", 6)] {
+        let directory = tempfile::tempdir().unwrap();
+        let args = format!("init --dir . --hosts {sites}");
+        let (_, said) = amalgam(directory.path(), &Vec::from_iter(args.split(' ')));
+        let cluster = Cluster::load(&directory.path().join("cluster.toml")).unwrap();
+        assert!(cluster.hosts.iter().all(|host| host.guardians.len() + 1 == replicas), "{sites}");
+        assert_eq!(said.contains("wait for it or for an operator"), replicas == 4, "{said}");
+    }
+}

@@ -11,7 +11,7 @@ use std::{
 
 use amalgam_daemon::Probe;
 use amalgam_lab::{
-    cluster::{Exit, LocalCluster, Spec},
+    cluster::{Exit, Hosts, LocalCluster, Spec},
     faults::Fault,
 };
 use amalgam_wire::{
@@ -56,9 +56,11 @@ impl Fixture {
         Self::start(hosts, |spec| Spec { rigged: true, ..spec })
     }
 
+    /// Its logs have four replicas, whose narrow margins most tests are about.
     pub fn start(hosts: u32, adjust: impl FnOnce(Spec) -> Spec) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let spec = Spec::new(BINARY, directory.path(), hosts);
+        let hosts = Hosts::New { count: hosts, replicas: Some(hosts.min(4)) };
+        let spec = Spec { hosts, ..Spec::new(BINARY, directory.path(), 0) };
         let cluster = LocalCluster::start(adjust(spec.service("billing", ["freight", "billing"])));
         Self { cluster: cluster.unwrap(), _directory: Some(directory) }
     }

@@ -104,9 +104,10 @@ fn every_shape_of_traffic_keeps_the_promises() {
 #[test]
 fn a_short_chaos_keeps_every_promise() {
     let directory = tempfile::tempdir().unwrap();
-    for seed in [1, 2] {
-        let args =
-            format!("chaos --seed {seed} --hosts 6 --services 3 --rate 150 --seconds 10 --data .");
+    for (seed, replicas) in [(1, 4), (2, 4), (1, 6), (2, 6)] {
+        let args = format!(
+            "chaos --seed {seed} --replicas {replicas} --hosts 6 --services 3 --rate 150 --seconds 10 --data ."
+        );
         succeeded(amalgam(directory.path(), &args).output().unwrap());
     }
 }

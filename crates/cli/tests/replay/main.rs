@@ -4,6 +4,7 @@ mod commands;
 mod counters;
 mod faults;
 mod machines;
+mod power_loss;
 mod steps;
 
 use std::{

@@ -31,8 +31,8 @@ use crate::{
     durably::{PUBLIC, SECRET, write},
 };
 
-/// How many replicas a log has, if there are that many hosts.
-pub const REPLICAS_DEFAULT: u32 = 4;
+/// Fewer replicas than this can lose a commit to one machine that is rolled back.
+pub const REPLICAS_SAFE: u32 = 4;
 
 /// Hosts that are prepared at once. The work is mostly waiting for the disk.
 const THREADS: usize = 8;
@@ -74,6 +74,18 @@ fn is_free(address: SocketAddr) -> bool {
     Socket::new(Domain::IPV4, Type::STREAM, None).and_then(bind).is_ok()
 }
 
+/// How many failure domains have a host that may guard others.
+pub fn room_for_replicas(sites: &[Site]) -> u32 {
+    let guards = sites.iter().filter(|site| !site.edge);
+    BTreeSet::from_iter(guards.map(|site| &site.failure_domain)).len() as u32
+}
+
+/// How many replicas a log has, where there is room for so many. Five would buy nothing over four.
+pub fn replicas_default(room: u32) -> u32 {
+    let six = copysets::GROWS_TO as u32;
+    if room >= six { six } else { room.clamp(1, REPLICAS_SAFE) }
+}
+
 /// Makes a cluster with a host at each site.
 pub fn init(
     layout: &Layout,
@@ -86,7 +98,7 @@ pub fn init(
     ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
     let key = layout.authority_key();
     ensure!(!key.exists(), "{} may be the only key of another cluster", key.display());
-    let cluster = plan(sites, replicas.unwrap_or(REPLICAS_DEFAULT.min(sites.len() as u32)))?;
+    let cluster = plan(sites, replicas.unwrap_or(replicas_default(room_for_replicas(sites))))?;
     let authority = make_authority(layout, &cluster)?;
 
     let placement = cluster.placement();
@@ -136,8 +148,15 @@ pub fn what_replicas_buy(replicas: u32) -> &'static str {
              that reboots waits for both of its guardians, and one that is reverted to a snapshot \
              with its memory can lose a commit"
         }
-        4 | 5 => "commits survive a lost disk, and go on past a dead host and a restart",
-        _ => "commits survive a lost disk, and go on past two dead hosts and a restart",
+        4 | 5 => {
+            "commits survive a lost disk, and go on past a dead host and a restart, but after a \
+             power loss that leaves a host down the others wait for it or for an operator, which \
+             six replicas on six machines do not"
+        }
+        _ => {
+            "commits survive a lost disk, and go on past two dead hosts, or a power loss that \
+             leaves one down"
+        }
     }
 }
 
@@ -156,11 +175,10 @@ fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
     let mut members = Vec::from_iter(members);
     let unplaced = Cluster::found(members.clone()).placement();
     let guardians = copysets::plan(unplaced.sites(), replicas as usize).with_context(|| {
-        let domains = sites.iter().filter(|site| !site.edge).map(|site| &site.failure_domain);
         format!(
             "cannot place {replicas} replicas of a log: each needs its own failure domain, and edge \
              hosts guard nobody, which leaves room for {}",
-            BTreeSet::from_iter(domains).len()
+            room_for_replicas(sites)
         )
     })?;
     for (member, guardians) in members.iter_mut().zip(guardians) {

@@ -139,7 +139,7 @@ impl<L: Logs> Remains<L> {
 
     /// How many replicas each log had.
     pub fn replicas(&self) -> u32 {
-        self.member(0).guardians.len() as u32 + 1
+        self.logs.replicas_max() as u32
     }
 
     /// The map of the new cluster, with the hosts that are not removed at these sites.

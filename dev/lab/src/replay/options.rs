@@ -13,7 +13,7 @@ pub struct Options {
     /// Keep the cluster's disks and logs in a new directory inside this one [default: a temporary one]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// Replicas of each host's log [default: 4, or as many as there are hosts]
+    /// Replicas of each host's log [default: 6, or at most 4 with fewer hosts]
     #[arg(long)]
     pub replicas: Option<u32>,
     /// The least time between the starts of two fsyncs on a host [default: the daemon's]

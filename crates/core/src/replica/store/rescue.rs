@@ -91,6 +91,13 @@ impl<S: Storage> Rescue<S> {
         Ok(true)
     }
 
+    /// The size of the largest group that any disk knows of.
+    pub fn replicas_max(&self) -> usize {
+        let rosters =
+            self.disks.iter().flat_map(|it| (0..).map_while(|id| it.directory.roster(id)));
+        rosters.map(|roster| roster.members.len()).max().unwrap_or(1)
+    }
+
     /// None if no disk has an entry of this host's log.
     pub fn plan(&self, group: HostId) -> Option<Rescued> {
         let mut plan = self.plan_from_replicas(group)?;
