@@ -71,7 +71,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Two bad disks](two-bad-disks.md) | What if an old disk meets another bad one? | A replica relies on those that have passed the gate, or else hears everybody |
 | [Replicas by counting](replicas-by-counting.md) | How can a fleet open after a power loss with a host down? | With six replicas, of which a rebooted one hears five |
 | [Changing members](changing-members.md) | How is a guardian replaced, if any disk may be old? | One entry ends the epoch, and the new members pass a gate |
-| [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
+| [Copysets](copysets.md) | Which hosts should guard each other? | Sets of four or six, so that fewer pairs of dead hosts stall a group. One command restores them after changes |
 | [Two histories](two-histories.md) | What could a machine that is set back contradict? | **Replaced.** Each message was forced first, or harmless |
 | [Who rests](thrift.md) | Which guardians get a force late? | The slowest on average, and as many as a majority can spare. So six replicas cost two packets more than four |
 | [Reopening](reopening.md) | Can two replicas of four go on without loss? | Yes: they meet every majority, so both together can hold an election and commit a handover |
@@ -142,6 +142,8 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | entry | question | answer |
 | --- | --- | --- |
 | [The map and the certificates](fleet-map.md) | How do 400 hosts change, with no central place? | By signed decrees, in a set that only grows |
+| [The model of counting](replicas-model.md) | Does hearing five of six hold with delayed messages, and how do four grow to six? | Yes, with three more rules. One learner at a time |
+| [Names](names.md) | What if addresses change? | Names are kept, looked up on other threads, and remembered on disk |
 | [Going on without hosts](going-on-without-hosts.md) | How does an operator go on without hosts that do not answer? | With most of the fleet, and only after shutting those hosts out |
 | [The upgrade](upgrade-gate.md) | When may a log be converted? | Not until the whole fleet can follow |
 | [Two binaries](two-binaries.md) | Why is the lab a second binary? | The daemon's package does without it. The entry says what that gained |

@@ -144,6 +144,6 @@ pub(super) fn check_machines(sites: &mut [Site]) -> Result<()> {
             }
         }
     }
-    notes.iter().for_each(|note| println!("{note}"));
+    notes.iter().for_each(|note| eprintln!("{note}"));
     Ok(())
 }

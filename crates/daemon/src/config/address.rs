@@ -102,8 +102,8 @@ impl FromStr for Address {
             return Ok(Self::Ip(socket));
         }
         let parts = text.trim().split_once(':').and_then(|it| Some((it.0, it.1.parse().ok()?)));
-        let (machine, port) =
-            parts.with_context(|| format!("invalid socket address {text:?}; write it as m1:7400"))?;
+        let (machine, port) = parts
+            .with_context(|| format!("invalid socket address {text:?}; write it as m1:7400"))?;
         Self::new(machine, port)
     }
 }

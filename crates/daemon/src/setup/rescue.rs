@@ -47,6 +47,11 @@ pub trait Logs {
     /// Whether anything is left of this host's log.
     fn has(&self, host: HostId) -> bool;
 
+    /// How many replicas the logs had, if they know that better than the map.
+    fn replicas(&self) -> Option<usize> {
+        None
+    }
+
     /// Makes the log of each of these hosts, in an empty directory.
     fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()>;
 }
@@ -54,6 +59,10 @@ pub trait Logs {
 impl Logs for Rescue<ReadOnly> {
     fn has(&self, host: HostId) -> bool {
         self.plan(host).is_some()
+    }
+
+    fn replicas(&self) -> Option<usize> {
+        Some(self.replicas_max())
     }
 
     fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()> {
@@ -139,7 +148,7 @@ impl<L: Logs> Remains<L> {
 
     /// How many replicas each log had.
     pub fn replicas(&self) -> u32 {
-        self.logs.replicas_max() as u32
+        self.logs.replicas().unwrap_or(self.member(0).guardians.len() + 1) as u32
     }
 
     /// The map of the new cluster, with the hosts that are not removed at these sites.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     operate::{
-        init::{explain_replicas, machine_sites},
+        init::{check_machines, explain_replicas, machine_sites},
         rescue::move_to,
     },
     text::{self, count},
@@ -78,10 +78,11 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
     let replicas = args.replicas.unwrap_or(cut.manifest().replicas);
     let remains = cut.into_remains()?;
     let mut sites = remains.sites();
-    let moved = match args.machines.is_empty() {
+    let mut moved = match args.machines.is_empty() {
         true => setup::loopback_sites(sites.len() as u32)?,
         false => machine_sites(&args.machines, sites.len(), args.port)?,
     };
+    check_machines(&mut moved)?;
     move_to(&mut sites, moved);
     let cluster = remains.place(&sites, replicas)?;
     let hosts = remains.found(&args.dir, cluster, None)?;

@@ -1,7 +1,5 @@
 //! A connection to one host, for one attempt at a cut.
 
-use std::net::SocketAddr;
-
 use amalgam_core::ledger::Ledger;
 use amalgam_wire::{
     HostId,
@@ -10,6 +8,7 @@ use amalgam_wire::{
 };
 use anyhow::{Context, Error, Result};
 
+use crate::Address;
 use crate::operator::{
     Fleet,
     line::{self, Line},
@@ -26,7 +25,7 @@ pub struct Source {
     pub groups: Vec<HostId>,
     pub copied_bytes: u64,
     cut: u64,
-    address: SocketAddr,
+    address: Address,
     /// None once an answer was missed, since that could pass for the next one.
     line: Option<Line>,
 }
@@ -36,7 +35,7 @@ impl Source {
         let dialled = line::connect(&fleet.cluster, &fleet.credentials, host);
         let (line, address) =
             (Some(dialled.map_err(|it| spoiled(host, it))?.0), fleet.address(host));
-        Ok(Self { host, groups: Vec::new(), copied_bytes: 0, cut, address, line })
+        Ok(Self { host, groups: Vec::new(), copied_bytes: 0, cut, address: address.clone(), line })
     }
 
     pub fn has_own_log(&self) -> bool {
@@ -48,7 +47,7 @@ impl Source {
         let action = Some(BackupOrder { cut: self.cut, step: Some(step.into()) }.into());
         let answer = line::exchange(&mut line, Order { action, ..Order::default() });
         self.line = answer.is_ok().then_some(line);
-        let answer = line::granted(answer, self.address).map_err(|it| spoiled(self.host, it))?;
+        let answer = line::granted(answer, &self.address).map_err(|it| spoiled(self.host, it))?;
         answer.backup.with_context(|| format!("host {} runs a build without backups", self.host))
     }
 
