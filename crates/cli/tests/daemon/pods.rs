@@ -165,7 +165,7 @@ impl Site {
     }
 
     fn found(&mut self, hosts: u32, options: &str) -> String {
-        let said = self.must(&format!("amalgam init --dir fleet {options}"));
+        let said = self.must(&format!("amalgam init --dir fleet {options} 2>&1"));
         (0..hosts).for_each(|host| self.install(host));
         (0..hosts).for_each(|host| self.schedule(host));
         self.publish_names();

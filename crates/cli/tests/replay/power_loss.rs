@@ -5,12 +5,14 @@ use super::*;
 const DEAD: u16 = 11;
 
 /// How long after the start the last transaction committed that was due by then, and needs no dead host.
+///
+/// No key is very hot. The commits on one key take turns, so its backlog would measure the machine's speed.
 fn time_to_commit_us(more_faults: &str) -> u64 {
     let directory = tempfile::tempdir().unwrap();
     let args = format!(
         "bench --hosts 12 --services 2 --rate 150 --seconds 9 --retries 64 --ordered --data data \
          --history history.jsonl --fault power_loss@3s+500ms:0-10 --fault power_loss@3s+8s:{DEAD} \
-         {more_faults}"
+         --hottest-rate 2 {more_faults}"
     );
     succeeded(amalgam(directory.path(), &args).output().unwrap());
     let history = checked(History::load(&[directory.path().join("history.jsonl")]).unwrap());

@@ -148,7 +148,8 @@ impl<L: Logs> Remains<L> {
 
     /// How many replicas each log had.
     pub fn replicas(&self) -> u32 {
-        self.logs.replicas().unwrap_or(self.member(0).guardians.len() + 1) as u32
+        let in_map = self.cluster.hosts.iter().map(|member| member.guardians.len() + 1);
+        in_map.chain(self.logs.replicas()).max().unwrap_or(1) as u32
     }
 
     /// The map of the new cluster, with the hosts that are not removed at these sites.

@@ -32,7 +32,8 @@ fn slow_the_operator_down(cluster: &Fixture) {
     }
     let mut map = fs::read_to_string(from.join("cluster.toml")).unwrap();
     for member in Cluster::load(&from.join("cluster.toml")).unwrap().hosts.iter().step_by(2) {
-        let (relay, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), member.address);
+        let (relay, address) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), member.address.look_up().unwrap()[0]);
         map = map.replace(&address.to_string(), &relay.local_addr().unwrap().to_string());
         thread::spawn(move || {
             for mut operator in relay.incoming().flatten() {

@@ -119,10 +119,16 @@ impl Backup {
         self.fleet.copy_configs();
         let hosts = (0..).zip(&self.fleet.cluster.hosts).map(|(host, member)| {
             let config = fs::read(self.fleet.layout.config_copy(host)).ok();
+            // The present guardians, so that a fleet which has grown is restored with six replicas.
+            let mut member = member.clone();
+            if let Some(roster) = self.fleet.rosters.get(&host) {
+                let name = |&it: &HostId| self.fleet.cluster.hosts[it as usize].name.clone();
+                member.guardians = roster.members.iter().skip(1).map(name).collect();
+            }
             Ok(Host {
-                member: member.clone(),
                 is_removed: member.state == State::Removed,
                 is_unsettled: member.is_unsettled,
+                member,
                 config: config.map(|it| self.writer.write(&it)).transpose()?,
             })
         });
