@@ -512,7 +512,10 @@ impl Survey {
         let is_keyed = self.identity.is_keyed(start.segment);
         let is_searched = is_keyed || start > self.identity.start_of(start.segment);
         let end = if is_searched { self.segment_bytes } else { start.offset + 1 };
-        (start.offset..end).filter_map(move |offset| {
+        // No header begins with four zeros, and most of a spare file has never been written.
+        let is_used = |page: &[u8]| page != [0; PAGE_BYTES as usize];
+        let pages = bytes.chunks(PAGE_BYTES as usize).rposition(is_used).map_or(0, |last| last + 1);
+        (start.offset..end.min(PAGE_BYTES.saturating_mul(pages as u32))).filter_map(move |offset| {
             let rest = &bytes[offset as usize..];
             let header = Header::decode(self.identity, Position { offset, ..start }, rest)?;
             (is_keyed || !is_searched || header.contents(rest).is_some()).then_some(header)
