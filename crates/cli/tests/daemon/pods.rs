@@ -52,7 +52,11 @@ fn in_a_site(story: fn(&mut Site)) {
     };
     let try_out = ["sh", "-c", "ip link add type bridge && ip link add type veth"];
     if env::var_os("IN_A_SITE").is_some() {
-        story(&mut Site::new());
+        let mut site = Site::new();
+        story(&mut site);
+        while let Some(&host) = site.pods.keys().next() {
+            site.stop(host);
+        }
     } else if unshare().args(try_out).status().is_ok_and(|it| it.success()) {
         let test = thread::current();
         let only = ["--exact", "--nocapture", test.name().unwrap()];
