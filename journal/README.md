@@ -106,6 +106,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Retries](retries.md) | Why does a host's return hurt more than its loss? | All its retries come at once. So they wait in a lane for each cause |
 | [Short of CPU](short-of-cpu.md) | Do waits that follow the round trip keep decisions in time? | No, though far fewer living hosts are deposed |
 | [One rule for jams](one-rule-for-jams.md) | Can a jam be ended without aborting a waiter? | Yes: nobody joins the queue of a busy lock that has fallen behind |
+| [Follow-up traffic](follow-up.md) | What should a host send while it waits? | One batched check for each peer, on one budget. Most of a collapse lay elsewhere |
 | [**Far behind**](far-behind.md) | Where did the late decisions come from? | From our own recorder, and from hosts that took slowness for trouble |
 | [Gridlock](gridlock.md) | Why did everything stop past the hot keys' limit? | The locks that looked quiet fed the jam |
 | [Twice the load](twice-the-load.md) | Why did goodput fall to a third, and stay there? | The window saw nothing, and the backlog kept fresh work out |

@@ -16,4 +16,4 @@ A beat counts for no more than it was meant to be.
 Nothing.
 
 ## Tests
-`nor_is_one_whose_answers_become_slow_in_mid_beat`, which fails without the fix. Other fixes had moved the seed by then, so it was not run again.
+`a_peer_is_not_given_up_early_if_answers_become_slow_during_its_silence`, whose first form failed without the fix. Other fixes had moved the seed by then, so it was not run again.

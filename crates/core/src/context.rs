@@ -47,11 +47,15 @@ impl Context {
         }
     }
 
-    /// Whom to ask about a group: its ward, and if `widely`, its guardians too. Anybody who knows that a
-    /// group is dissolved can answer for it.
+    /// Whom to ask about a group: its ward, and if `widely`, its guardians too.
     pub fn who_answers_for(&self, group: HostId, widely: bool) -> Vec<HostId> {
-        let ward = if self.replicas.is_dissolved(group) { self.config.host } else { group };
-        [if widely { self.replicas.guardians(group) } else { &[] }, &[ward]].concat()
+        [if widely { self.replicas.guardians(group) } else { &[] }, &[self.who_leads(group)]]
+            .concat()
+    }
+
+    /// The group's ward. But anybody who knows that a group is dissolved can answer for it.
+    pub fn who_leads(&self, group: HostId) -> HostId {
+        if self.replicas.is_dissolved(group) { self.config.host } else { group }
     }
 
     /// Whoever asks about a group may know only members that have left, or few that remain.

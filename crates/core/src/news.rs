@@ -43,6 +43,8 @@ pub(crate) struct Newsfeed {
     /// The version at which each row last changed.
     changed_at: BTreeMap<HostId, u64>,
     is_logging: bool,
+    /// The hosts of which others have lately said that a term has ended.
+    deposed: Vec<HostId>,
     /// The version and the digest that each peer was last sent.
     told: FxHashMap<HostId, (u64, u64)>,
     /// The latest digest of each peer's news of which this host has all.
@@ -88,6 +90,9 @@ impl Newsfeed {
     }
 
     pub fn learn(&mut self, row: &NewsRow, replicas: &mut Replicas) {
+        if (1..row.term).contains(&self.news.term(row.host)) {
+            self.deposed.push(row.host);
+        }
         if self.news.merge(row) {
             self.version += 1;
             self.changed_at.insert(row.host, self.version);
@@ -95,6 +100,10 @@ impl Newsfeed {
                 replicas.write(row.clone().into());
             }
         }
+    }
+
+    pub fn take_deposed(&mut self) -> impl Iterator<Item = HostId> {
+        self.deposed.drain(..)
     }
 
     pub fn declare_dead(&mut self, txn: TxnId, replicas: &mut Replicas) {
@@ -198,6 +207,7 @@ impl Newsfeed {
         let has_base =
             since == 0 || since == self.news.digest() || self.heard.get(&from) == Some(&since);
         update.rows.iter().for_each(|row| self.learn(row, replicas));
+        self.deposed.retain(|&host| host != from);
         let has_all = has_base || update.digest == self.news.digest();
         if has_all {
             self.heard.insert(from, update.digest);

@@ -42,6 +42,8 @@ pub(super) enum Purpose {
 
 pub(super) struct Budget {
     pub now: Time,
+    /// Packets or processors are short. Every cycle has a wait against the order of age, so only those are searched.
+    pub is_tight: bool,
     questions: Bucket,
     messages: Bucket,
     spared_until: FxHashMap<HostId, Time>,
@@ -51,6 +53,7 @@ impl Budget {
     pub fn new() -> Self {
         Self {
             now: Time::default(),
+            is_tight: false,
             questions: Bucket::full(QUESTIONS_PER_SECOND, QUESTIONS_SAVED_MAX),
             messages: Bucket::full(MESSAGES_PER_SECOND, MESSAGES_SAVED_MAX + MESSAGES_OWED_MAX),
             spared_until: FxHashMap::default(),
@@ -58,6 +61,9 @@ impl Budget {
     }
 
     pub fn allows(&self, purpose: Purpose) -> bool {
+        if self.is_tight && matches!(purpose, Purpose::Begin | Purpose::Roam) {
+            return false;
+        }
         self.questions.spares_at(f64::from(purpose as u8) * QUESTIONS_SAVED_MAX / 4.0) <= self.now
     }
 

@@ -97,7 +97,7 @@ impl Post {
     }
 
     pub fn handle_time(&mut self, now: Time) {
-        self.budget.now = now;
+        (self.budget.now, self.budget.is_tight) = (now, !self.lull.is_zero());
         self.round_trip.handle_time(now);
     }
 

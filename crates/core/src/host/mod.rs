@@ -243,7 +243,6 @@ impl Host {
         }
         self.cx.strain.note_turn(now, self.txns.watch_at());
         self.cx.peers.note_strain(&self.cx.strain);
-        self.cx.peers.flush(now, &mut self.cx.out);
         self.cx.servers.flush(now, &mut self.cx.out);
         let is_short = self.cx.replicas.is_short_of_space();
         if !std::mem::replace(&mut self.was_short_of_space, is_short) && is_short {

@@ -24,6 +24,8 @@ use amalgam_wire::{
 use super::{digest_of, owner, table::Table};
 use crate::{SessionId, Time, context::Context, replica::Ticket};
 
+/// An outcome that should have come at once is asked for after this long.
+pub(super) const OVERDUE: Duration = Duration::from_millis(200);
 /// After this long, whoever still cares has asked again.
 const QUESTION_LIFE: Duration = Duration::from_millis(500);
 const QUESTIONS_MAX: usize = 1 << 16;
@@ -61,14 +63,27 @@ impl Inquiries {
         now < self.unanswered_until
     }
 
-    /// Asks the birth host, and if `widely`, its guardians too.
+    /// Asks the birth host at once, and if `widely`, its guardians too.
     pub fn ask(&mut self, cx: &Context, txn: TxnId, widely: bool, objects: bool) {
-        if widely {
+        for host in cx.who_answers_for(txn.birth, widely) {
+            self.ask_host(cx, host, txn, objects);
+        }
+    }
+
+    /// Asks those of them that get a [check](crate::peers) in this turn.
+    pub fn add_to_checks(&mut self, cx: &Context, txn: TxnId, widely: bool, objects: bool) {
+        for host in cx.who_answers_for(txn.birth, widely) {
+            if cx.peers.check_of(host).is_some() {
+                self.ask_host(cx, host, txn, objects);
+            }
+        }
+    }
+
+    fn ask_host(&mut self, cx: &Context, host: HostId, txn: TxnId, objects: bool) {
+        if host != txn.birth {
             self.unanswered_until = cx.now + QUESTION_LIFE;
         }
-        for host in cx.who_answers_for(txn.birth, widely) {
-            *self.questions.entry(host).or_default().entry(txn).or_default() |= objects;
-        }
+        *self.questions.entry(host).or_default().entry(txn).or_default() |= objects;
     }
 
     /// A local process asks about any transaction.

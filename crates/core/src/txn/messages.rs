@@ -1,15 +1,10 @@
 //! What other transaction managers say.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
-
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Stamp, TxnId,
     peer::{
-        Call, CallKind, Cancel, Dishonoured, Heir, Inquire, Message, Objection, Prepare, Probe,
-        ProbedCall, Redeem, Return, Verdicts,
+        Call, CallKind, Cancel, Dishonoured, Heir, Inquire, Message, Objection, Prepare, Redeem,
+        Return, Verdicts,
     },
 };
 use bytes::Bytes;
@@ -17,19 +12,14 @@ use bytes::Bytes;
 use super::{
     Intake, Manager, already_ended,
     branch::{Branch, Target},
-    call::{Callee, Caller},
+    call::Caller,
     digest_of, lost_its_part,
     proofs::Basis,
 };
-use crate::{context::Context, peers::CROWD_INTERVAL};
+use crate::context::Context;
 
 /// A host joins this many times as many transactions as may be born on it.
 const JOINED_FACTOR: usize = 8;
-/// Calls of this age are probed, this often.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// On a host that is far behind every call is old, and few are lost.
-const LULLS_PER_PROBE: u32 = 4;
-const CALLS_PER_PROBE: usize = 4096;
 
 impl Manager {
     /// Takes any message that is about transactions.
@@ -337,53 +327,6 @@ impl Manager {
                 Abort::new(Reason::Failure, "the bearer of a token has gone"),
             ),
         });
-    }
-
-    /// Finds the calls that will never return, because the call or its return was lost. Pings show only
-    /// that the callee's host is up, which it is again after a short cut or a restart. So the caller asks
-    /// about the call itself, as in Birrell and Nelson's RPC.
-    pub(super) fn probe_old_calls(&mut self, cx: &mut Context) {
-        if cx.now < self.probe_at {
-            return;
-        }
-        let usual = if cx.peers.has_crowd() { CROWD_INTERVAL } else { PROBE_INTERVAL };
-        let interval = usual.max(cx.peers.lull() * LULLS_PER_PROBE);
-        self.probe_at = cx.peers.period_began(cx.now, usual) + interval;
-        let mut by_callee: BTreeMap<HostId, Vec<ProbedCall>> = BTreeMap::new();
-        for branch in self.table.iter() {
-            for call in branch.calls().iter().filter(|it| cx.now.since(it.since) >= interval) {
-                if let Callee::Peer(host) = call.callee
-                    && !call.is_returning
-                    && !branch.has_yet_to_send(call.stamp)
-                {
-                    by_callee
-                        .entry(host)
-                        .or_default()
-                        .push(ProbedCall { txn: branch.txn(), call: call.stamp });
-                }
-            }
-        }
-        for (host, calls) in by_callee {
-            calls
-                .chunks(CALLS_PER_PROBE)
-                .for_each(|calls| cx.send(host, Probe { calls: calls.into() }));
-        }
-    }
-
-    /// A link keeps its order: a probe arrives after its call, and the answer after any real return. So
-    /// this fails no call that is merely slow.
-    fn handle_probe(&mut self, cx: &mut Context, from: HostId, probe: Probe) {
-        let can_prove = super::not_open(cx).is_none() && !self.log_hangs(cx);
-        let returns = self.shared.proofs.returns_to(from).filter(|_| can_prove);
-        let answered = BTreeSet::from_iter(returns);
-        for ProbedCall { txn, call } in probe.calls {
-            let (caller, host) = (Caller::Peer { host: from, call }, cx.config.host);
-            let has_it = |it: &Branch| it.calls().has_any_by(caller) || it.has_stopped();
-            if !self.table.get(txn).is_some_and(has_it) && !answered.contains(&call) {
-                let detail = format!("a call to host {host}, or its return, was lost");
-                caller.abort(cx, Abort::lost(host, detail));
-            }
-        }
     }
 }
 

@@ -30,6 +30,7 @@ mod messages;
 mod owner;
 mod participants;
 mod proofs;
+mod questions;
 mod records;
 mod recovery;
 mod requests;
@@ -106,7 +107,6 @@ pub(crate) struct Manager {
     heeded_news: u64,
     watch_at: Time,
     watch_settled_at: Time,
-    probe_at: Time,
     /// How many batches were forced when the log was first seen to wait for the next, and when that was.
     unforced_since: Option<(u64, Time)>,
 }
@@ -191,6 +191,7 @@ impl Manager {
             return;
         }
         self.compact_news(cx);
+        cx.news.take_deposed().for_each(|host| cx.peers.note_deposed(cx.now, host));
         self.heeded_news = cx.news.version();
         for txn in self.table.select(|branch| branch.is_doomed(cx.news.table())) {
             self.step(cx, txn, |it, cx, shared| it.handle_doom(cx, shared, None));
@@ -236,6 +237,7 @@ impl Manager {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
+        cx.peers.handle_time(cx.now);
         if self.watch_at <= cx.now {
             self.watch(cx);
         }
@@ -243,7 +245,11 @@ impl Manager {
         self.shared.proofs.flush(cx);
         self.advance_branches(cx);
         self.batching.flush(cx, &self.table);
+        if cx.peers.has_checks() {
+            self.add_questions(cx);
+        }
         self.shared.inquiries.flush(cx);
+        cx.peers.flush(&mut cx.out);
         self.forgetter.flush(cx, &self.table);
     }
 
@@ -409,12 +415,11 @@ impl Manager {
         let now = cx.now;
         self.watch_at = now + WATCH_INTERVAL;
         self.shared.inquiries.expire(cx);
-        self.shared.untold.watch(cx, &mut self.shared.inquiries);
+        self.shared.untold.watch(cx);
         self.bearers.watch(cx);
         let settled_too = self.watch_settled_at <= now;
         if settled_too {
             self.watch_settled_at = now + WATCH_INTERVAL_SETTLED;
-            self.probe_old_calls(cx);
             if self.log_hangs(cx) {
                 let host = cx.config.host;
                 let abort = Abort::lost(host, format!("the log of host {host} hangs"));

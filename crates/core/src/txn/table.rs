@@ -77,6 +77,10 @@ impl Table {
         self.branches.values().map(Box::as_ref)
     }
 
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Branch> {
+        self.branches.values_mut().map(Box::as_mut)
+    }
+
     pub(super) fn select(&self, is_wanted: impl Fn(&Branch) -> bool) -> Vec<TxnId> {
         self.iter().filter(|branch| is_wanted(branch)).map(Branch::txn).collect()
     }

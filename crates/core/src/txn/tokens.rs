@@ -26,7 +26,7 @@ use super::{owner::refuse, unreachable};
 use crate::{
     SessionId, Time,
     context::{Context, Violation},
-    peers::Health,
+    peers::{Health, Urgency},
     servers::ServerId,
 };
 
@@ -98,7 +98,8 @@ impl Bearers {
     pub fn watch(&mut self, cx: &mut Context) {
         let mut is_hopeless = |bearer: &Bearer| {
             cx.now.since(bearer.since) >= ISSUER_PATIENCE
-                || cx.peers.watch(cx.now, bearer.token.issuer, bearer.since) == Health::Down
+                || cx.peers.watch(cx.now, bearer.token.issuer, bearer.since, Urgency::Routine)
+                    == Health::Down
         };
         let hopeless: Vec<_> = self.0.extract_if(.., |_, it| is_hopeless(it)).collect();
         for (_, Bearer { session, tag, token, .. }) in hopeless {

@@ -4,19 +4,14 @@
 //! take back its undoing. In the history that the rollback erased, that work may have committed. So such a server
 //! hears nothing until this host has forced the abort, which no second history can, or the birth group confirms it.
 
-use std::time::Duration;
-
 use amalgam_wire::{TxnId, record::Pledge};
 
-use super::inquiries::Inquiries;
-use crate::{Time, context::Context, replica::Ticket, servers::ServerId};
-
-const ASK_INTERVAL: Duration = Duration::from_millis(250);
+use super::inquiries::{Inquiries, OVERDUE};
+use crate::{Time, context::Context, peers::Urgency, replica::Ticket, servers::ServerId};
 
 #[derive(Default)]
 pub(super) struct Untold {
     aborts: Vec<Waiting>,
-    ask_at: Time,
 }
 
 struct Waiting {
@@ -24,6 +19,12 @@ struct Waiting {
     server: ServerId,
     force: Ticket,
     since: Time,
+}
+
+impl Waiting {
+    fn needs_guardians(&self, cx: &Context) -> bool {
+        cx.now.since(self.since) >= cx.config.patience
+    }
 }
 
 impl Untold {
@@ -44,13 +45,17 @@ impl Untold {
     }
 
     /// A host that cannot force still owes its servers the end, if it can reach the birth group.
-    pub fn watch(&mut self, cx: &Context, inquiries: &mut Inquiries) {
-        if cx.now < self.ask_at {
-            return;
+    pub fn watch(&self, cx: &mut Context) {
+        for it in &self.aborts {
+            for host in cx.who_answers_for(it.txn.birth, it.needs_guardians(cx)) {
+                cx.peers.watch(cx.now, host, it.since, Urgency::Pressing);
+            }
         }
-        self.ask_at = cx.now + ASK_INTERVAL.max(cx.peers.lull());
-        for it in self.aborts.iter().filter(|it| cx.now.since(it.since) >= ASK_INTERVAL) {
-            inquiries.ask(cx, it.txn, cx.now.since(it.since) >= cx.config.patience, true);
+    }
+
+    pub fn add_inquiries(&self, cx: &Context, inquiries: &mut Inquiries) {
+        for it in self.aborts.iter().filter(|it| cx.now.since(it.since) >= OVERDUE) {
+            inquiries.add_to_checks(cx, it.txn, it.needs_guardians(cx), true);
         }
     }
 

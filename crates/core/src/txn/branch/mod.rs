@@ -364,7 +364,7 @@ impl Branch {
     pub fn is_in_doubt(&self) -> bool {
         match self.state {
             // The latest question may just be under way.
-            State::Working => self.is_bound && (self.is_late || self.inquiry.unanswered > 1),
+            State::Working => self.is_bound && (self.is_late || self.inquiry.is_unanswered),
             State::Stopped(_) => self.is_bound || self.is_root(),
             State::Deciding(_) => true,
             _ => false,
@@ -376,7 +376,7 @@ impl Branch {
         let why = match self.state {
             _ if !self.is_in_doubt() => return None,
             _ if self.is_root() => "its decision is not yet on a majority of the replicas".into(),
-            _ if self.inquiry.unanswered > 0 => {
+            _ if self.inquiry.is_open() => {
                 format!("neither host {birth} nor a majority of its replicas answers")
             }
             _ => format!("it has voted, and host {birth} is deciding"),
@@ -426,7 +426,7 @@ impl Branch {
             tokens: self.calls.tokens() as u32,
             proving: self.is_proving(),
             owner: None,
-            unanswered: self.inquiry.unanswered > 1,
+            unanswered: self.inquiry.is_unanswered,
             birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
         }
     }

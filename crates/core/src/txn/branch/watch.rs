@@ -8,36 +8,39 @@ use super::{Branch, Role, State, abort::Word};
 use crate::{
     Time,
     context::Context,
-    peers::Health,
-    txn::{Shared, already_ended, lost_its_part, not_open, owner, unreachable},
+    peers::{Check, Health, Uptime, Urgency},
+    txn::{
+        Shared, already_ended,
+        inquiries::{Inquiries, OVERDUE},
+        lost_its_part, not_open, owner, unreachable,
+    },
 };
 
 /// A branch that moved this recently is left alone.
 const STALLED: Duration = Duration::from_millis(50);
 /// A branch that has stood still for this long is most likely waiting for a lock, or for its owner.
 const SETTLED: Duration = Duration::from_millis(400);
-/// How often a branch asks for its outcome: once it asks the guardians, when an answer is due, and when it
-/// only wants to be sure that it is no orphan.
-const ASK_URGENTLY: Duration = Duration::from_millis(100);
-const ASK_WHEN_DUE: Duration = Duration::from_millis(250);
-const ASK_WHILE_WORKING: Duration = Duration::from_secs(1);
 /// How long a branch asks the whole birth group in vain before it gives up. A blocker asks it at once,
 /// and may be in a cycle that no root is left to break, so this is well within the 3 s for that.
 const GROUP_SILENCE_MAX: Duration = Duration::from_secs(1);
 
-/// The last question to the birth group.
+/// What a branch has asked its birth group since the last answer. [`crate::peers`] decides when it asks again.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Inquiry {
-    at: Time,
-    /// How many in a row have had no answer.
-    pub unanswered: u32,
-    /// The sum of the waits after those of them that went to the guardians too. A pause adds nothing.
-    group_silence: Duration,
+    /// When it first asked the birth host, and the guardians.
+    asked_at: Option<Uptime>,
+    widened_at: Option<(Time, Uptime)>,
+    /// The answer is overdue.
+    pub is_unanswered: bool,
+    /// Even the guardians have been silent for too long.
+    is_in_vain: bool,
+    /// The root has probed a call here, and is due to do so again before then.
+    probed_until: Time,
 }
 
 impl Inquiry {
-    fn is_in_vain(&self) -> bool {
-        self.group_silence > GROUP_SILENCE_MAX
+    pub fn is_open(&self) -> bool {
+        self.asked_at.is_some()
     }
 }
 
@@ -54,7 +57,8 @@ impl Branch {
             return;
         }
         if outcome == Outcome::Undecided {
-            self.inquiry = Inquiry { at: self.inquiry.at, ..Inquiry::default() };
+            self.inquiry =
+                Inquiry { probed_until: self.inquiry.probed_until, ..Inquiry::default() };
             return;
         }
         if !planted!("verdict-makes-no-news") {
@@ -114,10 +118,7 @@ impl Branch {
             self.fail(cx, shared, unreachable(peer));
         }
         if self.is_bound && self.end().is_none() && self.txn.birth == peer {
-            self.inquire(cx, shared, ASK_URGENTLY, true);
-        } else if self.is_bound && self.end().is_none() && self.superior() == Some(peer) {
-            // A question for the birth host alone would take the turn of one that is due to its guardians.
-            self.inquire_if_due(cx, shared);
+            self.ask_guardians(cx, shared);
         }
     }
 
@@ -150,7 +151,7 @@ impl Branch {
             }
         }
         if !self.is_root() && self.end().is_none() && STALLED <= still {
-            self.inquire_if_due(cx, shared);
+            self.watch_birth_group(cx, shared);
         }
     }
 
@@ -164,7 +165,7 @@ impl Branch {
         if let Some(abort) = not_open(cx).filter(|_| needs_own_group) {
             // No vote and no return of its calls could be proved, and they may be waiting in a cycle.
             Some(abort)
-        } else if self.inquiry.is_in_vain()
+        } else if self.inquiry.is_in_vain
             || planted!("two-strangers-fail-all") && cx.peers.down().count() > 1
         {
             Some(Abort::lost(
@@ -176,8 +177,8 @@ impl Branch {
                 if self.is_late { "the votes did not come in time" } else { "its deadline passed" };
             Some(Abort::new(Reason::Timeout, what))
         } else {
-            let is_down =
-                |&host: &HostId| cx.peers.watch(cx.now, host, self.moved_at) == Health::Down;
+            let fatal = if cx.marks.is_blocker(self.txn) { Health::Deposed } else { Health::Down };
+            let is_down = |&host: &HostId| self.watch_peer(cx, host) >= fatal;
             self.awaited().chain(self.holders()).find(is_down).map(unreachable)
         }
     }
@@ -203,44 +204,84 @@ impl Branch {
         matches!(&self.state, State::Stopped(stop) if stop.objects(now))
     }
 
-    /// To ask the guardians is to have them take over, and a host that only stalled then loses all that it
-    /// had under way. So that is done early only for the sake of those who wait for the locks.
-    fn inquire_if_due(&mut self, cx: &mut Context, shared: &mut Shared) {
-        let Inquiry { at, unanswered, .. } = self.inquiry;
-        if unanswered > 0 && cx.now.since(at) < cx.peers.lull() / 2 {
-            return;
-        }
-        let health = cx.peers.watch(cx.now, self.txn.birth, self.moved_at);
-        let is_silent = health != Health::Fine || unanswered > 0;
-        let is_objecting = self.objects(cx.now);
-        let is_urgent = is_objecting || cx.marks.is_blocker(self.txn);
-        let is_down = health == Health::Down || ASK_WHEN_DUE * unanswered >= cx.config.patience;
-        if is_down || is_silent && is_urgent {
-            self.inquire(cx, shared, ASK_URGENTLY * cx.peers.slowness() as u32, true);
-        } else if is_silent || is_objecting {
-            self.inquire(cx, shared, ASK_WHEN_DUE, false);
-        } else {
-            let interval = if self.is_late || is_urgent { ASK_WHEN_DUE } else { ASK_WHILE_WORKING };
-            if cx.now.since(self.moved_at) >= interval {
-                self.inquire(cx, shared, interval, false);
-            }
+    /// A probe from the root shows that the transaction runs, and that the root watches the link between the two.
+    /// So a long call needs checks in only one direction.
+    pub fn note_probe(&mut self, cx: &Context, from: HostId) {
+        if from == self.txn.birth {
+            self.inquiry.probed_until = cx.now + cx.peers.longest_interval() * 5 / 4;
         }
     }
 
-    /// Once in each interval of the host's clock, so that branches ask together, in one message.
-    fn inquire(&mut self, cx: &Context, shared: &mut Shared, interval: Duration, widely: bool) {
-        let period = |at: Time| cx.peers.period_began(at, interval);
-        if period(self.inquiry.at) < period(cx.now) {
-            self.inquiry.at = cx.now;
-            self.inquiry.unanswered = self.inquiry.unanswered.saturating_add(1);
-            let was_in_vain = self.inquiry.is_in_vain();
-            if widely {
-                self.inquiry.group_silence += interval;
-            }
-            if self.is_bound && self.inquiry.is_in_vain() && !was_in_vain {
-                tracing::warn!(txn = %self.txn, "in doubt, and its birth group does not answer");
-            }
-            shared.inquiries.ask(cx, self.txn, widely, self.objects(cx.now));
+    fn is_urgent(&self, cx: &Context) -> bool {
+        self.objects(cx.now) || cx.marks.is_blocker(self.txn)
+    }
+
+    fn watch_peer(&self, cx: &mut Context, host: HostId) -> Health {
+        if self.is_late || self.is_urgent(cx) {
+            cx.peers.watch(cx.now, host, self.moved_at, Urgency::Pressing)
+        } else if host == self.txn.birth
+            && cx.now < self.inquiry.probed_until
+            && !self.inquiry.is_open()
+        {
+            cx.peers.health(host)
+        } else {
+            cx.peers.watch(cx.now, host, self.moved_at, Urgency::Routine)
+        }
+    }
+
+    /// To ask the guardians is to have them take over, and a host that only stalled then loses all that it
+    /// had under way. So that is done early only for the sake of those who wait for the locks.
+    fn watch_birth_group(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let birth = cx.who_leads(self.txn.birth);
+        let silence =
+            self.inquiry.asked_at.map_or(Health::Fine, |at| cx.peers.judge_silence(birth, at));
+        self.inquiry.is_unanswered = silence != Health::Fine;
+        let health = self.watch_peer(cx, birth).max(silence);
+        if health == Health::Down
+            || health >= Health::Quiet && self.is_urgent(cx)
+            || self.inquiry.widened_at.is_some()
+        {
+            self.ask_guardians(cx, shared);
+        }
+    }
+
+    /// The first question leaves at once, and later ones go with checks.
+    fn ask_guardians(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let Some((since, widened_at)) = self.inquiry.widened_at else {
+            self.inquiry.widened_at = Some((cx.now, cx.peers.uptime()));
+            self.inquiry.asked_at.get_or_insert(cx.peers.uptime());
+            return shared.inquiries.ask(cx, self.txn, true, self.objects(cx.now));
+        };
+        let silence = cx.peers.uptime_since(widened_at);
+        for host in cx.who_answers_for(self.txn.birth, true) {
+            cx.peers.watch(cx.now, host, since, Urgency::Takeover);
+        }
+        if silence >= GROUP_SILENCE_MAX
+            && !std::mem::replace(&mut self.inquiry.is_in_vain, true)
+            && self.is_bound
+        {
+            tracing::warn!(txn = %self.txn, "in doubt, and its birth group does not answer");
+        }
+    }
+
+    /// Adds its question to those checks of this turn that go to its birth group.
+    pub(in crate::txn) fn add_inquiry(&mut self, cx: &Context, inquiries: &mut Inquiries) {
+        if self.is_root() || self.is_committed() || self.end().is_some() {
+            return;
+        }
+        let (still, widely) = (cx.now.since(self.moved_at), self.inquiry.widened_at.is_some());
+        let is_wanted = |check| {
+            self.inquiry.is_open()
+                || self.objects(cx.now)
+                || still >= OVERDUE && (self.is_late || self.is_urgent(cx))
+                || still >= cx.peers.longest_interval() / 2 && check == Check::Full
+        };
+        if widely
+            || still >= STALLED
+                && cx.peers.check_of(cx.who_leads(self.txn.birth)).is_some_and(is_wanted)
+        {
+            self.inquiry.asked_at.get_or_insert(cx.peers.uptime());
+            inquiries.add_to_checks(cx, self.txn, widely, self.objects(cx.now));
         }
     }
 }

@@ -1,0 +1,375 @@
+//! Follow-up traffic: when a host asks a peer that it waits for, and which peers are up.
+//!
+//! A *check* is one packet to a peer: a ping, and every question that the host has for it. The answers come back in
+//! one packet too. No transaction has a timer for that. Whoever waits says so with [`Peers::watch`], this module
+//! decides which peers are checked, and [the transaction manager](crate::txn) then adds the questions.
+//!
+//! Lateness must not feed itself, so three rules bound the checks:
+//!
+//! 1. A peer has one check outstanding. It is repeated only after a long silence, since a link loses nothing unless it breaks.
+//! 2. The checks for a wait get rarer as it gets older, and as all answers get slower.
+//! 3. Each awaited peer gets a check a second. Any more come out of one budget, of which half is kept for pressing waits.
+//!
+//! Slow is not dead. A busy machine may stall for half a second, so a silent peer counts as *down* only after twice
+//! that. Long before, it is *quiet*, which is reason enough to ask its guardians. If they take over, the
+//! [news](crate::news) tells everybody, and no transaction that blocks others waits out the silence. A wrong verdict costs an abort,
+//! never a wrong answer.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use amalgam_wire::{
+    HostId,
+    peer::{Message, Ping},
+};
+use rustc_hash::FxHashMap;
+
+use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge, overload::Strain};
+
+/// Silence is measured in steps of this length, or of four round trips, up to the second length.
+const TICK: Duration = Duration::from_millis(25);
+const TICK_MAX: Duration = Duration::from_millis(100);
+/// A wait's first check comes after this long, and so do all later ones if it is urgent.
+const INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// A cycle through a cut link must be broken in 3 s, of which the silence takes another one.
+const INTERVAL_MAX: Duration = Duration::from_secs(1);
+const TICKS_PER_REPEAT: u32 = 8;
+const CHECKS_PER_SECOND: f64 = 100.0;
+const CHECKS_SAVED_MAX: f64 = 64.0;
+/// A peer is quiet after this share of the time after which it is down, and after two ticks at least.
+const QUIET_DIVISOR: u32 = 20;
+/// It takes so many turns, however far apart, to find a peer down.
+const TURNS_MIN: u32 = 10;
+/// An answer is late after this share of the patience. TCP has then had to repeat.
+const LATE_DIVISOR: u32 = 5;
+/// How long a late answer, or the news of a takeover, is held against a peer.
+const MEMORY: Duration = Duration::from_secs(2);
+/// A ping that is answered when an outage ends has taken as long as the outage. No wait may be planned by that.
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
+/// A silent peer is checked for this long after anybody last cared.
+const INTEREST: Duration = Duration::from_secs(30);
+/// The first check of a peer also waits for a connection and a handshake.
+const FIRST_CONTACT_FACTOR: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Health {
+    Fine,
+    /// Worth asking its guardians about, if others are waiting.
+    Quiet,
+    /// Its guardians have taken over. Worth aborting for, if others are waiting.
+    Deposed,
+    /// Worth aborting for.
+    Down,
+}
+
+/// How much depends on a wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    Routine,
+    /// Others wait for its locks, or it waits for a vote or an outcome, which should come at once.
+    Pressing,
+    /// It needs the guardians to take over, and they stop trying unless they keep being asked. No budget holds it back.
+    Takeover,
+}
+
+/// Which questions go with a check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Check {
+    /// Only those whose answers are overdue.
+    Brief,
+    /// Also those about calls and branches that are most likely just waiting. There may be thousands.
+    Full,
+}
+
+/// A reading of a clock that stands still while this host does, so that after a pause it blames nobody else.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Uptime(Duration);
+
+/// How many peers have answered in some time, and how many of them late or after a broken link.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Answers {
+    pub all: usize,
+    pub late: usize,
+    /// How many different ones have been late within [`MEMORY`].
+    pub late_peers: usize,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    answered_at: Time,
+    wanted_at: Time,
+    checked_at: Time,
+    fully_checked_at: Time,
+    /// Its group has begun a new term, and it has said nothing since. That counts until then.
+    deposed_until: Time,
+    /// Until then it is a stranger, to which there may be no link.
+    has_spoken: bool,
+}
+
+/// A peer that owes an answer.
+#[derive(Default)]
+struct Debtor {
+    /// When the first check left that it has not answered.
+    asked_at: Option<(Time, Uptime)>,
+    link_lost: bool,
+    /// Unlike `link_lost`, this lasts until it answers.
+    was_lost: bool,
+}
+
+pub(crate) struct Peers {
+    this_host: HostId,
+    patience: Duration,
+    peers: Vec<Peer>,
+    debtors: BTreeMap<HostId, Debtor>,
+    /// Those that leave in this turn.
+    checks: BTreeMap<HostId, Check>,
+    budget: Bucket,
+    /// As of the time beside it.
+    uptime: (Time, Uptime),
+    tick_at: Time,
+    round_trip: Hedge,
+    lull: Duration,
+    answer_time_min: Duration,
+    /// Those since then.
+    answers: (Time, Answers),
+    /// When each was last late.
+    late: FxHashMap<HostId, Time>,
+}
+
+/// Who is checked, and when.
+impl Peers {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            this_host: config.host,
+            patience: config.patience,
+            peers: vec![Peer::default(); config.placement.hosts() as usize],
+            debtors: BTreeMap::new(),
+            checks: BTreeMap::new(),
+            budget: Bucket::full(CHECKS_PER_SECOND, CHECKS_SAVED_MAX),
+            uptime: Default::default(),
+            tick_at: Time::default(),
+            round_trip: Hedge::default(),
+            lull: Duration::ZERO,
+            answer_time_min: Duration::ZERO,
+            answers: Default::default(),
+            late: FxHashMap::default(),
+        }
+    }
+
+    pub fn grow_to(&mut self, hosts: u32) {
+        self.peers.resize(hosts as usize, Peer::default());
+    }
+
+    /// Somebody has been waiting for this host since then, and says so several times in each [`INTERVAL_MIN`].
+    pub fn watch(&mut self, now: Time, host: HostId, since: Time, urgency: Urgency) -> Health {
+        let (longest, tick) = (self.longest_interval(), self.tick());
+        // Others may name a host that is not on this one's map yet. Its answers would be dropped.
+        let Some(peer) = self.peers.get_mut(host as usize) else { return Health::Down };
+        peer.wanted_at = now;
+        let shortest = INTERVAL_MIN.max(self.lull);
+        let interval = match urgency {
+            Urgency::Routine => shortest.max(peer.checked_at.since(since)),
+            Urgency::Pressing if peer.checked_at <= since => shortest / 2,
+            Urgency::Pressing => shortest,
+            Urgency::Takeover => (tick * TICKS_PER_REPEAT).max(self.lull) / 2,
+        };
+        let is_due = now.since(since.max(peer.checked_at)) >= interval;
+        let is_owed = now.since(since.max(peer.fully_checked_at)) >= longest;
+        let is_checked = match urgency {
+            Urgency::Takeover => is_due && self.health(host) != Health::Down,
+            _ if self.debtors.contains_key(&host) => false,
+            _ => is_owed || is_due && self.spend(now, urgency),
+        };
+        if is_checked {
+            self.begin_check(now, host);
+        }
+        self.health(host)
+    }
+
+    /// The check that leaves for this host in this turn, if one does.
+    pub fn check_of(&self, host: HostId) -> Option<Check> {
+        self.checks.get(&host).copied()
+    }
+
+    pub fn has_checks(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    /// An awaited peer gets a full check at least this often.
+    pub fn longest_interval(&self) -> Duration {
+        self.patience.max(self.lull).min(INTERVAL_MAX)
+    }
+
+    /// Moves the clock on, and repeats the checks that have long had no answer. It comes before any [`Self::watch`] of a turn.
+    pub fn handle_time(&mut self, now: Time) {
+        let ((read_at, Uptime(uptime)), tick) = (self.uptime, self.tick());
+        // A host whose turns are always late must still give a dead peer up in the end.
+        let step = now.since(read_at).min(tick.max(self.patience / TURNS_MIN));
+        self.uptime = (now, Uptime(uptime + step));
+        if now < self.tick_at {
+            return;
+        }
+        self.tick_at = now + tick;
+        self.debtors.retain(|&host, _| now.since(self.peers[host as usize].wanted_at) <= INTEREST);
+        for host in Vec::from_iter(self.debtors.keys().copied()) {
+            let waited = now.since(self.peers[host as usize].checked_at);
+            let is_due = waited >= (tick * TICKS_PER_REPEAT).max(self.lull);
+            if waited >= INTERVAL_MAX || is_due && self.spend(now, Urgency::Routine) {
+                self.begin_check(now, host);
+            }
+        }
+    }
+
+    /// Sends the pings. They follow the questions, so a pong follows the answers.
+    pub fn flush(&mut self, out: &mut Outbox) {
+        while let Some((host, _)) = self.checks.pop_first() {
+            if host != self.this_host {
+                out.send(host, Ping::default());
+            }
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        (!self.debtors.is_empty()).then_some(self.tick_at)
+    }
+
+    fn spend(&mut self, now: Time, urgency: Urgency) -> bool {
+        let reserve = if urgency == Urgency::Routine { CHECKS_SAVED_MAX / 2.0 } else { 0.0 };
+        self.budget.spares_at(reserve) <= now && self.budget.take(now)
+    }
+
+    fn begin_check(&mut self, now: Time, host: HostId) {
+        let (longest, (_, uptime)) = (self.longest_interval(), self.uptime);
+        let (peer, check) =
+            (&mut self.peers[host as usize], self.checks.entry(host).or_insert(Check::Brief));
+        peer.checked_at = now;
+        if now.since(peer.fully_checked_at) >= longest / 2 {
+            (peer.fully_checked_at, *check) = (now, Check::Full);
+        }
+        if host != self.this_host {
+            self.debtors.entry(host).or_default().asked_at.get_or_insert((now, uptime));
+        }
+    }
+}
+
+/// What the answers show.
+impl Peers {
+    /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
+    /// Says whether it was down until now.
+    pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
+        let was_down = self.health(host) == Health::Down;
+        let is_answer =
+            matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_));
+        if is_answer && let Some(Debtor { asked_at, was_lost, .. }) = self.debtors.remove(&host) {
+            if let (Message::Pong(_), Some((at, _))) = (message, asked_at) {
+                self.round_trip.note(now.since(at));
+            }
+            let late = self.patience / LATE_DIVISOR * self.leeway(host);
+            if was_lost || asked_at.is_some_and(|(_, at)| self.uptime_since(at) >= late) {
+                self.answers.1.late += 1;
+                self.late.insert(host, now);
+            }
+        }
+        let (peer, (since, answers)) = (&mut self.peers[host as usize], &mut self.answers);
+        if is_answer {
+            answers.all += usize::from(mem::replace(&mut peer.answered_at, now) <= *since);
+        } else if self.debtors.get_mut(&host).is_some_and(|it| mem::take(&mut it.link_lost)) {
+            // The last check was lost with the link, so the next is due at once.
+            (peer.checked_at, self.tick_at) = (Time::default(), now);
+        }
+        (peer.has_spoken, peer.deposed_until) = (true, Time::default());
+        was_down && self.health(host) != Health::Down
+    }
+
+    pub fn link_lost(&mut self, now: Time, host: HostId) {
+        let debtor = self.debtors.entry(host).or_insert_with(|| {
+            self.peers[host as usize].wanted_at = now;
+            Debtor::default()
+        });
+        (debtor.link_lost, debtor.was_lost) = (true, true);
+    }
+
+    /// The news says that a term of this host has ended. If it is quiet too, its guardians have found it gone.
+    pub fn note_deposed(&mut self, now: Time, host: HostId) {
+        if let Some(peer) = self.peers.get_mut(host as usize) {
+            peer.deposed_until = now + MEMORY;
+        }
+    }
+
+    pub fn health(&self, host: HostId) -> Health {
+        let Some(debtor) = self.debtors.get(&host) else { return Health::Fine };
+        let Some((at, uptime)) = debtor.asked_at.filter(|_| !debtor.link_lost) else {
+            return if debtor.link_lost { Health::Down } else { Health::Fine };
+        };
+        match self.judge_silence(host, uptime) {
+            Health::Quiet if at < self.peers[host as usize].deposed_until => Health::Deposed,
+            health => health,
+        }
+    }
+
+    /// What it says of a host that it has not answered a question which left then.
+    pub fn judge_silence(&self, host: HostId, asked_at: Uptime) -> Health {
+        let silence = self.uptime_since(asked_at);
+        if silence >= self.patience {
+            Health::Down
+        } else if silence
+            >= (self.patience / QUIET_DIVISOR).max(2 * self.leeway(host) * self.tick())
+        {
+            Health::Quiet
+        } else {
+            Health::Fine
+        }
+    }
+
+    /// Whether a call to this host should fail at once.
+    pub fn is_down(&mut self, now: Time, host: HostId) -> bool {
+        self.peers[host as usize].wanted_at = now;
+        self.health(host) == Health::Down
+    }
+
+    /// Those that are known to be down.
+    pub fn down(&self) -> impl Iterator<Item = HostId> {
+        self.debtors.keys().copied().filter(|&host| self.health(host) == Health::Down)
+    }
+
+    /// The answers since the last call.
+    pub fn take_answers(&mut self, now: Time) -> Answers {
+        self.late.retain(|_, at| now.since(*at) < MEMORY);
+        let (_, answers) = mem::replace(&mut self.answers, (now, Answers::default()));
+        Answers { late_peers: self.late.len(), ..answers }
+    }
+
+    pub fn uptime(&self) -> Uptime {
+        self.uptime.1
+    }
+
+    pub fn uptime_since(&self, Uptime(earlier): Uptime) -> Duration {
+        self.uptime().0 - earlier
+    }
+
+    /// How long an answer may well take, of late.
+    pub fn answer_time(&self) -> Duration {
+        self.round_trip.delay().clamp(self.answer_time_min, ANSWER_TIME_MAX)
+    }
+
+    pub fn note_strain(&mut self, strain: &Strain) {
+        self.lull = strain.lull(self.round_trip.delay());
+        self.answer_time_min = strain.answer_time_min();
+    }
+
+    /// See [`Strain::lull`].
+    pub fn lull(&self) -> Duration {
+        self.lull
+    }
+
+    fn tick(&self) -> Duration {
+        (4 * self.answer_time()).clamp(TICK, TICK_MAX)
+    }
+
+    fn leeway(&self, host: HostId) -> u32 {
+        let has_spoken = self.peers.get(host as usize).is_some_and(|peer| peer.has_spoken);
+        if has_spoken { 1 } else { FIRST_CONTACT_FACTOR }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,131 @@
+use super::*;
+use crate::{Output, Placement};
+
+fn at(ms: u64) -> Time {
+    Time(1 << 30) + Duration::from_millis(ms)
+}
+
+fn peers() -> Peers {
+    Peers::new(&Config::new(0, Placement::ring(1000, 4)))
+}
+
+/// One turn with these waits, each given by its host, start and urgency. Returns who is pinged.
+fn turn(peers: &mut Peers, ms: u64, waits: &[(HostId, u64, Urgency)]) -> Vec<HostId> {
+    let mut out = Outbox::default();
+    peers.handle_time(at(ms));
+    for &(host, since, urgency) in waits {
+        peers.watch(at(ms), host, at(since), urgency);
+    }
+    peers.flush(&mut out);
+    let pinged = std::iter::from_fn(|| out.poll()).map(|output| match output {
+        Output::Message(host, Message::Ping(_)) => host,
+        other => panic!("{other:?}"),
+    });
+    pinged.collect()
+}
+
+/// When each ping of the first four seconds leaves, and for whom. All are answered at once.
+fn answered_pings(waits: &[(HostId, u64, Urgency)]) -> Vec<(u64, HostId)> {
+    let (mut peers, mut pings) = (peers(), Vec::new());
+    for ms in (0..4000).step_by(10) {
+        for host in turn(&mut peers, ms, waits) {
+            peers.heard(at(ms), host, &Message::Pong(Default::default()));
+            pings.push((ms, host));
+        }
+    }
+    pings
+}
+
+#[test]
+fn the_checks_for_a_wait_get_rarer_until_there_is_one_a_second() {
+    let times = answered_pings(&[(1, 0, Urgency::Routine)]).into_iter().map(|(ms, _)| ms);
+    assert_eq!(Vec::from_iter(times), [100, 200, 400, 800, 1600, 2600, 3600]);
+}
+
+#[test]
+fn old_waits_that_began_at_different_times_are_not_checked_in_the_same_part_of_each_second() {
+    let last_ping = |since| answered_pings(&[(1, since, Urgency::Routine)]).pop().unwrap().0;
+    let tenths = (0..16).map(|nth| last_ping(nth * 60) / 100);
+    assert!(std::collections::BTreeSet::from_iter(tenths).len() >= 8);
+}
+
+#[test]
+fn a_thousand_waits_for_a_silent_peer_make_no_more_checks_than_one() {
+    let count = |waits: u64| {
+        let waits = Vec::from_iter((0..waits).map(|since| (1, since, Urgency::Pressing)));
+        let mut peers = peers();
+        (0..1000).map(|ms| turn(&mut peers, ms, &waits).len()).sum::<usize>()
+    };
+    assert_eq!((count(1), count(1000)), (5, 5));
+}
+
+#[test]
+fn waits_for_many_peers_keep_to_the_budget_and_do_not_delay_a_blockers_checks() {
+    let mut waits = Vec::from_iter((2..502).map(|host| (host, 0, Urgency::Routine)));
+    waits.push((1, 0, Urgency::Pressing));
+    let pings = answered_pings(&waits);
+    let count = |host| pings.iter().filter(|&&(_, pinged)| pinged == host).count();
+    assert!(pings.len() <= 3 * 500 + 4 * 100 + 64, "{}", pings.len());
+    assert!((2..502).all(|host| count(host) >= 3));
+    assert_eq!(count(1), 40);
+}
+
+/// When host 1, which never answers, counts as worse than quiet. `meanwhile` runs before each turn.
+fn down_after_ms(meanwhile: impl Fn(&mut Peers, u64)) -> u64 {
+    let mut peers = peers();
+    let is_down = |&ms: &u64| {
+        meanwhile(&mut peers, ms);
+        turn(&mut peers, ms, &[(1, 0, Urgency::Routine)]);
+        peers.health(1) > Health::Quiet
+    };
+    (0..2000).find(is_down).unwrap()
+}
+
+#[test]
+fn a_peer_that_talks_while_all_answers_are_slow_is_not_given_up_early() {
+    let ms = down_after_ms(|peers, ms| {
+        peers.answer_time_min = TICK_MAX;
+        peers.heard(at(ms), 1, &Ping::default().into());
+    });
+    assert_eq!(ms, 1100);
+}
+
+#[test]
+fn a_peer_is_not_given_up_early_if_answers_become_slow_during_its_silence() {
+    let ms = down_after_ms(|peers, ms| {
+        peers.answer_time_min = if ms < 110 { Duration::ZERO } else { TICK_MAX };
+    });
+    assert_eq!(ms, 1100);
+}
+
+#[test]
+fn a_quiet_peer_counts_as_deposed_once_its_guardians_have_taken_over_unless_it_has_spoken_since() {
+    let with = |speaks: bool| {
+        down_after_ms(|peers, ms| match ms {
+            10 => peers.note_deposed(at(ms), 1),
+            20 if speaks => _ = peers.heard(at(ms), 1, &Ping::default().into()),
+            _ => {}
+        })
+    };
+    assert_eq!((with(false), with(true)), (250, 1100));
+}
+
+#[test]
+fn a_host_that_was_paused_does_not_count_the_pause_as_its_peers_silence() {
+    let (mut peers, waits) = (peers(), [(1, 0, Urgency::Routine)]);
+    assert_eq!(turn(&mut peers, 100, &waits), [1]);
+    turn(&mut peers, 5000, &waits);
+    assert_eq!(peers.health(1), Health::Fine);
+}
+
+#[test]
+fn a_ping_that_was_lost_with_its_link_is_repeated_even_in_a_lull() {
+    let mut peers = peers();
+    (peers.answer_time_min, peers.lull) = (TICK_MAX, Duration::from_millis(500));
+    assert_eq!(turn(&mut peers, 500, &[(1, 0, Urgency::Routine)]), [1]);
+    peers.link_lost(at(501), 1);
+    assert!((501..800).all(|ms| turn(&mut peers, ms, &[]).is_empty()));
+    peers.heard(at(800), 1, &Ping::default().into());
+    assert_eq!(turn(&mut peers, 800, &[]), [1]);
+    assert_ne!(peers.health(1), Health::Down);
+}

@@ -1,0 +1,56 @@
+//! What a silent host costs those who do not need it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use amalgam_lab::{
+    trace::{Op, Step, Trace, Transaction},
+    workload::Workload,
+};
+use amalgam_sim::load::{Conditions, Ending, Overheads, play};
+
+fn conditions() -> Conditions {
+    Conditions {
+        replicas: 4,
+        round_trip: Duration::from_micros(500),
+        tail: Duration::from_millis(2),
+        packets_per_second: None,
+        fsync: Duration::from_micros(500),
+        cpu: Duration::from_micros(10),
+        slow_cpu: Duration::ZERO,
+        overheads: Some(Overheads::measured(None)),
+        machines_are_never_set_back: false,
+        drain: Duration::from_secs(15),
+    }
+}
+
+#[test]
+fn a_host_that_is_cut_off_in_silence_does_not_triple_the_p99_of_bystanders() {
+    const FIRST_ID: u64 = 1 << 40;
+    let faults = vec!["cut@2s+2s:0".parse().unwrap()];
+    let mut trace: Trace =
+        Workload { faults, ..Workload::new(12, 6, 1800.0, 6.0, 901) }.trace().collect();
+    trace.transactions.extend((0..1200).map(|nth| {
+        let host = |step: u64| 1 + ((nth + step) % 11) as u16;
+        let key = format!("own-{nth}");
+        let add =
+            |host| Step::Op(Op { host, key: key.as_str().into(), delta: Some(1), ..Op::default() });
+        let steps = vec![Step::All(vec![add(host(3)), add(host(7))])];
+        Transaction { retries: 16, ..Transaction::new(FIRST_ID + nth, nth * 5000, host(0), steps) }
+    }));
+    trace.transactions.sort_by_key(|it| it.at_us);
+    for cores in [None, Some(8), Some(6)] {
+        let overheads = Some(Overheads::measured(cores));
+        let (stories, _) = play(&trace, Conditions { overheads, ..conditions() }, 901);
+        let mut seconds: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
+        for (it, story) in trace.transactions.iter().zip(stories).filter(|it| it.0.id >= FIRST_ID) {
+            let Some((at_us, Ending::Done)) = story.end else { panic!("{}: {story:?}", it.id) };
+            seconds.entry(it.at_us / 1_000_000).or_default().push(at_us - it.at_us);
+        }
+        let p99s = Vec::from_iter(seconds.into_values().map(|mut latencies| {
+            latencies.sort_unstable();
+            latencies[latencies.len() * 99 / 100]
+        }));
+        println!("{cores:?} cores: {p99s:?}");
+        assert!(p99s[2..].iter().all(|&p99| p99 <= 3 * p99s[1]), "{cores:?} cores: {p99s:?}");
+    }
+}
