@@ -26,6 +26,9 @@ use crate::{
 
 /// A host says what it has settled with each of its ballots. It is asked if it has had no occasion to for this long.
 const ASK_INTERVAL: Duration = Duration::from_secs(4);
+/// Or for this long, while this host keeps committing. In a wide fleet two hosts seldom meet, and to ask sooner would
+/// cost most transactions a question to each of their hosts.
+const ASK_INTERVAL_BUSY: Duration = Duration::from_secs(120);
 
 /// A host with many open votes leaves that out of its ballots. So all are asked when the parts have grown by this much.
 const ASK_BYTES: usize = 1 << 20;
@@ -37,8 +40,10 @@ pub(super) struct Custodian {
     postponed: BTreeMap<(HostId, HostId), (HostId, Fence, Awaited)>,
     /// The latest release that has been written for each host.
     released: FxHashMap<HostId, Stamp>,
-    /// The transaction of each host's first part, at the last look.
-    oldest: BTreeMap<HostId, TxnId>,
+    /// The transaction of each host's first part, at the last look, and the look that first found it.
+    oldest: BTreeMap<HostId, (TxnId, Time)>,
+    /// The latest transaction that any look has found.
+    newest: Option<TxnId>,
     look_at: Option<Time>,
     /// The least size of all parts since their hosts were last asked because of it.
     least_bytes: usize,
@@ -155,14 +160,22 @@ impl Custodian {
     }
 
     fn ask_the_quiet(&mut self, cx: &mut Context) {
-        let before = std::mem::take(&mut self.oldest);
+        let (before, mut is_busy) = (std::mem::take(&mut self.oldest), false);
         for part in cx.replicas.own_ledger().held().iter() {
-            self.oldest.entry(part.host).or_insert(part.txn);
+            self.oldest.entry(part.host).or_insert_with(|| {
+                let same = before.get(&part.host).filter(|(txn, _)| *txn == part.txn);
+                same.copied().unwrap_or((part.txn, cx.now))
+            });
+            is_busy |= self.newest < Some(part.txn);
+            self.newest = self.newest.max(Some(part.txn));
         }
         // A release may have missed a part that was applied after it, or was an exception.
         self.released.clear();
-        for (&host, _) in self.oldest.iter().filter(|&(host, txn)| before.get(host) == Some(txn)) {
-            ask_settled(cx, host);
+        let patience = if is_busy { ASK_INTERVAL_BUSY } else { Duration::ZERO };
+        for (&host, &(_, seen_at)) in &self.oldest {
+            if cx.now.since(seen_at) > patience {
+                ask_settled(cx, host);
+            }
         }
     }
 }
