@@ -263,7 +263,7 @@ impl Peers {
             if let (Message::Pong(_), Some((at, _))) = (message, asked_at) {
                 self.round_trip.note(now.since(at));
             }
-            let late = self.patience / LATE_DIVISOR * self.leeway(host);
+            let late = (self.patience / LATE_DIVISOR * self.leeway(host)).max(self.tick());
             if was_lost || asked_at.is_some_and(|(_, at)| self.uptime_since(at) >= late) {
                 self.answers.1.late += 1;
                 self.late.insert(host, now);
