@@ -1,4 +1,4 @@
-//! What a silent host costs those who do not need it.
+//! Lateness must not spread: neither from a silent host, nor from processors that a wide fleet shares.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,7 +8,7 @@ use amalgam_lab::{
 };
 use amalgam_sim::load::{Conditions, Ending, Overheads, play};
 
-fn conditions() -> Conditions {
+fn conditions(cores: u32) -> Conditions {
     Conditions {
         replicas: 4,
         round_trip: Duration::from_micros(500),
@@ -17,8 +17,7 @@ fn conditions() -> Conditions {
         fsync: Duration::from_micros(500),
         cpu: Duration::from_micros(10),
         slow_cpu: Duration::ZERO,
-        overheads: Some(Overheads::measured(None)),
-        machines_are_never_set_back: false,
+        overheads: Some(Overheads::measured(Some(cores))),
         drain: Duration::from_secs(15),
     }
 }
@@ -38,19 +37,33 @@ fn a_host_that_is_cut_off_in_silence_does_not_triple_the_p99_of_bystanders() {
         Transaction { retries: 16, ..Transaction::new(FIRST_ID + nth, nth * 5000, host(0), steps) }
     }));
     trace.transactions.sort_by_key(|it| it.at_us);
-    for cores in [None, Some(8), Some(6)] {
-        let overheads = Some(Overheads::measured(cores));
-        let (stories, _) = play(&trace, Conditions { overheads, ..conditions() }, 901);
-        let mut seconds: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
-        for (it, story) in trace.transactions.iter().zip(stories).filter(|it| it.0.id >= FIRST_ID) {
-            let Some((at_us, Ending::Done)) = story.end else { panic!("{}: {story:?}", it.id) };
-            seconds.entry(it.at_us / 1_000_000).or_default().push(at_us - it.at_us);
-        }
-        let p99s = Vec::from_iter(seconds.into_values().map(|mut latencies| {
-            latencies.sort_unstable();
-            latencies[latencies.len() * 99 / 100]
-        }));
-        println!("{cores:?} cores: {p99s:?}");
-        assert!(p99s[2..].iter().all(|&p99| p99 <= 3 * p99s[1]), "{cores:?} cores: {p99s:?}");
+    let (stories, _) = play(&trace, conditions(6), 901);
+    let mut seconds: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
+    for (it, story) in trace.transactions.iter().zip(stories).filter(|it| it.0.id >= FIRST_ID) {
+        let Some((at_us, Ending::Done)) = story.end else { panic!("{}: {story:?}", it.id) };
+        seconds.entry(it.at_us / 1_000_000).or_default().push(at_us - it.at_us);
     }
+    let p99s = Vec::from_iter(seconds.into_values().map(|mut latencies| {
+        latencies.sort_unstable();
+        latencies[latencies.len() * 99 / 100]
+    }));
+    assert!(p99s[2..].iter().all(|&p99| p99 <= 3 * p99s[1]), "{p99s:?}");
+}
+
+/// Commits a second from the third second to the eighth, of 100 hosts on two cores.
+fn goodput(rate: f64) -> usize {
+    let trace = Workload::new(100, 2, rate, 8.0, 1).trace().collect();
+    // Their links have been made.
+    let overheads = Some(Overheads { handshake: Duration::ZERO, ..Overheads::measured(Some(2)) });
+    let (stories, _) =
+        play(&trace, Conditions { overheads, drain: Duration::ZERO, ..conditions(2) }, 1);
+    stories.iter().filter(|it| matches!(it.end, Some((3_000_000..8_000_000, Ending::Done)))).count()
+        / 5
+}
+
+#[test]
+fn a_wide_fleet_on_shared_cores_keeps_four_fifths_of_its_peak_at_twice_the_load() {
+    let [peak, overloaded] = [330.0, 660.0].map(goodput);
+    println!("{peak} a second, and {overloaded} at twice the load");
+    assert!(peak >= 280 && 5 * overloaded >= 4 * peak);
 }

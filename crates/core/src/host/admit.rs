@@ -33,6 +33,7 @@ impl Host {
         let signals = Signals {
             hosts: cx.config.placement.hosts(),
             is_strained: cx.strain.is_high(),
+            lateness: cx.strain.lateness,
             lull: cx.peers.lull(),
             round_trip,
             awaited_since,

@@ -241,7 +241,7 @@ impl Host {
                 || replicas.own_ledger().has_gap();
             self.gossip.flush(&mut self.cx, self.txns.is_unanswered(now) || is_stalled);
         }
-        self.cx.strain.note_turn(now, self.txns.watch_at());
+        self.cx.strain.note_turn(now, self.txns.watch_at().or(self.admission.look_at()));
         self.cx.peers.note_strain(&self.cx.strain);
         self.cx.servers.flush(now, &mut self.cx.out);
         let is_short = self.cx.replicas.is_short_of_space();

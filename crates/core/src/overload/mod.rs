@@ -5,12 +5,13 @@
 //!
 //! | short of | signal | controller |
 //! | --- | --- | --- |
-//! | processors | late timers ([`strain`]), slow calls | a concurrency [`limit`] |
+//! | processors | late timers ([`strain`]), slow calls | a concurrency [`limit`], and a [`brake`] on hosts with little work |
 //! | network | queueing delay, late peers | a [`slow_start`], which paces begins |
 //! | locks | aborts | backoff and a budget for [`retries`] |
 //!
 //! Lock queues are capped by the servers themselves, which read the [`marks`] on each call.
 
+mod brake;
 mod limit;
 mod marks;
 mod pings;
@@ -28,6 +29,7 @@ use amalgam_wire::{
 };
 
 use self::{
+    brake::Brake,
     limit::{EPOCH, Limit},
     pings::Pings,
     queue::{Queue, Request},
@@ -45,9 +47,11 @@ const QUEUE_LENGTH_MIN: usize = 256;
 pub(crate) struct Admission {
     queue: Queue,
     limit: Limit,
+    brake: Brake,
     slow_start: SlowStart,
     retries: Retries,
     pings: Pings,
+    look_at: Time,
     wake_at: Option<Time>,
 }
 
@@ -56,6 +60,8 @@ pub(crate) struct Signals {
     pub hosts: u32,
     /// See [`Strain::is_high`].
     pub is_strained: bool,
+    /// How late its timers are, on average.
+    pub lateness: Duration,
     /// See [`Strain::lull`].
     pub lull: Duration,
     /// A round trip to the guardians that has ended in this turn.
@@ -73,7 +79,16 @@ pub(crate) struct Admitted {
 impl Admission {
     pub fn new(seed: u64) -> Self {
         let (queue, limit, slow_start, pings) = Default::default();
-        Self { queue, limit, slow_start, retries: Retries::new(seed), pings, wake_at: None }
+        Self {
+            brake: Default::default(),
+            queue,
+            limit,
+            slow_start,
+            retries: Retries::new(seed),
+            pings,
+            look_at: Time::default(),
+            wake_at: None,
+        }
     }
 
     pub fn handle_begin(
@@ -85,6 +100,9 @@ impl Admission {
         out: &mut Outbox,
     ) {
         let pause = self.retries.take(now, config.host, begin);
+        if begin.age.is_none() {
+            self.brake.note_first_try(now);
+        }
         let request = Request { session, begin, since: now, lost_host: pause.lost_host };
         let is_full = self.queue.len() >= config.transactions_max.max(QUEUE_LENGTH_MIN);
         if is_full && !self.shed(now, None, too_busy(), out) {
@@ -127,6 +145,9 @@ impl Admission {
     /// A transaction that was born here has ended.
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.limit.note_end(txn);
+        if abort.is_some_and(|it| it.reason() == Reason::Overload) {
+            self.brake.note_overload(now);
+        }
         self.retries.note_end(now, txn, age, abort);
     }
 
@@ -136,9 +157,13 @@ impl Admission {
 
     /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
     pub fn poll(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
-        while self.limit.has_room(1.0) && now >= self.slow_start.next_at() {
+        while self.limit.has_room(1.0)
+            && now >= self.slow_start.next_at()
+            && !self.brake.holds_all(now)
+        {
             let has_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
-            let (request, is_backlog) = self.queue.pop(now, has_spare)?;
+            let (request, is_backlog) =
+                self.queue.pop(now, has_spare, self.brake.holds_backlog(now))?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
             // A retry that will fail at once costs little, and must not use up the budget of the others.
             let must_pay = request.begin.age.is_some() && !is_doomed;
@@ -150,7 +175,10 @@ impl Admission {
             } else if needs_budget && (is_old || !can_pay) {
                 self.queue.push_backlog(now, request);
             } else {
-                self.queue.backlog_begun += usize::from(is_backlog);
+                if is_backlog {
+                    self.queue.backlog_begun += 1;
+                    self.brake.note_backlog_turn(now);
+                }
                 return Some(Admitted { request, spends_budget: must_pay && can_pay });
             }
         }
@@ -174,6 +202,7 @@ impl Admission {
         take_answers: impl FnOnce() -> Answers,
         out: &mut Outbox,
     ) {
+        self.brake.note_lateness(signals.lateness);
         let round_trip = signals.round_trip.or(self.pings.take_round_trip());
         self.slow_start.note_round_trip(now, round_trip, signals.awaited_since, signals.hosts);
         if self.slow_start.tick(now, take_answers) && self.slow_start.is_on() {
@@ -191,9 +220,12 @@ impl Admission {
                 refuse(request, abort, out);
             }
         }
+        if self.look_at <= now {
+            self.look_at = now + EPOCH / 2;
+        }
         self.wake_at = (self.len() > 0).then(|| {
             let paced = Some(self.slow_start.next_at()).filter(|&at| at > now);
-            paced.into_iter().chain(self.queue.next_due(now)).fold(now + EPOCH / 2, Time::min)
+            paced.into_iter().chain(self.queue.next_due(now)).fold(self.look_at, Time::min)
         });
     }
 
@@ -204,6 +236,11 @@ impl Admission {
 
     pub fn is_network_full(&self) -> bool {
         self.slow_start.is_on()
+    }
+
+    /// When it next looks at its queue, if anybody waits there.
+    pub fn look_at(&self) -> Option<Time> {
+        (self.len() > 0).then_some(self.look_at)
     }
 
     pub fn wake_at(&self) -> Option<Time> {

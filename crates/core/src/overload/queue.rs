@@ -49,15 +49,23 @@ impl Queue {
         self.push(backlog_end(now), request);
     }
 
-    /// Takes the request whose turn it is, and says whether it was backlog.
-    pub fn pop(&mut self, now: Time, has_spare_room: bool) -> Option<(Request, bool)> {
+    /// Takes the request whose turn it is, and says whether it was backlog. Of a backlog that is held, only
+    /// the overdue get turns.
+    pub fn pop(
+        &mut self,
+        now: Time,
+        has_spare_room: bool,
+        is_backlog_held: bool,
+    ) -> Option<(Request, bool)> {
         let mut due = self.requests.range(..=(now, u64::MAX)).map(|(&place, _)| place);
         let is_fresh = |&(due, _): &(Time, u64)| due > backlog_end(now);
         let oldest = due.next()?;
-        let place = if is_fresh(&oldest) || self.backlog_begun < turns(now.since(oldest.0)) {
+        let waited = now.since(oldest.0);
+        let may_go = !is_backlog_held || waited >= OVERDUE;
+        let place = if is_fresh(&oldest) || may_go && self.backlog_begun < turns(waited) {
             oldest
         } else {
-            due.next_back().filter(is_fresh).or(has_spare_room.then_some(oldest))?
+            due.next_back().filter(is_fresh).or((may_go && has_spare_room).then_some(oldest))?
         };
         Some((self.requests.remove(&place)?, !is_fresh(&place)))
     }

@@ -27,7 +27,8 @@ const WIDE_FLEET_HOSTS: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Strain {
-    lateness: Duration,
+    /// Of its timers, on average.
+    pub lateness: Duration,
     /// When the timer that is being sampled is due.
     due_at: Option<Time>,
     /// Admission has found it so, and has yet to get back to the usual load.

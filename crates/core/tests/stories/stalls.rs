@@ -148,6 +148,7 @@ fn any_other_branch_waits_out_the_patience_first_however_long_that_is() {
     assert!(!stage.ended(server));
 }
 
+<<<<<<< HEAD
 /// An owner that has abandoned the call must still wait for its end before it can commit.
 #[test]
 fn a_call_to_a_group_with_two_hung_disks_fails_long_before_its_deadline() {
@@ -159,4 +160,37 @@ fn a_call_to_a_group_with_two_hung_disks_fails_long_before_its_deadline() {
         stage.pass_ms(4500);
         assert_eq!(stage.returned(owner), Err(Reason::Failure), "{hung:?}");
     }
+=======
+#[test]
+fn a_blocker_gives_up_a_silent_callee_once_its_guardians_have_taken_over() {
+    let mut stage = with_default_patience();
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let (other, lost_store) = (stage.owner(4), stage.server(0, "store"));
+    let [orphan, txn] = [owner, other].map(|it| stage.work(it, &[store], Vote::Recoverable));
+    [orphan, txn].into_iter().for_each(|it| report_wait(&mut stage, store, it));
+    stage.crash(0);
+    stage.send_call(other, None, txn, lost_store);
+    stage.pass_ms(300);
+    assert_eq!(stage.returned(other), Err(amalgam_wire::Reason::Failure));
+}
+
+#[test]
+fn a_hundred_long_calls_to_one_host_share_one_check_a_second_in_one_direction() {
+    let mut stage = with_default_patience();
+    let (owner, server) = (stage.owner(0), stage.server(4, "s"));
+    for _ in 0..100 {
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, server);
+        stage.pass_ms(7);
+    }
+    stage.pass_ms(3000);
+    let pings = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let seen = pings.clone();
+    stage.lose(move |from, _, message| {
+        seen.borrow_mut().extend(matches!(message, Message::Ping(_)).then_some(from));
+        false
+    });
+    stage.pass_ms(5000);
+    assert_eq!(*pings.borrow(), [0; 5]);
+>>>>>>> aab72827 (Test that long calls share their checks, and that blockers heed a takeover)
 }
