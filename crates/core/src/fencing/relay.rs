@@ -15,7 +15,11 @@ use amalgam_wire::{
 };
 use prost::Message;
 
-use crate::{State, Time, context::Context, peers::Health};
+use crate::{
+    State, Time,
+    context::Context,
+    peers::{Health, Urgency},
+};
 
 /// A fleet of at most this size has no relays.
 const DIRECT_HOSTS_MAX: u32 = 48;
@@ -100,7 +104,7 @@ fn choose(cx: &mut Context, birth: HostId, since: Time) -> HostId {
         birth - birth % width + own % width + (turns % u64::from(hosts)) as u32 * (width + 1);
     let is_up = |&host: &HostId| {
         cx.config.placement.state(host) != Some(State::Removed)
-            && cx.peers.watch(cx.now, host, since) != Health::Down
+            && cx.peers.watch(cx.now, host, since, Urgency::Pressing) != Health::Down
     };
     (first..first + hosts).map(|it| it % hosts).find(is_up).unwrap_or(own)
 }

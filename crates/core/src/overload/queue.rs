@@ -3,6 +3,9 @@
 //! A short queue is served in order. A request that has been due for long is *backlog*. While there is a
 //! backlog the newest request goes first, so new owners see the usual latency as soon as an overload ends.
 //! The backlog gets the spare room, and some turns in each epoch so that it does not starve.
+//!
+//! After a fault the backlog is the retries of all that the fault struck. A first try never waits behind those,
+//! except for their first turn in each epoch.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,6 +18,8 @@ use crate::{SessionId, Time};
 pub(super) const FRESH: Duration = Duration::from_millis(100);
 /// Nobody passes a request that has been due for this long.
 const OVERDUE: Duration = Duration::from_secs(5);
+/// A first try is looked for among so many of the newest requests.
+const LOOKS_MAX: usize = 256;
 
 /// An owner's request to begin.
 #[derive(Clone, Copy)]
@@ -61,6 +66,14 @@ impl Queue {
         let is_fresh = |&(due, _): &(Time, u64)| due > backlog_end(now);
         let oldest = due.next()?;
         let waited = now.since(oldest.0);
+        if !is_fresh(&oldest)
+            && waited < OVERDUE
+            && self.backlog_begun > 0
+            && self.requests[&oldest].has_aborted()
+            && let Some(place) = self.newest_first_try(now)
+        {
+            return Some((self.requests.remove(&place)?, false));
+        }
         let may_go = !is_backlog_held || waited >= OVERDUE;
         let place = if is_fresh(&oldest) || may_go && self.backlog_begun < turns(waited) {
             oldest
@@ -68,6 +81,11 @@ impl Queue {
             due.next_back().filter(is_fresh).or((may_go && has_spare_room).then_some(oldest))?
         };
         Some((self.requests.remove(&place)?, !is_fresh(&place)))
+    }
+
+    fn newest_first_try(&self, now: Time) -> Option<(Time, u64)> {
+        let mut newest = self.requests.range(..=(now, u64::MAX)).rev().take(LOOKS_MAX);
+        newest.find(|(_, it)| it.begin.age.is_none()).map(|(&place, _)| place)
     }
 
     /// Takes the oldest of the backlog, of one session or of any.
@@ -109,6 +127,10 @@ impl Request {
         self.begin.age.is_some_and(|age| age == NEVER_BEGUN || now.since(Time(age)) >= PAUSE_MAX)
     }
 
+    fn has_aborted(&self) -> bool {
+        self.begin.age.is_some_and(|age| age != NEVER_BEGUN)
+    }
+
     pub(super) fn timeout(&self) -> Duration {
         Duration::from_millis(self.begin.timeout_ms.into())
     }
@@ -134,5 +156,24 @@ fn turns(waited: Duration) -> usize {
     match waited < OVERDUE {
         true => (waited.as_secs_f64().powi(2) as usize).clamp(1, FEW),
         false => usize::MAX,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_first_try_that_has_had_to_wait_still_passes_a_backlog_of_retries() {
+        let (mut queue, at) = (Queue::default(), |ms: u64| Time((1 << 30) + ms * 1000));
+        for (tag, due_ms) in (0..100).map(|tag| (tag, 10 * tag)) {
+            let begin = Begin { tag, age: (tag != 80).then_some(at(0).0), ..Begin::default() };
+            let (session, since) = (SessionId(1), at(due_ms));
+            queue.push(since, Request { session, begin, since, lost_host: None });
+        }
+        assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 0);
+        queue.backlog_begun = 1;
+        assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 80);
+        assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 1);
     }
 }

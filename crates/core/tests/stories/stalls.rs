@@ -148,7 +148,6 @@ fn any_other_branch_waits_out_the_patience_first_however_long_that_is() {
     assert!(!stage.ended(server));
 }
 
-<<<<<<< HEAD
 /// An owner that has abandoned the call must still wait for its end before it can commit.
 #[test]
 fn a_call_to_a_group_with_two_hung_disks_fails_long_before_its_deadline() {
@@ -160,7 +159,8 @@ fn a_call_to_a_group_with_two_hung_disks_fails_long_before_its_deadline() {
         stage.pass_ms(4500);
         assert_eq!(stage.returned(owner), Err(Reason::Failure), "{hung:?}");
     }
-=======
+}
+
 #[test]
 fn a_blocker_gives_up_a_silent_callee_once_its_guardians_have_taken_over() {
     let mut stage = with_default_patience();
@@ -192,5 +192,4 @@ fn a_hundred_long_calls_to_one_host_share_one_check_a_second_in_one_direction() 
     });
     stage.pass_ms(5000);
     assert_eq!(*pings.borrow(), [0; 5]);
->>>>>>> aab72827 (Test that long calls share their checks, and that blockers heed a takeover)
 }
