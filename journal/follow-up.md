@@ -1,8 +1,79 @@
 # Follow-up traffic
 
 ## The problem
-When answers were late, every waiting transaction questioned its peers on timers of its own. In a wide fleet those questions shared no packets.
+On the old commit protocol, 200 hosts on four cores collapsed at 400 transactions a second, with 80 to 120 TCP segments for each.
+Half were pings, inquiries and the detector's questions. Every late transaction asked its peers on timers of its own, and in a wide fleet those questions share no packets.
 
-## What changed
-`core/src/peers` sends each awaited peer one batched check at a time. With 200 simulated hosts on four cores, just past their peak,
-pings and pongs fell from 4.1 to 1.7 for each transaction. Beside 20,000 waits on 400 hosts they fell from 37 to 22.
+On the new protocol (`867efd1f`) the same fleet, offered 600 a second, sent 209 segments for each transaction. Its median latency was 59 s, a quarter never committed,
+three decisions took over 5 s and one cycle stood for over 3 s. `sim-load` showed nothing of the kind.
+
+All runs of real processes below shared a machine with a load average of 20 to 450. They are single runs, good for counts and for factors of ten.
+
+## The simulator pays for the kernel
+`world/kernel.rs` charges 30 µs for a wake-up, 15 µs at each end of a segment, 45 µs for a disk request and 500 µs at each end of a handshake.
+The first three are rounded from a profile of a virtual machine, and the last is an estimate. A segment that gets no answer in 40 ms costs a bare acknowledgement.
+With `--cores`, daemons wait for a core in one queue. This then peaked at 580 commits a second, and fell to 300:
+
+```sh
+amalgam sim-load --hosts 200 --services 2 --cores 4 --cpu-us 20 --rate 600 --seconds 24 --ramp 14 --counters
+```
+
+| messages for a transaction, at `867efd1f` | healthy, 300 a second | the run above |
+| --- | --- | --- |
+| calls, returns, commits and aborts | 10.9 | 19.3 |
+| replicas and witnesses | 37.9 | 49.4 |
+| pings and inquiries | 0 | 4.5 |
+| questions about settled votes | 1.7 | 2.9 |
+| detector | 0.1 | 4.1 |
+| bare acknowledgements | 17.2 | 27.4 |
+| **segments** | 66 | 101 |
+| tries aborted as `overload` | 0 | 0.65 |
+
+**Our guess was wrong for this protocol.** Follow-up traffic was a sixth of the packets. Most of the loss was whole tries, which full lock queues turned away.
+And a healthy transaction already takes 66 segments in so wide a fleet, so nothing here could reach the aim of 40.
+
+## What each change gained
+The figures are simulated, for each transaction. *Waits* is 400 hosts with 700 commits a second, 20,000 waits and 50 cycles a second.
+
+| change | gain by itself | commits a second in the collapse |
+| --- | --- | --- |
+| one batched check for each peer, on one budget; a callee does not check a root that probes it | pings and pongs from 4.1 to 1.7. Waits: from 37 to 22, inquiries and verdicts from 12 to 4, segments from 112 to 81 | about 335 to 360 |
+| the same, and a quiet host counts as lost once its guardians have taken over | 40 hosts, one cut off: the p99 of those that do not call it, in the cut's second second, from 1.7 s to 0.8 | |
+| a busy birth host waits two minutes, not 4 s, before it asks what is settled | 1.7 messages to 0.04, and 1.3 releases to 0.6. That run was shorter than the two minutes | not measured alone |
+| a host that is far behind searches only waits against the order of age | two in five searches are put off. The detector's messages stayed at 4.6 to 4.8, but the links of that run were cold | none seen |
+| the brake | see below | 280 to 500 |
+
+A blocker pays for none of this, but other long waits do: they now notice a silent host after up to 2 s. That used to be 1.2 s with waits on up to eight hosts.
+Gone are the crowd with its count and phases, three intervals for inquiries, and the timers for probes and for untold aborts.
+
+## The brake
+Two hundred hosts fill four cores with less than one transaction each, and the concurrency limit leaves each at least two. `overload/brake.rs` pauses such a host after an abort.
+These ran 300 a second with warm links, then 1,200 for ten seconds, and then 300 again. The peak was about 580.
+
+| after an abort as `overload` | commits a second in the rush | p50 3 s after it, ms |
+| --- | --- | --- |
+| nothing | 220 to 350 | 5,353 |
+| pause while timers are 3 ms late | 390 to 500 | 131 |
+| **the same at 1 ms** | 430 to 560 | 41 |
+| pause whether or not they are still late | 430 to 560 | 37 |
+| for 10 s, pause whenever they are 1 ms late | 430 to 540 | 1,984 |
+| the same, and the backlog waits half a second after each begin | 430 to 500 | 21 |
+
+We took the third, and give the backlog one turn in 2 s. In every row the p99 stayed at seconds for as long as the owners of the rush kept retrying, so "normal 3 s after" is missed.
+A brake on late timers alone was not built: it would throttle a healthy fleet on noisy virtual machines.
+
+Real processes, on four cores that were also used by others, carried about 150 a second. Offered 600 for ten seconds they committed 80 to 155, with 88 segments for each transaction and no broken promise.
+
+## Bystanders of a cut
+A real history showed that bystanders were quick during the cut, and late after it, all before their first call. When the cut heals, every retry that it has caused is due at once.
+They fill the limit, and a first try that had to wait for 100 ms then joined the end of their backlog. Now first tries pass a backlog of retries (`overload/queue.rs`).
+
+## What failed, and what was not built
+- **Failing every call to a deposed host at once.** A story showed that new work for a host which has only stalled must wait for it. So only blockers give up early.
+  The second row of the table above was measured before that restriction.
+- **Counting silence in steps of at most one tick.** A host that took a turn every 200 ms then needed up to 8 s to give a dead peer up. A turn may now count for a tenth of the patience.
+- **Only guardians watch a host.** A cycle through a cut link must be broken although both hosts are well, so each waiting pair needs its check a second anyway.
+  The quicker checks were under one for each transaction, or 500 a second. One heartbeat from each host every 100 ms would be 2,000.
+  So waiters still ask first. The guardians judge, and the news carries their verdict at no cost.
+- **Requests for late proofs** keep their own timer. They were 0.04 messages for each transaction, and the first must leave within a round trip.
+- **Datagrams for witnesses** would save about ten bare acknowledgements, by estimate, but only a few percent of the processor time.

@@ -33,7 +33,7 @@ pub struct Overheads {
 }
 
 impl Overheads {
-    /// As measured on a virtual machine: see `journal/follow-up.md`.
+    /// About those of a virtual machine: see `journal/follow-up.md`.
     pub fn measured(cores: Option<u32>) -> Self {
         Self { wake_up: us(30), segment: us(15), handshake: us(500), disk: us(45), cores }
     }
