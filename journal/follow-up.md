@@ -62,11 +62,17 @@ These ran 300 a second with warm links, then 1,200 for ten seconds, and then 300
 We took the third, and give the backlog one turn in 2 s. In every row the p99 stayed at seconds for as long as the owners of the rush kept retrying, so "normal 3 s after" is missed.
 A brake on late timers alone was not built: it would throttle a healthy fleet on noisy virtual machines.
 
-Real processes, on four cores that were also used by others, carried about 150 a second. Offered 600 for ten seconds they committed 80 to 155, with 88 segments for each transaction and no broken promise.
+With all changes and fewer witnesses, a slow ramp peaks at 670 a second, and the sudden rush of 1,200 commits 490 to 540: 74 to 81% of the peak.
+
+Real processes ran twice, on four cores that others used too. They got 150 a second, which was about all that they carried, and then 600 for ten seconds.
+In the rush they committed 80 to 155 a second, and 150 to 220. A transaction took 88 and 103 segments, handshakes included. No promise was broken. Neither run was normal 3 s after.
 
 ## Bystanders of a cut
 A real history showed that bystanders were quick during the cut, and late after it, all before their first call. When the cut heals, every retry that it has caused is due at once.
 They fill the limit, and a first try that had to wait for 100 ms then joined the end of their backlog. Now first tries pass a backlog of retries (`overload/queue.rs`).
+
+In the first second after the cut, the slowest bystander of eight real hosts took 2.7 and 2.6 s without that rule, and 0.7 s with it. A second run with it was
+overloaded from its start, and took 9.8 s. So the aim, three times the healthy p99, is **not shown on real processes**. A simulated fleet with some spare processor time meets it, and did before this rule.
 
 ## What failed, and what was not built
 - **Failing every call to a deposed host at once.** A story showed that new work for a host which has only stalled must wait for it. So only blockers give up early.
