@@ -27,16 +27,24 @@ const LARGE_MIB: u64 = 100;
 const CLIENTS: u64 = 256;
 const RUN: Duration = Duration::from_secs(3);
 
-/// The same as [`stock`].
+/// The same as [`stock`]: on the bindings, and as a stateless server that calls [`store_server`].
 const PYTHON_STOCK: &str = "
 import asyncio
-from amalgam import store
+from amalgam import server, store
 async def stock(stock, key):
     if not key:
         return str(sum([int(count) async for _, count in stock.scan()]))
     await stock.put(key, str(int(await stock.get_for_update(key) or 0) + 1))
     return b''
-asyncio.run(store.serve('python', stock))
+class Remote(server.Server):
+    async def handle(self, call, key):
+        count = await call.call(1, 'store-server', key)
+        return await call.call(1, 'store-server', b'%s=%d' % (key, int(count or 0) + 1)) if key else count
+async def remote(_):
+    return Remote()
+async def main():
+    await asyncio.gather(store.serve('python', stock), server.serve('remote', server.Style.STATELESS, remote))
+asyncio.run(main())
 ";
 
 /// Adds one to a key, or else sums up all.
@@ -50,6 +58,15 @@ async fn stock(txn: Access, key: Bytes) -> amalgam::Result<Bytes> {
     }
     let count = txn.get_for_update(&key).await?.map_or(0, |count| number(&count));
     txn.put(key, (count + 1).to_string()).await.map(|()| Bytes::new())
+}
+
+/// The design that lost to the bindings. See `journal/python-store.md`.
+async fn store_server(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
+    match str::from_utf8(&request).unwrap().split_once('=') {
+        _ if request.is_empty() => stock(txn, request).await,
+        Some((key, value)) => txn.put(key, value).await.map(|()| Bytes::new()),
+        None => txn.get_for_update(&request).await.map(Option::unwrap_or_default),
+    }
 }
 
 async fn rows(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
@@ -133,13 +150,22 @@ async fn sizes(cluster: &LocalCluster, host: &Host) -> Result<()> {
 
 async fn languages(cluster: &LocalCluster, host: &Host, python: PathBuf) -> Result<()> {
     run_on_own_thread(store::serve(cluster.socket(1), "rust", Durability::Recoverable, stock));
+    run_on_own_thread(store::serve(
+        cluster.socket(1),
+        "store-server",
+        Durability::Recoverable,
+        store_server,
+    ));
     let mut python = tokio::process::Command::new(python);
     python.args(["-c", PYTHON_STOCK]).env("AMALGAM_SOCKET", cluster.socket(1));
-    let _python = python.kill_on_drop(true).spawn()?;
-    let stores = ["rust", "python"].map(|name| (name, Cell::new(0)));
+    let python = python.kill_on_drop(true).spawn()?;
+    let schedule = format!("/proc/{}/schedstat", python.id().context("it has ended")?);
+    let python_ns =
+        || fs::read(&schedule).map(|it| number(it.split(|&byte| byte == b' ').next().unwrap()));
+    let stores = ["rust", "python", "remote"].map(|name| (name, Cell::new(0)));
     for (name, count) in stores.iter().cycle().take(3 * stores.len()) {
         await_server(host, name).await;
-        let (start, before) = (Instant::now(), count.get());
+        let (start, before, ns_before) = (Instant::now(), count.get(), python_ns()?);
         let client = |_| async {
             while start.elapsed() < RUN {
                 // The square makes low keys far busier than the rest.
@@ -150,8 +176,9 @@ async fn languages(cluster: &LocalCluster, host: &Host, python: PathBuf) -> Resu
         };
         try_join_all((0..CLIENTS).map(client)).await?;
         let rate = (count.get() - before) as f64 / start.elapsed().as_secs_f64();
+        let us = (python_ns()? - ns_before) / 1000 / (count.get() - before);
         ensure!(number(&call(host, name, "").await?) == count.get(), "the sum is wrong");
-        println!("{name}: {rate:.0} commits a second");
+        println!("{name}: {rate:.0} commits a second, and {us} us of Python for each");
     }
     Ok(())
 }

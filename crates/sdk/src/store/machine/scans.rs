@@ -146,10 +146,16 @@ impl Machine {
                 .flat_map(|(&txn, it)| it.claimed.iter().map(move |key| (key.clone(), txn)))
                 .collect()
         });
-        if self.locked_by_others(txn, &rest.start).next() == Some(&rest.start) {
-            self.lock_key(now, txn, &rest.start, Mode::Shared)?;
+        let (mut page, mut next) = self.read_page(txn, rest, cursor.page_entries);
+        let read = KeyRange { end: next.clone().or(rest.end.clone()), ..rest.clone() };
+        if let Some(locked) = self.first_locked_by_another(txn, &read) {
+            if locked == rest.start {
+                return self.lock_key(now, txn, &locked, Mode::Shared).map(|()| Page::default());
+            }
+            next = Some(locked);
+            (page, _) =
+                self.read_page(txn, &KeyRange { end: next.clone(), ..read }, cursor.page_entries);
         }
-        let (page, next) = self.read_page(txn, rest, cursor.page_entries);
         let end = next.clone().or(rest.end.clone()).map_or(Edge::End, Edge::Before);
         self.lock_range(txn, Edge::Before(rest.start.clone())..end)?;
         cursor.rest = next.map(|start| KeyRange { start, end: rest.end.clone() });
@@ -161,28 +167,27 @@ impl Machine {
     }
 
     /// A lock within the transaction's own ranges does not count, since its holder cannot use it yet.
-    fn locked_by_others(&self, txn: TxnId, from: &Bytes) -> impl Iterator<Item = &Bytes> {
+    fn first_locked_by_another(&self, txn: TxnId, range: &KeyRange) -> Option<Bytes> {
         let claimed = self.ranges.claimed.as_ref().expect("a scan has made it");
         let conflicts = move |(key, other): &&(Bytes, TxnId)| {
             *other != txn
+                && !key.starts_with(RESERVED)
                 && self.locks.held_by(*other, key).is_some_and(|it| it != Mode::Shared)
                 && !self.ranges.covers(txn, key)
         };
-        claimed.range((from.clone(), TxnId::default())..).filter(conflicts).map(|(key, _)| key)
+        let claims = claimed.range((range.start.clone(), TxnId::default())..);
+        claims
+            .take_while(|(key, _)| range.ends_after(key))
+            .find(conflicts)
+            .map(|(key, _)| key.clone())
     }
 
     /// Also returns the key at which it stopped, unless it reached the end of the range.
     fn read_page(&self, txn: TxnId, range: &KeyRange, entries: usize) -> (Page, Option<Bytes>) {
-        let locked = self.locked_by_others(txn, &range.start);
-        let mut next = locked
-            .take_while(|key| range.ends_after(key))
-            .find(|key| !key.starts_with(RESERVED))
-            .cloned();
-        let free = KeyRange { end: next.clone().or(range.end.clone()), ..range.clone() };
-        let before = self.visible(txn, &free.start).take_while(|(key, _)| *key < RESERVED);
-        let after = self.visible(txn, AFTER_RESERVED.max(&free.start));
-        let (mut bytes, mut lengths) = (BytesMut::new(), Vec::new());
-        for (key, value) in before.chain(after).take_while(|(key, _)| free.ends_after(key)) {
+        let before = self.visible(txn, &range.start).take_while(|(key, _)| *key < RESERVED);
+        let after = self.visible(txn, AFTER_RESERVED.max(&range.start));
+        let (mut bytes, mut lengths, mut next) = (BytesMut::new(), Vec::new(), None);
+        for (key, value) in before.chain(after).take_while(|(key, _)| range.ends_after(key)) {
             if lengths.len() == entries || bytes.len() >= PAGE_BYTES {
                 next = Some(Bytes::copy_from_slice(key));
                 break;

@@ -41,6 +41,25 @@ fn a_large_write_that_is_given_up_commits_whole_or_not_at_all() {
     }
 }
 
+#[test]
+fn a_write_past_a_limit_or_to_a_reserved_key_is_rejected_and_changes_nothing() {
+    let zeros = |len| Bytes::from(vec![0; len]);
+    let mut rig = Rig::new(Durability::Recoverable);
+    rig.commit(1, &put("a", 1, 1));
+    let results = rig.attempt(2, |it| {
+        [
+            it.put(&KEY, Some(&zeros(VALUE_BYTES_MAX + 1))),
+            it.append(&KEY, &zeros(VALUE_BYTES_MAX)),
+            it.put(&zeros(ENTRY_BYTES_MAX + 1), None),
+            it.append(&zeros(1025), &KEY),
+            it.put(&keys::RESERVED.into(), Some(&KEY)),
+            it.publish("topic", &zeros((256 << 10) + 1)),
+        ]
+    });
+    assert!(results.iter().all(|it| matches!(it, Err(Stop::Rejected(_)))), "{results:?}");
+    assert_eq!(rig.vote(2), Vote::ReadOnly);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
