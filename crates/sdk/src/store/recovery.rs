@@ -7,6 +7,9 @@
 //! Adds commute, so their order does not matter. But one that comes before anything has given its counter
 //! a value is kept back. A write makes it void. A chunk has it already, unless it names the add's transaction
 //! as pending. If neither comes, the counter did not exist at the checkpoint, and starts from zero.
+//!
+//! In the order of the log, every key would miss the processor's cache. So entries are gathered, and
+//! applied in the order of their keys. Those of one key keep the order of the log.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -25,6 +28,18 @@ use super::{
 };
 use crate::{Error, Result};
 
+/// So many bytes of records are gathered, or an eighth of the values if that is more.
+const GATHERED_BYTES_MIN: u64 = if cfg!(test) { 512 << 10 } else { 16 << 20 };
+
+/// The records whose committed entries have yet to be applied.
+#[derive(Default)]
+struct Gathered {
+    records: Vec<LogRecord>,
+    bytes: u64,
+    /// For each entry the first bytes of its key, its record, and its offset there.
+    entries: Vec<(u128, usize, usize)>,
+}
+
 pub(super) struct Recovery {
     pub values: Values,
     pub in_doubt: BTreeMap<TxnId, InDoubt>,
@@ -33,6 +48,7 @@ pub(super) struct Recovery {
     pub backlog: Vec<LogRecord>,
     pub checkpoint_wanted: bool,
     tail: Lsn,
+    gathered: Gathered,
     /// The base of the last checkpoint if the tail has not reached it, and the keys found since it began.
     unfinished: Option<(Lsn, HashSet<Bytes>)>,
     deleted: HashSet<Bytes>,
@@ -57,6 +73,7 @@ impl Recovery {
             backlog: Vec::new(),
             checkpoint_wanted: false,
             tail: attached.tail,
+            gathered: Gathered::default(),
             unfinished: None,
             deleted: HashSet::new(),
             early_adds: BTreeMap::new(),
@@ -69,6 +86,7 @@ impl Recovery {
 
     /// Completes the values, after the last page.
     pub fn finish(&mut self) -> Result<Option<Unfinished>> {
+        self.apply_gathered()?;
         for (key, adds) in std::mem::take(&mut self.early_adds) {
             adds.into_iter().try_for_each(|(_, delta)| self.add(&key, delta)).map_err(spoiled)?;
         }
@@ -88,6 +106,7 @@ impl Recovery {
         let malformed = || Error::Unrecoverable(format!("record {} is not a store's", record.lsn));
         let mut rest = &record.data[..];
         while !record.aborted && !rest.is_empty() {
+            let offset = record.data.len() - rest.len();
             let (key, entry) = split_entry(&mut rest).ok_or_else(malformed)?;
             match (record.txn.map(|txn| self.in_doubt.get_mut(&txn)), entry) {
                 (None, Entry::Add(_)) | (Some(_), Entry::Counter { .. }) => return Err(malformed()),
@@ -96,7 +115,7 @@ impl Recovery {
                     let base = base.filter(|&base| base <= record.lsn).ok_or_else(malformed)?;
                     self.unfinished = (base > self.tail).then(|| (base, HashSet::new()));
                 }
-                (None | Some(None), _) => self.apply(record.txn, key, entry).map_err(spoiled)?,
+                (None | Some(None), _) => self.gather(key, entry, offset),
                 (Some(Some(in_doubt)), Entry::Add(addition)) => {
                     in_doubt.first.get_or_insert(record.lsn);
                     in_doubt.adds.entry(Bytes::copy_from_slice(key)).or_default().push(addition);
@@ -109,16 +128,41 @@ impl Recovery {
                 }
             }
         }
+        self.gathered.records.push(record.clone());
+        self.gathered.bytes += record.data.len() as u64;
+        if self.gathered.bytes >= GATHERED_BYTES_MIN.max(self.values.bytes() / 8) {
+            self.apply_gathered()?;
+        }
         Ok(())
     }
 
-    /// Applies an entry of a committed transaction, or else of a chunk.
-    fn apply(&mut self, txn: Option<TxnId>, key: &[u8], entry: Entry) -> Result<(), CounterError> {
+    fn gather(&mut self, key: &[u8], entry: Entry, offset: usize) {
         if let Some((_, found)) = &mut self.unfinished
             && !matches!(entry, Entry::Add(_))
         {
             found.insert(Bytes::copy_from_slice(key));
         }
+        let first =
+            u128::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)));
+        self.gathered.entries.push((first, self.gathered.records.len(), offset));
+    }
+
+    fn apply_gathered(&mut self) -> Result<()> {
+        let Gathered { records, mut entries, .. } = std::mem::take(&mut self.gathered);
+        let read = |&(_, record, offset): &(u128, usize, usize)| {
+            split_entry(&mut &records[record].data[offset..]).expect("it was read before")
+        };
+        entries.sort_unstable_by(|a, b| {
+            a.0.cmp(&b.0).then_with(|| read(a).0.cmp(read(b).0).then(a.cmp(b)))
+        });
+        entries.iter().try_for_each(|place| {
+            let (key, entry) = read(place);
+            self.apply(records[place.1].txn, key, entry).map_err(spoiled)
+        })
+    }
+
+    /// Applies an entry of a committed transaction, or else of a chunk.
+    fn apply(&mut self, txn: Option<TxnId>, key: &[u8], entry: Entry) -> Result<(), CounterError> {
         match entry {
             Entry::Write(Some(value)) if txn.is_none() => self.fill_in(key, value, &[])?,
             Entry::Counter { value, adders } => self.fill_in(key, value, adders)?,
