@@ -81,6 +81,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Ledger first, records later](backfill.md) | May a replica vote before it has copied 4 GB? | Yes, if nobody gives up a record that it was counted for |
 | [Restart points](restart-points.md) | May a replica vote before it has read its own 4 GB? | Yes. It replays from its newest saved ledgers, and its older records are gaps until it has read them back |
 | [The store](store.md) | How does a service do without recovery code? | Redo only, with checkpoints that stop nothing |
+| [Python's store](python-store.md) | How does Python get the Rust store? | By bindings to its state machine, which were three times as fast as a store server |
 | [Scans](store-scans.md) | How does a scan keep phantoms out, and how are values kept in order? | Ranges whose waits are put in terms of keys, over a B-tree with packed leaves |
 | [Idempotent requests and events](store-requests.md) | Where do they live, and how does a caller reach them? | Under reserved keys, by calls that the store answers itself |
 | [Counters](counters.md) | How can many transactions update one key at once, within a bound? | By escrow: adds share a lock, and wait only when the bound makes their answer depend on others |

@@ -64,3 +64,14 @@ The aim of 10,000 a second with a p99 under 50 ms was not shown, and needs a qui
 
 In a sale of 1,000 items to 10,000 buyers within a second, exactly 1,000 were sold in each of four runs, and no try ended in a deadlock or overload. But the p99 of other keys rose from 18 to 60 ms to 1.1 to 2.0 s, where the aim is twice at most.
 In the run that was taken apart, no call took over 43 ms. The time was spent waiting for `Begin`, which admission holds back when processors are short.
+
+Later, `scripts/hot-counters` ran a release build without LTO, with eight hosts and the driver on six cores, while the rest of the machine was overloaded. Every history passed.
+
+| load | result |
+| --- | --- |
+| one counter with a floor, 10,000 a second | p99 of 19.5 and 20.2 ms. A third run committed 7,912 a second, with a p99 of 4.2 s |
+| 20,000 a second | 6,129 a second, with a p99 of 14 s |
+| the sale, in one second, twice | exactly 1,000 sold. Other keys' p99 went from 10.5 to 79 ms, and from 8.5 to 49 ms |
+| the sale, in five seconds | exactly 1,000 sold. Other keys' p99 went from 8.6 to 81 ms |
+
+In all of these the p99 of a call was 22 ms at most, and the long tails were again in `Begin`. So the counter is not the limit, and nothing in the store was changed for it.

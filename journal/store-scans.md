@@ -22,4 +22,29 @@ A property test runs four transactions of scans, writes and adds, and replays ea
 
 ## Values
 `BTreeMap<Bytes, Bytes>` once replayed three times slower than the hash table ([store.md](store.md)), since each comparison followed a pointer. Now a leaf packs up to 128 entries in 4 KiB, and the tree above it keeps short separators in its own nodes.
-That also does away with the shards, the sorting of replay by shard, and the pause when a shard doubles.
+That also does away with the shards, and with the pause when one doubles.
+
+`cargo bench --bench store`, on six cores of a crowded machine, with a million scattered entries of 32 bytes: each takes 44 bytes of resident memory, where it took 145 to 245. Six scans of them all took 90 to 109 ms, with the commit.
+
+We guessed that packed leaves would need no help in replay, and were wrong. These are CPU seconds for the machine alone, with 3 million such entries. Each range is of three to six runs.
+
+| | scattered redo | a checkpoint |
+| --- | --- | --- |
+| the hash table, sorted by shard | 0.8 to 1.1 | 0.8 to 1.0 |
+| packed leaves, in the order of the log (one run) | 7.2 | 1.8 |
+| and each 16 MiB sorted by key first | 2.1 to 2.6 | 1.7 to 2.6 |
+| **and the last leaf remembered** | 1.7 to 1.9 | 0.7 to 0.9 |
+
+So scattered redo still replays at half the old speed, and at a third with 136-byte entries. That is the price of order, and of a third of the memory.
+
+## Large values
+A value is a head under its own key, and pieces under reserved keys. So checkpoints and replay see only ordinary entries, and an append logs only its own bytes.
+
+| option for a large write | verdict, by reasoning |
+| --- | --- |
+| write a piece, wait for the log, write the next | a handler that gives up midway commits half a value, and two parallel writes of one transaction mix |
+| an append record of its own | like a counter's delta it cannot be applied twice, so checkpoints would need another rule |
+| **change the transaction's view in one step, and let the redo follow** | the pieces share the value's memory while they wait |
+
+100 MiB take 1.8 to 2.1 s. The four replicas log 8.1 bytes for each, where 4 is the least. The rest is most likely a checkpoint that the daemon asks for because the records have grown, although it frees nothing.
+The daemon knows the store's live bytes, and could skip it. That was not tried, and nor was a store larger than memory.

@@ -8,8 +8,10 @@ use std::{
     collections::BTreeMap,
     fmt,
     ops::Bound::{self, Excluded, Included, Unbounded},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use slab::Slab;
 use smallvec::SmallVec;
 
 use self::leaf::Leaf;
@@ -19,16 +21,28 @@ pub(super) use self::leaf::Value;
 type Separator = SmallVec<[u8; 16]>;
 
 /// The committed value of each key, in the order of the keys.
-#[derive(Clone)]
 pub struct Values {
-    /// Each by the least key that it may hold. That of the first is empty.
-    leaves: BTreeMap<Separator, Leaf>,
+    /// The place of each leaf, by the least key that it may hold. That of the first is empty.
+    index: BTreeMap<Separator, usize>,
+    leaves: Slab<Bounded>,
+    /// The place of the leaf that was found last. An update asks for one several times, and replay goes in order.
+    recent: AtomicUsize,
     bytes: u64,
+}
+
+/// A leaf, and the keys that it may hold.
+struct Bounded {
+    start: Separator,
+    end: Option<Separator>,
+    leaf: Leaf,
 }
 
 impl Default for Values {
     fn default() -> Self {
-        Self { leaves: [Default::default()].into(), bytes: 0 }
+        let (index, leaves, recent, bytes) = Default::default();
+        let mut values = Self { index, leaves, recent, bytes };
+        values.insert_leaf(Bounded { start: Separator::new(), end: None, leaf: Leaf::default() });
+        values
     }
 }
 
@@ -44,7 +58,7 @@ impl Values {
     }
 
     pub(super) fn find(&self, key: &[u8]) -> Option<Value<'_>> {
-        let (_, leaf) = self.leaf_of(key);
+        let leaf = &self.leaves[self.slot_of(key)].leaf;
         leaf.find(key).ok().map(|at| leaf.entry(at).1)
     }
 
@@ -55,7 +69,8 @@ impl Values {
 
     /// `None` deletes.
     pub(super) fn set(&mut self, key: &[u8], value: Option<Value<'_>>) {
-        let (_, leaf) = self.leaves.range_mut::<[u8], _>(up_to(key)).next_back().expect(FIRST);
+        let slot = self.slot_of(key);
+        let leaf = &mut self.leaves[slot].leaf;
         let place = leaf.find(key);
         self.bytes += entry_bytes(key.len(), value.map(Value::as_slice));
         self.bytes -= entry_bytes(key.len(), place.ok().map(|at| leaf.entry(at).1.as_slice()));
@@ -63,15 +78,14 @@ impl Values {
             (Some(value), _) => {
                 leaf.put(place, key, value);
                 if leaf.is_overfull() {
-                    let separator = self.leaf_of(key).0.clone();
-                    let leaf = self.leaves.remove(&separator).expect("it was just found");
-                    self.insert_leaf(separator, leaf);
+                    let full = self.leaves.remove(slot);
+                    self.insert_leaf(full);
                 }
             }
             (None, Ok(at)) => {
                 leaf.remove(at);
                 if leaf.is_sparse() {
-                    self.merge(key);
+                    self.merge(slot);
                 }
             }
             (None, Err(_)) => {}
@@ -80,37 +94,51 @@ impl Values {
 
     /// The entries from this key on, in order.
     pub(super) fn walk(&self, from: &[u8]) -> impl Iterator<Item = (&[u8], Value<'_>)> + use<'_> {
-        let (separator, first) = self.leaf_of(from);
-        let (Ok(mut skipped) | Err(mut skipped)) = first.find(from);
-        let leaves = self.leaves.range::<[u8], _>((Included(&separator[..]), Unbounded));
-        leaves.flat_map(move |(_, leaf)| {
+        let Bounded { start, leaf, .. } = &self.leaves[self.slot_of(from)];
+        let (Ok(mut skipped) | Err(mut skipped)) = leaf.find(from);
+        self.index.range::<Separator, _>(start..).flat_map(move |(_, &slot)| {
+            let leaf = &self.leaves[slot].leaf;
             (std::mem::take(&mut skipped)..leaf.len()).map(|at| leaf.entry(at))
         })
     }
 
-    fn leaf_of(&self, key: &[u8]) -> (&Separator, &Leaf) {
-        self.leaves.range::<[u8], _>(up_to(key)).next_back().expect(FIRST)
+    fn slot_of(&self, key: &[u8]) -> usize {
+        let holds =
+            |it: &Bounded| it.start[..] <= *key && it.end.as_deref().is_none_or(|end| key < end);
+        let mut slot = self.recent.load(Relaxed);
+        if !self.leaves.get(slot).is_some_and(holds) {
+            slot = self.last_slot(Included(key)).expect("the first leaf starts at the least key");
+            self.recent.store(slot, Relaxed);
+        }
+        slot
     }
 
-    fn insert_leaf(&mut self, separator: Separator, mut leaf: Leaf) {
+    fn last_slot(&self, up_to: Bound<&[u8]>) -> Option<usize> {
+        self.index.range::<[u8], _>((Unbounded, up_to)).next_back().map(|(_, &slot)| slot)
+    }
+
+    fn insert_leaf(&mut self, Bounded { start, mut end, mut leaf }: Bounded) {
         while leaf.is_overfull() {
             let second = leaf.split();
             let (last, first) = (leaf.entry(leaf.len() - 1).0, second.entry(0).0);
             let shared = last.iter().zip(first).take_while(|(a, b)| a == b).count();
-            self.insert_leaf(first[..=shared].into(), second);
+            let middle = Separator::from(&first[..=shared]);
+            self.insert_leaf(Bounded {
+                end: end.replace(middle.clone()),
+                start: middle,
+                leaf: second,
+            });
         }
-        self.leaves.insert(separator, leaf);
+        self.index.insert(start.clone(), self.leaves.insert(Bounded { start, end, leaf }));
     }
 
-    /// Joins the key's leaf to the one before it.
-    fn merge(&mut self, key: &[u8]) {
-        let separator = self.leaf_of(key).0.clone();
-        let mut earlier = self.leaves.range::<[u8], _>((Unbounded, Excluded(&separator[..])));
-        let Some(before) = earlier.next_back().map(|(before, _)| before.clone()) else { return };
-        let [mut leaf, sparse] =
-            [&before, &separator].map(|it| self.leaves.remove(it).expect("it was just found"));
-        leaf.extend(&sparse, 0..sparse.len());
-        self.insert_leaf(before, leaf);
+    /// Joins a leaf to the one before it.
+    fn merge(&mut self, slot: usize) {
+        let Some(before) = self.last_slot(Excluded(&self.leaves[slot].start)) else { return };
+        let [mut before, sparse] = [before, slot].map(|slot| self.leaves.remove(slot));
+        self.index.remove(&sparse.start);
+        before.leaf.extend(&sparse.leaf, 0..sparse.leaf.len());
+        self.insert_leaf(Bounded { end: sparse.end, ..before });
     }
 
     fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -128,12 +156,6 @@ impl fmt::Debug for Values {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_map().entries(self.entries()).finish()
     }
-}
-
-const FIRST: &str = "the first leaf is never removed";
-
-fn up_to(key: &[u8]) -> (Bound<&[u8]>, Bound<&[u8]>) {
-    (Unbounded, Included(key))
 }
 
 /// The most that a key takes in a checkpoint, with the two lengths.
