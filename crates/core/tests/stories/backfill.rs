@@ -3,7 +3,7 @@
 use amalgam_core::{State, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Lsn, Style,
-    local::{Force, MoveTail, Scan, Write},
+    local::{Force, MoveTail, Request, Scan, Write},
     peer::Message,
     replica::{Body, GroupMessage},
 };
@@ -81,6 +81,57 @@ fn a_newcomer_stops_asking_for_records_that_an_entry_of_its_own_has_dropped() {
     stage.heal();
     stage.pass_ms(3000);
     assert_eq!(members(&mut stage), [0, 6, 2, 3]);
+}
+
+/// Only the `told` guardians hear that the last request has committed. Then host 0 loses its disk, and takes the
+/// ledger of host 1. It has no record yet.
+fn rebuild_ward_after(last: impl Into<Request>, told: &'static [HostId]) -> Stage {
+    let (mut stage, server) = stage();
+    force(&mut stage, server, 0..100);
+    stage.pass_ms(1000);
+    stage.lose(|_, to, it| to == 0 && body(it).is_some());
+    stage.ask(server, last);
+    stage.ask(server, Force { tag: 100 });
+    stage.pass_ms(60);
+    stage.lose(|_, to, it| to != 0 && !told.contains(&to) && body(it).is_some());
+    stage.hop();
+    stage.pass_ms(2000);
+    hears!(stage, server, Forced);
+
+    stage.lose(|from, _, it| is_fetched(it) || from > 1 && body(it).is_some());
+    stage.swap_disk(0, MemoryStorage::new());
+    stage.pass_ms(100);
+    stage.lose(|_, _, it| is_fetched(it));
+    stage.pass_ms(500);
+    stage
+}
+
+fn assert_ward_opens(mut stage: Stage) {
+    stage.heal();
+    stage.pass_ms(3000);
+    assert!(stage.status(0).open, "{}", stage.status(0).standing);
+}
+
+#[test]
+fn a_ward_stops_asking_for_records_that_an_entry_of_its_own_has_dropped() {
+    let mut stage = rebuild_ward_after(MoveTail { lsn: 100 }, &[2, 3]);
+    stage.crash(1);
+    assert_ward_opens(stage);
+}
+
+#[test]
+fn a_ward_needs_no_room_for_records_that_an_entry_of_its_own_has_dropped() {
+    let mut stage = rebuild_ward_after(MoveTail { lsn: 100 }, &[]);
+    stage.resize_disk(0, 200_000);
+    assert_ward_opens(stage);
+}
+
+#[test]
+fn a_ward_gets_a_record_that_its_guardians_do_not_know_is_committed() {
+    let last = Write { lsn: 100, txn: None, data: vec![0; RECORD_BYTES].into() };
+    let mut stage = rebuild_ward_after(last, &[1]);
+    stage.crash(1);
+    assert_ward_opens(stage);
 }
 
 #[test]

@@ -45,6 +45,8 @@ pub struct Backfill {
     failures: u32,
     /// The guardians that have said since then that they lack the next.
     lacking: BTreeSet<Seat>,
+    /// It has asked everybody for the next in vain, or its disk is short of space.
+    is_stuck: bool,
     /// When it gives up on the answer, or else when it asks.
     due_at: Time,
 }
@@ -87,6 +89,7 @@ impl Group {
                 is_waiting: false,
                 failures: 0,
                 lacking: BTreeSet::new(),
+                is_stuck: false,
                 due_at: turn.now,
             });
             backfill.holder.get_or_insert(holder);
@@ -103,6 +106,7 @@ impl Group {
         let gives_way = self.is_learner() && turn.disk.log.is_short_of_space();
         let Some(backfill) = &mut self.backfill else { return };
         backfill.follow_first_gap(&self.store);
+        backfill.is_stuck |= turn.disk.log.is_short_of_space();
         if gives_way {
             (backfill.holder, backfill.is_waiting) = (None, false);
         }
@@ -147,7 +151,8 @@ impl Group {
             }
         }
         let own = |(server, lsn): &(String, Lsn)| self.store.unproven_checksum(server, *lsn);
-        let may_have_another = fetched.may_have()
+        let is_still_reading = fetched.may_have();
+        let may_have_another = is_still_reading
             || fetched.unproven.is_some()
                 && fetched.unproven != backfill.wanted.as_ref().and_then(own);
         let count = fetched.records.len() as u64;
@@ -155,11 +160,14 @@ impl Group {
             (backfill.holder, backfill.is_waiting) = (Some(from), false);
             (backfill.failures, backfill.turned_after, backfill.due_at) = (0, 0, turn.now);
             backfill.lacking.clear();
+            backfill.is_stuck = false;
             turn.out.add("records_fetched", count);
         } else if count == 0 && backfill.is_waiting && backfill.holder == Some(from) {
             // Perhaps it has the same gap. Or it does not know that the record is committed, or we
             // that it is needed no more: it takes a leader to settle those.
             turn.out.count("fetches_in_vain");
+            let has_asked_all = backfill.failures as usize >= self.quorums.replicas - 1;
+            backfill.is_stuck |= has_asked_all && !is_still_reading;
             let lacking = [self.seat].into_iter().chain((!may_have_another).then_some(from));
             backfill.lacking.extend(lacking.filter(|&seat| seat != WARD));
             if !may_have_another && backfill.lacking.len() >= self.quorums.overlap_of_others() {
@@ -169,6 +177,11 @@ impl Group {
             self.pass_over_server();
             self.doubt(turn);
         }
+    }
+
+    /// Whether fetching gets nowhere. A leader may then commit the record at a holder, or a tail that drops it here.
+    pub(super) fn gap_needs_leader(&self) -> bool {
+        self.backfill.as_ref().is_some_and(|it| it.is_stuck)
     }
 
     /// It has asked everybody twice. The records may be gone for good, and the last resort would then

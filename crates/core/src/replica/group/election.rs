@@ -265,6 +265,7 @@ impl Group {
         // A new ward could answer no fence while it copies its servers' records, so its guardians may lead till then.
         let is_ready = self.run.led_in.is_some()
             || !self.store.lacks_records()
+            || self.gap_needs_leader()
             || planted!("ward-leads-while-it-copies");
         let wants_to_lead = self.seat == WARD && is_ready || is_wanted;
         let is_free = !self.is_leader() && self.role.votes() && self.copying.pull.is_none();
