@@ -3,15 +3,18 @@
 
 mod backfill;
 mod backups;
+mod census;
 mod commit;
 mod comparison;
 mod contention;
 mod cut_links;
 mod decisions;
 mod gaps;
+mod growth;
 mod handlers;
 mod implicit_votes;
 mod impostors;
+mod late_messages;
 mod log_limits;
 mod lost_calls;
 mod offers;

@@ -1,4 +1,5 @@
-//! A census asks hosts outside a group whether its epoch has ended. Only groups of fewer than six take one.
+//! A census asks hosts outside a group whether its epoch has ended. A group of six needs one only if two of its
+//! members were removed, and so cannot answer.
 //!
 //! Their members cannot always tell. Those that were away when the epoch ended still believe in it. With
 //! former members whose disks were restored or emptied, they make a majority that has forgotten everything
@@ -14,7 +15,7 @@
 //! A census also tells a replica that it was named as a survivor in a reopening which never ended the epoch.
 //! Only the other survivors know what it promised there, so it must match their logs too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
     HostId,
@@ -22,7 +23,7 @@ use amalgam_wire::{
 };
 use rand::Rng;
 
-use super::{Group, backoff};
+use super::{Group, Recovery, backoff};
 use crate::{
     Placement, State, Time,
     replica::{
@@ -33,6 +34,9 @@ use crate::{
 
 /// This bounds what a start costs each host, however large the fleet is.
 const PANEL_HOSTS_MAX: usize = 12;
+
+/// A full panel can do without five hosts. So it bears the loss of a failure domain, and of one host more.
+const PANEL_HOSTS_PER_DOMAIN: usize = 4;
 
 #[derive(Default)]
 pub struct Census {
@@ -98,16 +102,22 @@ impl Census {
 /// The hosts that a census of this group asks, in the order of their ids: its first members, and others by lot.
 ///
 /// The groups of one copyset draw the same lots, and so share links. Adding or removing a host changes
-/// at most one place on a panel.
+/// at most one place on a panel. A failure domain exceeds its share only if the others have too few hosts.
 pub fn census_panel(map: &Placement, group: HostId) -> Vec<HostId> {
     let guardians = map.guardians(group);
     let copyset = guardians.iter().copied().fold(group, HostId::min);
     let mut panel = Vec::from_iter(0..map.hosts());
     panel.retain(|&host| map.state(host) != Some(State::Removed));
     if panel.len() > PANEL_HOSTS_MAX {
-        let rank =
-            |&host: &HostId| (host != group && !guardians.contains(&host), lot(copyset, host));
-        panel.select_nth_unstable_by_key(PANEL_HOSTS_MAX, rank);
+        let is_stranger = |host: HostId| host != group && !guardians.contains(&host);
+        panel.sort_by_cached_key(|&host| (is_stranger(host), lot(copyset, host)));
+        let mut drawn = BTreeMap::new();
+        let (within_share, beyond): (Vec<_>, Vec<_>) = panel.iter().partition(|&&host| {
+            let count = drawn.entry(map.sites()[host as usize].domain).or_insert(0);
+            *count += 1;
+            *count <= PANEL_HOSTS_PER_DOMAIN
+        });
+        panel = [within_share, beyond].concat();
         panel.truncate(PANEL_HOSTS_MAX);
         panel.sort_unstable();
     }
@@ -142,9 +152,17 @@ impl Group {
         }
     }
 
+    /// Whether the members that a recovery hears would know of the epoch's end. They may not, if it does without
+    /// removed hosts: those have often left the group in just such an end.
+    fn do_members_suffice(&self, directory: &Directory) -> bool {
+        let is_short = |it: &Recovery| it.tally.heard() < self.quorums.recovery;
+        self.quorums.recovers_by_count()
+            && !(self.role.recovery().is_some_and(is_short) && self.has_heard_all(directory))
+    }
+
     /// True once it is complete, or if none is needed. Until then it is called again whenever `ask_at` comes.
     pub(super) fn take_census(&mut self, turn: &mut Turn) -> bool {
-        let is_complete = self.quorums.recovers_by_count()
+        let is_complete = self.do_members_suffice(turn.directory)
             || turn.directory.disks_are_never_restored
             || self.census.lacking(self.roster(), turn.directory) == 0;
         if is_complete {
