@@ -35,3 +35,24 @@ Nor did they find the case, which we can construct, of an acknowledgement that i
 
 We built only the last. It is a move whose seat is one past the end, and took about 30 lines in the core. No decree is needed, since the rosters themselves say how far it has come.
 `regroup` used to move one guardian at a time, with a poll of the whole fleet for each. Growing 400 hosts takes at least 800 copies, so both commands now change up to 24 logs at once.
+
+## A power loss on real processes
+Twelve hosts at 150 transactions a second lose power, and one stays down. These are single runs of a build without LTO, on six cores of a crowded machine.
+
+| the hottest key | hosts serve after | all that was waiting has committed after |
+| --- | --- | --- |
+| 2 updates a second | 2.9 s | 3.3 to 3.8 s |
+| 50 a second | 2.7 s | 5.4 s |
+
+The count itself takes a few hundred milliseconds. Two seconds go to the comparison of logs, which waits for the dead host. The rest is the backlog, whose commits on one key take turns.
+On cores that were too busy to carry the load even before the fault, the backlog lasted 14 to 41 s.
+
+## A cold start of 400 daemons on four cores
+| until the last is open | at first | once recovery skipped unwritten pages |
+| --- | --- | --- |
+| the first start | 19 and 23 s | 20 and 21 s |
+| after a reboot | 33 and 37 s | 25 s |
+| the same, with one down | 40 and 35 s | 22 s |
+
+We had blamed TLS. But at 120 daemons, 40% of the time went to trying every byte of the empty spare files as a header.
+What is left of a first start is 180 ms of processor time for each daemon, with no function above 7%, and TLS at 13%.
