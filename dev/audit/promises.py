@@ -5,7 +5,7 @@
 
 from fnmatch import fnmatch
 
-COUNT = 99
+COUNT = 111
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -18,8 +18,8 @@ MENDS = "runs_to_its_end honest_work_commits stalls_pass work_commits_in_calm wr
 AS_TOLD = "expectations_are_met runs_to_its_end"
 ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
 
-BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_* *_three_disks harms_*"
-FLEET = "fleet_grows_and_shrinks machines_are_replaced guardians_move_in_a_storm"
+BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_* *_three_disks harms_* six_*"
+FLEET = "fleet_grows_and_shrinks machines_are_replaced guardians_move_in_a_storm growth_*"
 
 # The promises that are missing here are not tried by any scenario.
 TRIED = {
@@ -54,7 +54,7 @@ TRIED = {
     30: ("own_servers_recover", AS_TOLD),
     31: ("own_servers_recover", AS_TOLD),
     32: ("one_client_floods", f"{RIGHT} {AS_TOLD} no_false_alarm"),
-    33: ("python_* mixed_cycles an_owner_forks_and_dies requests_outlive_their_calls handlers_reject_*", ALL_WELL),
+    33: ("python_* store_* mixed_cycles an_owner_forks_and_dies requests_outlive_their_calls handlers_reject_*", ALL_WELL),
     34: ("python_under_kills tower_* mixed_cycles responses_are_cached_or_cut", ALL_WELL),
     35: ("postgres_under_kills postgres_hears_late postgres_roles_and_rollbacks", f"{WHOLE} {MENDS} {AS_TOLD}"),
     36: ("postgres_* mixed_cycles", f"{FRESH} {CYCLES} stalls_pass expectations_are_met"),
@@ -107,13 +107,21 @@ TRIED = {
     86: ("alerts_*", AS_TOLD),
     87: ("debian_package", f"{WHOLE} runs_to_its_end"),
     88: ("simulations_are_replayed", AS_TOLD),
-    89: ("a_machine_* reverts_*", f"{RIGHT} {AS_TOLD}"),
+    89: ("a_machine_* *reverts*", f"{RIGHT} {AS_TOLD}"),
     90: ("postgres_service_moves", AS_TOLD),
-    93: ("reverts_*", f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} {AS_TOLD}"),
-    94: ("reverts_*", "no_handler_sees_a_mix"),
+    93: ("*reverts*", f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} {AS_TOLD}"),
+    94: ("*reverts*", "no_handler_sees_a_mix"),
     95: ("memory_* participants_forget fleet_power_loss", f"{RIGHT} {MENDS}"),
     96: ("responses_are_cached_or_cut reverts_with_tokens", RIGHT),
     99: ("*_with_counters", AS_TOLD),
+    100: ("*six* storm_*_with_6_replicas", f"{RIGHT} {DECIDED} {AS_TOLD}"),
+    101: ("growth_*", f"{RIGHT} {AS_TOLD}"),
+    102: ("backups_*", "cuts_hold_only_commits cuts_are_consistent cuts_match_their_times"),
+    103: ("backups_*", f"{RIGHT} {AS_TOLD}"),
+    106: ("store_* backups_of_large_values", f"{RIGHT} {CYCLES} victims_were_in_a_cycle"),
+    107: ("store_*", "orders_take_effect_once"),
+    108: ("store_*", "events_are_those_of_commits events_keep_their_ids_and_order"),
+    109: ("store_* backups_of_large_values", RIGHT),
 }
 
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.

@@ -119,6 +119,9 @@ class Record:
         self.expectations = [line for line in history[1:] if "expect" in line]
         self.shown = [line for line in history[1:] if "shown_to" in line]
         self.commands = [line for line in history[1:] if "command" in line]
+        self.restores = [line for line in history[1:] if "restored" in line]
+        self.deliveries = [line for line in history[1:] if "delivered" in line]
+        self.orders = [line for line in history[1:] if "order" in line]
         self.rosters = sorted((line for line in history[1:] if "groups" in line), key=lambda line: line["at_us"])
         self.by_name = {name(attempt): attempt for attempt in self.attempts}
         self.tries, self.by_txn = defaultdict(list), defaultdict(list)
@@ -189,8 +192,9 @@ class Record:
     def without_majority(self, host, since=0, until=inf):
         """The spans in which the fault model lets the host's group stall, as it was between these times."""
         group = self.group(host, since, until)
-        # A group that is not known, or that changed, may be any four of these hosts.
-        spare = (min(len(group), inf if "replica_groups" in self.header else 4) - 1) // 2
+        # A group that is not known, or that changed, may be any four of these hosts, or any six in a fleet that has six replicas.
+        size = 6 if self.header.get("replicas") == 6 else 4
+        spare = (min(len(group), inf if "replica_groups" in self.header else size) - 1) // 2
         faults = [f for f in self.faults if sidelined(f, group)]
         edges = sorted({f["at_us"] for f in faults} | {ends(f) for f in faults})
         for start, end in zip(edges, edges[1:]):

@@ -14,7 +14,14 @@ SECONDS_MAX = 150
 START_UP_S = 6
 
 
+def replicas(header):
+    """Faults are aimed at groups of this size, whatever the default is."""
+    return str(header.get("replicas", min(4, header["hosts"])))
+
+
 def replay(binary, lines, directory, *options):
+    if "--cluster" not in options:
+        options = *options, "--replicas", replicas(lines[0])
     trace, history = directory / "trace", directory / "history"
     write_lines(trace, lines)
     notes_groups = lines[0]["hosts"] > 4 and not lines[0].get("fleet_changes")  # Then the operator notes them.
@@ -58,15 +65,15 @@ def shuffle_guardians(binary, fleet, trace, start):
 def play(binary, scenario, seed, directory):
     """The trace and its history."""
 
-    def groups(hosts):
-        return replay(binary, Trace("groups", hosts, 0).lines(), directory)[0]["replica_groups"]
+    def groups(hosts, **header):
+        return replay(binary, Trace("groups", hosts, 0, **header).lines(), directory)[0]["replica_groups"]
 
     trace = SCENARIOS[scenario](f"{scenario} {seed}", groups)
     options = ["--round-trip-ms", trace.header["round_trip_ms"]] if "round_trip_ms" in trace.header else []
     if not trace.header.keys() & {"fleet_changes", "settings"}:
         return trace.lines(), replay(binary, trace.lines(), directory, *options)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
-    subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts), "--replicas", str(min(4, hosts))], check=True, capture_output=True)
+    subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts), "--replicas", replicas(trace.header)], check=True, capture_output=True)
     for config in fleet.glob("host-*/amalgam.toml"):
         config.write_text(config.read_text() + trace.header.get("settings", ""))
     if "settings" in trace.header:

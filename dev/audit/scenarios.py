@@ -423,9 +423,10 @@ def long_logs_restart(seed, groups):
 
 
 @scenario
-def blackout_leaves_one_down(seed, groups):
+def blackout_leaves_one_down(seed, groups, replicas=4):
     """Every host loses power, and one of each group stays down with the redo that it holds for the others."""
-    trace, placement = Trace(seed, 8, 20, settings=NEVER_RESTORED, needs={"commits just before a crash": 50}), groups(8)
+    trace = Trace(seed, 2 * replicas, 20, replicas=replicas, settings=NEVER_RESTORED, needs={"commits just before a crash": 50})
+    placement = groups(2 * replicas, replicas=replicas)
     for at in (2 * SECOND, 12 * SECOND):
         one, other = apart(trace, placement)
         down = [one[0], other[-1]]
@@ -444,6 +445,25 @@ def blackout_leaves_one_down(seed, groups):
 def blackout_leaves_one_down_by_default(seed, groups):
     trace = blackout_leaves_one_down(seed, groups)
     del trace.header["settings"]
+    return trace
+
+
+@scenario
+def blackout_leaves_one_of_six_down(seed, groups):
+    """Six replicas need neither a setting nor an operator for that."""
+    trace = blackout_leaves_one_down(seed, groups, replicas=6)
+    del trace.header["settings"]
+    return trace
+
+
+@scenario
+def six_lose_two_for_good(seed, groups):
+    """The birth host and any one of its guardians never return."""
+    trace = Trace(seed, 6, 9, replicas=6)
+    birth, guardian, *others = trace.random.sample(trace.hosts, 6)
+    trace.fault("kill", 2 * SECOND, [birth, guardian])
+    caught_in_flight(trace, birth, 2 * SECOND, others)
+    mixed_load(trace, 500)
     return trace
 
 
@@ -667,14 +687,14 @@ def guardians_move_in_a_storm(seed, groups):
     return trace
 
 
-def add_storm(hosts, seconds, rate, faults_each, **options):
+def add_storm(hosts, seconds, rate, faults_each, replicas=None, **options):
     def make(seed, groups):
-        trace = Trace(seed, hosts, seconds)
+        trace = Trace(seed, hosts, seconds, replicas=replicas or min(4, hosts))
         mixed_load(trace, rate)
         storms(trace, faults_each, **options)
         return trace
 
-    SCENARIOS[f"storm_{hosts}"] = make
+    SCENARIOS[f"storm_{hosts}" + (f"_with_{replicas}_replicas" if replicas else "")] = make
 
 
 add_storm(1, 11, 500, 5, bad_disks=())
@@ -682,4 +702,5 @@ add_storm(2, 11, 500, 5)
 add_storm(3, 11, 500, 5)
 add_storm(5, 23, 800, 8)
 add_storm(12, 23, 1200, 12)
+add_storm(12, 23, 1200, 12, replicas=6)
 add_storm(40, 17, 1600, 20)

@@ -159,7 +159,46 @@ def mishap_befalls(story, id):
     story.trace[id]["steps"][0]["http"] = "unanswered"
 
 
+def restore(story, at_ms, *sights):
+    """A cut that took 10 ms."""
+    times = {"time_us": at_ms * MS, "end_us": (at_ms + 10) * MS}
+    story.history.append({"cut": 1, **times, "absent_hosts": [], "restored": [[list(cell), saw(*seen)] for cell, *seen in sights]})
+
+
+def deliver(story, *events):
+    """Attempts 13 and 14 commit events, and 15 aborts. Each delivery is an attempt, a part and an id."""
+    cell = 2, 0, "published:"
+    story.history[0].update(has_relays=True)
+    for id, before, abort in ((13, None, None), (14, "13.0", None), (15, "14.0", {"reason": "requested"})):
+        story.run(id, id * 400, id * 400 + 9, [(add(cell, 1), id * 400 + 1, id * 400 + 2, before, id - 13)], abort, **{"end": "abort"} if abort else {})
+    address = dict(zip(("host", "service", "key"), cell))
+    story.history.append({"final": address, "saw": saw("14.0", 2)})
+    for id, part, event_id in events:
+        story.history.append({"delivered": address | saw(f"{id}.0", id - 12) | {"part": part}, "event_id": event_id})
+
+
+def order(story, answers, *effects):
+    story.history.append({"order": "tea", "answers": answers, "effects": [saw(*each) for each in effects]})
+
+
+EVENTS = (13, 0, "a"), (13, 1, "b"), (14, 0, "c"), (14, 1, "d")
+
 DOCTORINGS = [
+    ("cuts_hold_only_commits", lambda story: restore(story, 80, (B, "4.0", 14))),
+    ("cuts_hold_only_commits", lambda story: restore(story, 80, (B, "1.0", 10))),
+    ("cuts_are_consistent", lambda story: restore(story, 5, (A, "1.0", -5), (B, None, 0))),
+    ("cuts_are_consistent", lambda story: restore(story, 4019, (P, "12.0", 2), (Q, "5.0", 1))),
+    ("cuts_match_their_times", lambda story: restore(story, 51, (A, "1.0", -5))),
+    ("cuts_match_their_times", lambda story: restore(story, 38, (A, "3.0", -4))),
+    ("events_are_those_of_commits", lambda story: deliver(story, *EVENTS[:3])),
+    ("events_are_those_of_commits", lambda story: deliver(story, *EVENTS, (15, 0, "e"))),
+    ("events_keep_their_ids_and_order", lambda story: deliver(story, *EVENTS[2:], *EVENTS)),
+    ("events_keep_their_ids_and_order", lambda story: deliver(story, EVENTS[1], *EVENTS)),
+    ("events_keep_their_ids_and_order", lambda story: deliver(story, *EVENTS, (14, 1, "e"))),
+    ("events_keep_their_ids_and_order", lambda story: deliver(story, *EVENTS[:3], (14, 1, "a"))),
+    ("orders_take_effect_once", lambda story: order(story, ["x", "y"], ("y", 1), ("y", 1))),
+    ("orders_take_effect_once", lambda story: order(story, ["y", "y"], ("y", 2), ("y", 2))),
+    ("orders_take_effect_once", lambda story: order(story, ["y", "y"], ("y", 1), (None, 0))),
     ("header_is_repeated", lambda story: story.history[0].pop("light_load")),
     ("every_try_is_listed", lambda story: story.history.pop(2)),
     ("every_try_is_listed", lambda story: story.trace[8].update(retries=1)),
@@ -256,6 +295,15 @@ DOCTORINGS = [
 class Rules(unittest.TestCase):
     def test_the_sound_history_passes(self):
         self.assertEqual(Story().broken_rules(), {})
+
+    def test_sound_cuts_events_and_orders_pass(self):
+        story = Story()
+        story.history[0].update(driver="live")
+        restore(story, 45, (A, "1.0", -5), (B, "1.0", 5), (P, None, 0))
+        restore(story, 45, (A, "3.0", -4), (B, "1.0", 5))
+        deliver(story, *EVENTS[:3], *EVENTS)
+        order(story, ["y", "y"], ("y", 1), ("y", 1))
+        self.assertEqual(story.broken_rules(), {})
 
     def test_each_doctored_history_fails(self):
         for index, (rule, doctor) in enumerate(DOCTORINGS):

@@ -24,11 +24,17 @@ PROMISES = {
     ),
     "4. Only real victims": (["deadlocks", "timeouts"], "victims_were_in_a_cycle deadlines_are_kept"),
     "5. Fresh reads": (
-        ["answers"],
+        ["answers", "scans", "large values"],
         "reads_are_fresh commits_see_their_own_writes strictly_serializable old_copies_tell_nothing_stale"
         " commits_kept_their_locks",
     ),
     "Checkpoints keep their locks": (["heirs"], "heirs_keep_locks"),
+    "A backup is one state": (
+        ["restores", "restores that guardians supplied"],
+        "cuts_hold_only_commits cuts_are_consistent cuts_match_their_times",
+    ),
+    "Events are those of commits": (["events"], "events_are_those_of_commits events_keep_their_ids_and_order"),
+    "A repeat does nothing twice": (["orders"], "orders_take_effect_once"),
     "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
     "Honest work commits": (["commits"], "honest_work_commits stalls_pass work_commits_in_calm no_false_overload"),
     "No failure without a fault": (["attempts"], "no_false_alarm"),

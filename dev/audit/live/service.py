@@ -9,6 +9,7 @@ import amalgam
 import uvicorn
 from amalgam import store
 from amalgam.http import Join, joined
+from layouts import layout
 from steps import Steps, Unreachable, straggle
 
 root, host, index, socket, services = *sys.argv[1:5], json.loads(sys.argv[5])
@@ -26,12 +27,11 @@ async def handle(cells, request):
     if "dawdles_us" in step:
         await asyncio.sleep(step["dawdles_us"] / 1e6)
         tell(writer, step, [])
-    stored = await (cells.get_for_update if "delta" in step else cells.get)(step["key"])
-    saw = json.loads(stored.rstrip()) if stored else {"writer": None, "value": 0}
+    cell = layout(cells, step)
+    saw = await cell.read()
     tell(writer, step, [saw])
     if "delta" in step:
-        cell = json.dumps({"writer": writer, "value": saw["value"] + step["delta"]})
-        await cells.put(step["key"], cell + " " * step.get("bytes", 0))
+        await cell.write({"writer": writer, "value": saw["value"] + step["delta"]})
     if "leaves_request_for" in step:
         straggle(lambda: cells.get_for_update(step["leaves_request_for"]), 0)
         await asyncio.sleep(0.02)

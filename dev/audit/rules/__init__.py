@@ -1,8 +1,8 @@
 """The promises. A rule is a function of a `Record` that yields one sentence for each violation."""
 
-from . import cells, deadlocks, form, long_work, operations, progress, views
+from . import backups, cells, deadlocks, form, long_work, operations, progress, store, views
 
-RULES = [rule for part in (form, cells, views, deadlocks, progress, long_work, operations) for rule in part.RULES]
+RULES = [rule for part in (form, cells, views, deadlocks, progress, long_work, operations, backups, store) for rule in part.RULES]
 
 
 def rules_for(record):

@@ -40,6 +40,10 @@ def waits_at_once(record):
     return max(accumulate(change for _, change in edges), default=0)
 
 
+def answers_from(record, layout):
+    return sum("saw" in op and op["key"].startswith(layout) for attempt in record.attempts for op in attempt["ops"])
+
+
 def evidence(record):
     reasons = Counter(attempt.get("reason", attempt["outcome"]) for attempt in record.attempts)
     counts = {
@@ -59,6 +63,12 @@ def evidence(record):
         "confirmed views": sum("confirmed_us" in line for line in record.shown),
         "rejections": sum("rejected_us" in attempt for attempt in record.attempts),
         "reverts": sum(fault["fault"] == "revert" for fault in record.faults),
+        "scans": answers_from(record, "range:"),
+        "large values": answers_from(record, "large:"),
+        "events": len(record.deliveries),
+        "orders": len(record.orders),
+        "restores": len(record.restores),
+        "restores that guardians supplied": sum(bool(cut["absent_hosts"]) for cut in record.restores),
         "faults": len(record.faults),
         "expectations": len(record.expectations),
         "fleet commands": sum(line["code"] == 0 and line["command"][0] != "show" for line in record.commands),
