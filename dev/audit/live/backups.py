@@ -61,9 +61,7 @@ class Backups:
                 cut = json.loads(text)
                 since = datetime.fromisoformat(cut["time"]).timestamp() - cluster.epoch_by_calendar
                 self.cuts.append(cut | {"time_us": int(since * SECOND), "end_us": cluster.now()})
-            cluster.expect(
-                "the exit code of a backup that should go on", None, await command.wait()
-            )
+            cluster.expect("the exit code of an endless backup", None, await command.wait())
             await asyncio.sleep(1)
         finally:
             with contextlib.suppress(ProcessLookupError):
@@ -71,7 +69,7 @@ class Backups:
             await command.wait()
 
     def riskiest(self) -> list[Line]:
-        """The last cut, some in which guardians stood in, and those that were nearest to a fault."""
+        """The last cut, some in which guardians stood in, and those nearest to a fault."""
         faults = [line for line in self.cluster.history if line.get("fault", "pause") != "pause"]
 
         def distance(cut: Line) -> float:

@@ -95,7 +95,9 @@ def sizes_at_their_limits(seed):
         for service in (0, 1):
             for size, wanted in ((523_000, 0), (525_000, 0), (5_000_000, 0)):
                 got = await alone(cluster, 0, add((1, service, f"of {size}"), 1) | {"bytes": size})
-                cluster.expect(f"what a value of {size} bytes replaced in service {service}", wanted, got)
+                cluster.expect(f"what a value of {size} bytes replaced in service {service}", 0, got)
+                got = await alone(cluster, 0, add((1, service, "k" * size), 1))
+                cluster.expect(f"what a key of {size} bytes had in service {service}", wanted, got)
             cells, ending = [(1, service, f"large {index}") for index in range(300)], "committed"
             try:
                 async with host.transaction() as tx:

@@ -39,7 +39,8 @@ class Range(Plain):
     async def read(self) -> Cell:
         scan = self.store.scan(f"{self.key}/")
         self.entries = {key: json.loads(entry) async for key, entry in scan}
-        self.number, writer, _ = max(self.entries.values(), default=(0, None, 0))
+        last: list[Any] = max(self.entries.values(), default=[0, None, 0])
+        self.number, writer, _ = last
         return {"writer": writer, "value": sum(delta for *_, delta in self.entries.values())}
 
     async def write(self, cell: Cell) -> None:

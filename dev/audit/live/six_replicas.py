@@ -121,26 +121,30 @@ def six_meet_old_copies(seed: str) -> Any:
 
 @hazard
 def six_with_an_old_majority(seed: str) -> Any:
-    """An old copy, a guardian that slept through its replacement and two old disks make four."""
+    """An old copy, two old directories and a guardian that missed its successor's work make four.
+
+    That guardian has heard of the replacement, since the command refuses otherwise.
+    """
     trace = loaded(seed, 6, replicas=6, fleet_changes=True)
 
     async def script(cluster: Any) -> None:
         async with supervised(cluster):
             ward, asleep, *others = await members(cluster, 0)
             await asyncio.sleep(4)
-            async with cut_off(cluster, [ward, asleep]):
+            async with cut_off(cluster, [ward]):
                 death = cluster.note("kill", ward, only_paused=True)
                 copies = {host: await harms.back_up_all(cluster, host) for host in others[:2]}
                 await asyncio.sleep(2)
                 await cluster.fleet("replace", ward, "--address", changes.new_address(cluster))
+                outage = await lose_power(cluster, [asleep], reboots=False)
                 cluster.old_copies[ward] = cluster.machines[ward]
                 cluster.machines[ward] = Machine(cluster, ward)
                 cluster.machines[ward].start()
                 await asyncio.sleep(6)
-                outage = await lose_power(cluster, [ward, *others])
+                await outage.begin([ward, *others])
                 for host, copy in copies.items():
                     harms.restore(cluster.machines[host], copy)
-            outage.start(copies)
+            outage.start([asleep, *copies])
             await asyncio.sleep(6)
             await cluster.old_copies.pop(ward).kill()
             await outage.end()
