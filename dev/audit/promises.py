@@ -111,7 +111,7 @@ TRIED = {
     90: ("postgres_service_moves", AS_TOLD),
     93: ("*reverts*", f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} {AS_TOLD}"),
     94: ("*reverts*", "no_handler_sees_a_mix"),
-    95: ("memory_* participants_forget fleet_power_loss", f"{RIGHT} {MENDS}"),
+    95: ("memory_* participants_forget fleet_power_loss fences_*", f"{RIGHT} {MENDS}"),
     96: ("responses_are_cached_or_cut reverts_with_tokens", RIGHT),
     99: ("*_with_counters", AS_TOLD),
     100: ("*six* storm_*_with_6_replicas", f"{RIGHT} {DECIDED} {AS_TOLD}"),

@@ -274,6 +274,23 @@ def fleet_power_loss(seed, groups):
 
 
 @scenario
+def fences_go_through_relays(seed, groups):
+    """They do in a fleet of this size. It loses power, and hosts that may be relays fail again while it recovers."""
+    trace, placement = Trace(seed, 52, 32, needs={"commits just before a crash": 50}), groups(52)
+    draw = trace.random
+    for at in (3 * SECOND, 18 * SECOND):
+        births, group = apart(trace, placement)
+        trace.fault("slow_disk", at - 250 * MS, group, 300 * MS, fsync_us=200 * MS)
+        trace.fault("power_loss", at, trace.hosts, 300 * MS)
+        last_words(trace, at, group[0], births, until=at + 10 * SECOND)
+        for host in draw.sample(trace.hosts, 12):
+            strike(trace, draw.choice(["kill_manager", "pause", "cut"]), at + draw.uniform(0.5, 4) * SECOND, [host], draw.uniform(0, SECOND))
+    mixed_load(trace, 300)
+    roll_call(trace)
+    return trace
+
+
+@scenario
 def bad_disks(seed, groups):
     """Each disk in turn is lost or put back, with enough written that segments are reused; then two are lost at once."""
     trace = Trace(seed, 4, 17)
