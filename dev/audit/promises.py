@@ -5,7 +5,7 @@
 
 from fnmatch import fnmatch
 
-COUNT = 111
+COUNT = 112
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -118,7 +118,7 @@ TRIED = {
     101: ("growth_*", f"{RIGHT} {AS_TOLD}"),
     102: ("backups_*", "cuts_hold_only_commits cuts_are_consistent cuts_match_their_times"),
     103: ("backups_*", f"{RIGHT} {AS_TOLD}"),
-    106: ("store_* backups_of_large_values", f"{RIGHT} {CYCLES} victims_were_in_a_cycle"),
+    106: ("*_scan store_* backups_of_large_values", f"{RIGHT} {CYCLES} victims_were_in_a_cycle"),
     107: ("store_*", "orders_take_effect_once"),
     108: ("store_*", "events_are_those_of_commits events_keep_their_ids_and_order"),
     109: ("store_* backups_of_large_values", RIGHT),

@@ -433,6 +433,14 @@ class Rules(unittest.TestCase):
             beside(story, kind, [0], at_s=0.015)
             self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong)
 
+    def test_a_relays_id_is_given_out_again_only_during_a_revert(self):
+        for has_relays, at_s, is_wrong in ((True, 1, False), (True, 5, True), (False, 1, True)):
+            story = Story()
+            story.history[0].update(has_relays=has_relays)
+            story.history[8].update(txn="0.1.2", remembered="committed")
+            beside(story, "revert", [0], at_s=at_s)
+            self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong)
+
     def test_only_a_handler_on_or_below_a_reverted_machine_may_see_a_mix(self):
         for reverted, at_s, is_wrong in ((0, 1, False), (1, 1, False), (2, 1, True), (1, 6, True)):
             story = Story()

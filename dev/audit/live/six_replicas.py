@@ -6,12 +6,14 @@ from typing import Any
 from record import SECOND
 from traffic import add
 
-from . import changes, harms, storms
+from . import changes, gone_back, harms, storms
 from .cluster import Machine
 from .harms import cut_off, lose_power, members, supervised
 from .hazards import harms_at_random, hazard, loaded
-from .reverts import busy, kill_daemons, rounds, soon, works_again
+from .reverts import busy, kill_daemons, revert, rounds, soon, works_again
 from .scenarios import sleepers
+
+OLD_OR_EMPTY = [("old", "old"), ("old", "empty"), ("empty", "empty")]
 
 
 async def commits_soon(cluster: Any, host: int) -> bool:
@@ -23,25 +25,32 @@ async def commits_soon(cluster: Any, host: int) -> bool:
     return False
 
 
-def power_losses(seed: str, hosts: int) -> Any:
+def power_losses(seed: str, hosts: int, disks: list[tuple[str, str]]) -> Any:
     """Two replicas miss commits, and two forget them. One that has them is late, one stays down."""
     trace = loaded(seed, hosts, replicas=6)
 
     async def one_round(cluster: Any, kinds: tuple[str, ...]) -> None:
         group = trace.random.sample(await members(cluster, trace.random.randrange(hosts)), 6)
         behind, bad, (late, down) = group[:2], group[2:4], group[4:]
-        outage = await lose_power(cluster, behind)
-        copies = [await harms.back_up_all(cluster, host) for host in bad]
+        outage = await lose_power(cluster, behind, reboots="cloned" not in kinds)
+        copies = [await gone_back.snapshot(cluster, host) for host in bad]
         cluster.expect("whether four of six commit", True, await commits_soon(cluster, bad[0]))
         await asyncio.sleep(1)
         await outage.begin([host for host in trace.hosts if host not in behind])
-        for host, kind, copy in zip(bad, kinds, copies, strict=True):
+        for host, kind, (disk, memory) in zip(bad, kinds, copies, strict=True):
             machine = cluster.machines[host]
-            harms.wipe(machine) if kind == "empty" else harms.restore(machine, copy)
+            harms.wipe(machine) if kind == "empty" else harms.restore(machine, disk)
+            if kind == "cloned":  # It has its old marker too, and so takes itself for up to date.
+                machine.memory.boot = memory
         up = [host for host in trace.hosts if host != down]
         outage.start(host for host in up if host != late)
         await asyncio.sleep(5)
         outage.start([late])
+        if kinds == ("empty", "empty"):  # The fault model lets this group wait for the operator.
+            await asyncio.sleep(5)
+            is_said = "fleet vouch" in (await cluster.order("show")).stdout
+            cluster.expect("whether the group asks for the operator's word", True, is_said)
+            await cluster.order("vouch", "--no-disk-was-restored")
         works = await asyncio.gather(*(commits_soon(cluster, host) for host in up))
         closed = [host for host, does in zip(up, works, strict=True) if not does]
         cluster.expect(f"which hosts stay closed beside {kinds} disks in {group}", [], closed)
@@ -49,7 +58,7 @@ def power_losses(seed: str, hosts: int) -> Any:
 
     async def script(cluster: Any) -> None:
         async with supervised(cluster):
-            for kinds in (("old", "old"), ("old", "empty"), ("empty", "empty")):
+            for kinds in disks:
                 await asyncio.sleep(3)
                 await one_round(cluster, kinds)
 
@@ -58,12 +67,18 @@ def power_losses(seed: str, hosts: int) -> Any:
 
 @hazard
 def six_lose_power_and_two_disks(seed: str) -> Any:
-    return power_losses(seed, 6)
+    return power_losses(seed, 6, OLD_OR_EMPTY)
 
 
 @hazard
 def six_lose_power_in_two_copysets(seed: str) -> Any:
-    return power_losses(seed, 12)
+    return power_losses(seed, 12, OLD_OR_EMPTY)
+
+
+@hazard
+def six_bear_a_clone_beside_a_bad_disk(seed: str) -> Any:
+    """Four replicas lose a commit to this."""
+    return power_losses(seed, 6, [("cloned", "empty"), ("cloned", "old")] * 2)
 
 
 @hazard
@@ -83,6 +98,18 @@ def with_a_slow_six(seed: str) -> Any:
 @hazard
 def reverts_among_six(seed: str) -> Any:
     return rounds(with_a_slow_six(seed), storms.go_back)
+
+
+@hazard
+def reverts_among_six_beside_a_bad_disk(seed: str) -> Any:
+    async def each_round(cluster: Any, host: int, guardians: list[int]) -> None:
+        kind = cluster.random.choice(["wipe", "rollback"])
+        await cluster.back_up(guardians[1])
+        lagging = asyncio.ensure_future(harms.cut_links(cluster, host, guardians[:1], 0.3))
+        await revert(cluster, host, lambda: cluster.strike(kind, guardians[1], 0), is_late=True)
+        await lagging
+
+    return rounds(busy(seed, 6, replicas=6), each_round)
 
 
 @hazard

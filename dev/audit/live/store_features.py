@@ -7,8 +7,8 @@ import json
 import subprocess
 from typing import Any
 
-from record import MS
-from traffic import add, at_once, read, sleep
+from record import MS, SECOND
+from traffic import Trace, add, at_once, read, sleep
 
 import amalgam
 
@@ -159,3 +159,24 @@ def store_beside_reverts(seed: str) -> Any:
     trace, script = features(seed, storms.go_back, 4)
     trace.header["needs"]["reverts"] = 5
     return trace, script
+
+
+def cycles_behind_a_reader(seed: str, layout: str) -> Any:
+    """Two that have read a cell both add to it. A third read it before them, and takes 5 s."""
+    trace = Trace(seed, 4, 8, services=WITH_PYTHON, light_load=True, needs={"deadlocks": 4})
+    for host in trace.hosts:
+        cell = host, PYTHON, f"{layout}shared"
+        trace.begin(0, [read(cell), sleep(5 * SECOND)], must_commit=True)
+        for _ in range(2):
+            trace.begin(500 * MS, [read(cell), sleep(500 * MS), add(cell, 1)], ring=host)
+    return trace, lambda _: asyncio.sleep(6)
+
+
+@hazard
+def cycles_behind_a_slow_scan(seed: str) -> Any:
+    return cycles_behind_a_reader(seed, "range:")
+
+
+@hazard
+def cycles_behind_a_slow_read(seed: str) -> Any:
+    return cycles_behind_a_reader(seed, "")

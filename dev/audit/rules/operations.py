@@ -5,6 +5,14 @@ from record import committed, ends, name
 from .evidence import evidence
 
 
+def may_have_a_commits_id(record, attempt):
+    """Relays and orders are not in the history, so an id that no other attempt has may have been theirs before a revert."""
+    if record.header.get("has_relays") and record.namesakes(attempt) == [attempt]:
+        faults = record.faults_on({attempt["from"]}, attempt["begin_us"], attempt["end_us"])
+        return any(fault["fault"] == "revert" for fault in faults)
+    return any(map(committed, record.namesakes(attempt)))
+
+
 def outcomes_are_remembered(record):
     """At the end another host is asked about every attempt. One that changed nothing may be called aborted.
 
@@ -12,7 +20,7 @@ def outcomes_are_remembered(record):
     """
     for attempt in record.attempts:
         was_idle = "commit_us" not in attempt and not any("saw" in op for op in attempt["ops"])
-        if "remembered" in attempt and not (was_idle and any(map(committed, record.namesakes(attempt)))):
+        if "remembered" in attempt and not (was_idle and may_have_a_commits_id(record, attempt)):
             wrote = any(op["op"] == "add" for op in attempt["ops"])
             allowed = ["aborted"] if not committed(attempt) else ["committed"] if wrote else ["committed", "aborted"]
             if attempt["remembered"] not in allowed:
