@@ -1,0 +1,13 @@
+# A convoy that drains turns away owners that block nobody
+
+New. Open.
+
+## How it showed
+With no fault and a light load, a lock is held for 1 s while 150 waiters a second join its queue. Each holds one other key, which nobody else wants.
+In two runs, 660 and 682 of 1,204 such owners were aborted as `overload`, from the moment at which the holder let go. At `867efd1f` none was.
+
+## The cause
+Under [one cap on a lock's queue](../one-cap.md), a single hand-over is enough for a long queue to refuse every holder of other locks.
+
+## Tests
+`scripts/audit --seed 21 --only convoys_with_quitters`
