@@ -451,6 +451,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Five faults in the first version of the commit with one force](faults-of-the-one-force-commit.md) | fixed |
 |  | [Three faults around the fence](faults-around-the-fence.md) | fixed |
 |  | [A rolled-back host agreed to forget a commit that it had yet to collect](consent-to-forget-outlived-its-term.md) | fixed |
+|  | [A server that restarted during a checkpoint never heard its end](restart-during-a-checkpoint-hears-no-end.md) | fixed |
 |  | [Three needless waits: after a stop, for a rebuilding host, and for a hung log](three-needless-waits.md) | fixed |
 |  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | **open** |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |

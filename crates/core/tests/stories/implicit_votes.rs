@@ -343,6 +343,23 @@ fn a_chained_transaction_asks_every_host_whose_locks_it_has_inherited() {
 }
 
 #[test]
+fn a_server_that_restarts_during_a_checkpoint_hears_its_end() {
+    let (mut stage, owner, [store, _]) = two_stores();
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.lose(|_, _, it| {
+        matches!(it, Message::Commit(_) | Message::Objection(_) | Message::Inquire(_))
+    });
+    stage.ask(owner, local::Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
+    hears!(stage, owner, Begun);
+    stage.kill(store);
+    let (store, in_doubt) = stage.attach(4, "store", Style::TwoPhase);
+    assert_eq!(in_doubt, [txn]);
+    stage.deliver_lost();
+    stage.ask(store, local::Ready {});
+    assert!(stage.ended(store));
+}
+
+#[test]
 fn one_setting_requires_plain_two_phase_commit_of_everybody() {
     let mut stage = Stage::with(8, |config| config.coordinator_log = false);
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
