@@ -30,6 +30,25 @@ We had guessed that a grace period, as in CoDel, would spare short stalls. It do
 A plain cap of 3 is best here, but it would refuse a crowd that wants one key and holds nothing else, and a convoy as it drains. Those harm nobody, and the documents promise to keep them. So we took the last row.
 Its price is [a known issue](bugs/stall-refuses-owners-without-retries.md). The mark of a blocker stays: without it p99 of the mix below was 74 ms in place of 69, and the watch of silent hosts uses it.
 
+### Draining convoys
+The last row did refuse a convoy as it drained, if its members had each made an earlier call. An independent check found that. An earlier call says that a waiter holds a lock, but not that anybody wants it.
+The marks `BLOCKER` and `WAITED` do say so. We tried six places to look for one in the last 4 s. "Lost" is for seeds 1 to 3 of
+`sim-load --no-overheads --hosts 16 --rate 2400 --seconds 3 --tail-ms 8 --fault pause@1s+500ms:3 --retries 0`, and the tests are those of hot keys in `dev/sim/tests/load.rs`.
+
+| whose marks count | lost | tests |
+| --- | --- | --- |
+| none is needed, as before | 414, 583, 291 | pass |
+| those who must wait at this lock | | three fail |
+| those who find it free | | two fail |
+| those who find it free, or with under two turns | | two fail |
+| all who ask for this lock | 591, 759, 285 | passed, and then one failed after unrelated changes: 89% prompt, where 90% must be |
+| all who ask for any busy lock of the server | 579, 533, 292 | pass |
+| **all who ask the server for any lock** | 414, 583, 291 | pass |
+
+We had guessed that each lock could tell for itself. But a lukewarm key sees no mark before a stall, and its queue has spread by the time that it does.
+The last row costs nothing, but by itself it spares a convoy only on a server with no other contention. So a queue that was already long at the lock's first hand-over is spared too, until a marked transaction joins it.
+A convoy can still lose members on a contended server, if its lock had changed hands in the seconds before.
+
 ## The slowest 1% of a healthy fleet
 40 hosts of 30 services at 6,000 a second for 3 s. The tail of 8 ms puts the hottest keys near their limit.
 

@@ -318,7 +318,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that could not store a change to the map never took it](full-disk-missed-a-change.md) | fixed |
 |  | [A log under a user's quota used up its reserve, and stayed full for ever](quota-took-the-reserve.md) | fixed |
 |  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | fixed |
-|  | [A convoy that drains turns away owners that block nobody](draining-convoy-refuses-owners.md) | **open** |
+|  | [A convoy that drains turns away owners that block nobody](draining-convoy-refuses-owners.md) | fixed |
 |  | [A deadlock between two scanners stands until a third scanner ends](cycle-behind-a-slow-scan.md) | **open** |
 |  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | **open** |
 |  | [A reader after a pause, and a volatile voter that is not a store, force the log](readers-force-by-default.md) | **open** |

@@ -4,8 +4,10 @@
 //! the queue at its cap is therefore turned away, and waits for its retry while it holds nothing.
 //!
 //! A try that cannot yield would lose its work. It has one more place, and is capped only while the lock is *overloaded*. That
-//! takes a lock that has lately gone to a waiter, and either a long queue that a holder of other locks wants
-//! to join, or a second of falling far behind. A convoy behind one slow holder is left alone.
+//! takes a lock that has lately gone to a waiter, and either a second of falling far behind, or a long queue
+//! that would spread. A queue spreads if its waiters hold locks that others want, so the server must lately have seen a
+//! transaction that had met a queue at another lock. A *convoy*, which has gathered behind one slow holder, is left
+//! alone even then, until such a transaction joins it.
 //!
 //! Old retries, the *backlog*, have one place in every queue. So they never keep fresh work waiting for long,
 //! and fresh work never starves them.
@@ -21,6 +23,8 @@ const CAP_MIN: usize = 2;
 const CAP_DIVISOR: usize = 20;
 /// A key is forgotten when it has not gone to a waiter for this long, or up to three times as long.
 const MEMORY: Duration = Duration::from_secs(4);
+/// Either mark says that a transaction holds a contended lock.
+const MET_A_QUEUE: Marks = Marks::BLOCKER.union(Marks::WAITED);
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A lock is far behind if more come than are served in so many periods in a row. An overload is over after
@@ -35,11 +39,15 @@ const EXCESS_MIN: usize = 32;
 pub(super) struct Demand {
     keys: FxHashMap<u64, Key>,
     tidied_at: Duration,
+    /// Until then, waiters may hold locks that others want.
+    spreads_until: Duration,
 }
 
 #[derive(Debug, Default)]
 struct Key {
     is_recent: bool,
+    /// The first newcomer after the first hand-over found a long queue, and none has [`MET_A_QUEUE`] since.
+    is_convoy: Option<bool>,
     period: Period,
     /// The sum of the last periods, in each of which more came than it served.
     streak: Streak,
@@ -68,6 +76,13 @@ impl Demand {
         key.period.served += 1;
     }
 
+    /// For every newcomer, also at a free lock. To learn only from those who must wait is too late in a stall.
+    pub fn note_request(&mut self, now: Duration, marks: Marks) {
+        if marks.intersects(MET_A_QUEUE) {
+            self.spreads_until = now + MEMORY;
+        }
+    }
+
     pub fn tidy(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.tidied_at);
         if passed >= MEMORY {
@@ -90,17 +105,21 @@ impl Demand {
             return has_backlog;
         }
         match self.keys.get_mut(&FxBuildHasher.hash_one(key)) {
-            Some(key) => key.turns_away(now, turns, marks),
+            Some(key) => key.turns_away(now, turns, marks, now < self.spreads_until),
             None => (can_yield || planted!("convoy-is-turned-away")) && turns >= CAP_MIN,
         }
     }
 }
 
 impl Key {
-    fn turns_away(&mut self, now: Duration, turns: usize, marks: Marks) -> bool {
+    fn turns_away(&mut self, now: Duration, turns: usize, marks: Marks, may_spread: bool) -> bool {
         self.note_arrival(now);
         let cap = CAP_MIN.max(self.served_before.max(self.period.served) / CAP_DIVISOR);
-        let would_spread = marks.contains(Marks::MAY_HOLD_LOCKS) && turns >= 2 * cap;
+        let is_long = turns >= 2 * cap;
+        let is_convoy = self.is_convoy.unwrap_or(is_long) && !marks.intersects(MET_A_QUEUE);
+        self.is_convoy = Some(is_convoy);
+        let would_spread =
+            may_spread && is_long && !is_convoy && marks.contains(Marks::MAY_HOLD_LOCKS);
         // Last tries too would otherwise fill the queue, and keep fresh work out.
         let is_full = turns > if marks.contains(Marks::BACKLOG) { 0 } else { cap };
         let is_shed = would_spread || is_full && now < self.overloaded_until;

@@ -91,6 +91,7 @@ impl OwnWaits {
     /// who have [arrived](Self::arrive).
     pub fn turns_away(&mut self, now: Duration, key: &[u8], marks: Marks) -> bool {
         self.demand.tidy(now);
+        self.demand.note_request(now, marks);
         let Some(crowd) = self.crowds.get(key) else { return false };
         self.demand.turns_away(now, key, crowd.writers, crowd.backlog > 0, marks)
     }

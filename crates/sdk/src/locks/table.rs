@@ -120,11 +120,14 @@ impl LockTable {
         mode: Mode,
         marks: Marks,
     ) -> bool {
-        let Some(lock) = self.locks.get(key) else { return false };
-        let is_queued = self.parties.get(&txn).is_some_and(|party| party.claims.contains_key(key));
-        let is_new = lock.held_by(txn).is_none() && !is_queued;
-        let turns = lock.turns_before(mode).filter(|_| is_new);
-        turns
+        let lock = self.locks.get(key);
+        let is_queued = || self.parties.get(&txn).is_some_and(|it| it.claims.contains_key(key));
+        if lock.is_some_and(|lock| lock.held_by(txn).is_some() || is_queued()) {
+            return false;
+        }
+        self.demand.note_request(now, marks);
+        let Some(lock) = lock else { return false };
+        lock.turns_before(mode)
             .is_some_and(|turns| self.demand.turns_away(now, key, turns, lock.has_backlog(), marks))
     }
 

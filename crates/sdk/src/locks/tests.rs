@@ -304,9 +304,33 @@ fn a_holder_of_other_locks_is_kept_only_from_the_long_queues_of_busy_locks() {
         let mut table = LockTable::new();
         assert!((0..=handovers).all(|who| ask(&mut table, 0, who, FRESH)));
         (0..=handovers).for_each(|who| _ = release(&mut table, who));
+        assert!(ask(&mut table, 0, 99, Marks::WAITED));
+        release(&mut table, 99);
         (100..200).filter(|&who| ask(&mut table, at_ms, who, Marks::MAY_HOLD_LOCKS)).count()
     };
     assert_eq!([let_in(0, 100), let_in(1, 100), let_in(1, 10_000)], [100, 5, 100]);
+}
+
+#[test]
+fn a_draining_convoy_turns_nobody_away_whose_other_locks_are_not_contended() {
+    for is_beside_contention in [false, true] {
+        let (mut table, mut served) = (LockTable::new(), 0);
+        // One comes every 7 ms. The lock stands still for a second and then drains, twice over.
+        for who in 0..600 {
+            if is_beside_contention {
+                table.turns_away(ms(7 * who), txn(999), &"other".into(), Exclusive, Marks::WAITED);
+            }
+            assert!(ask(&mut table, 7 * who, who, Marks::MAY_HOLD_LOCKS), "{who} was turned away");
+            let has_holder_waited = who == 1 && !is_beside_contention;
+            let handovers = who / 150 % 2 * 2 + u64::from(has_holder_waited);
+            for _ in 0..handovers.min(who - served) {
+                // A wait for this very lock says nothing about others.
+                assert!(ask(&mut table, 7 * who, served, Marks::WAITED | Marks::BLOCKER));
+                release(&mut table, served);
+                served += 1;
+            }
+        }
+    }
 }
 
 #[test]
@@ -434,6 +458,8 @@ fn a_servers_own_lock_that_changes_hands_has_a_capped_queue() {
     (0..5).for_each(|_| waits.arrive(&KEY, Exclusive, plain));
     assert!(!waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS), "a convoy is left alone");
     waits.depart(&KEY, Exclusive, plain, true);
+    assert!(!waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS), "also as it drains");
+    assert!(!waits.turns_away(START, &KEY, Marks::WAITED));
     assert!(!waits.turns_away(START, &KEY, plain));
     assert!(waits.turns_away(START, &KEY, Marks::MAY_HOLD_LOCKS));
 
