@@ -12,7 +12,8 @@ Only the last was built.
 | a second lock manager for ranges, reported through `OwnWaits` | its own queues, grants, heirs and reports, and each wait must be brought up to date before the detector asks |
 | **a set of ranges for each transaction, and waits that are put in terms of keys** | the lock table and the detector do not change |
 
-A scan waits for the shared lock of the first key that somebody is changing. A writer waits for a reserved key that the scanner holds. So the detector, heirs, the cap on queues and `locks_are_logged` all cover ranges with no new rule.
+A scan waits for the shared lock of the first key that somebody is changing. A writer waits for a reserved key that the scanner holds. So heirs, the cap on queues and `locks_are_logged` all cover ranges with no new rule.
+We thought the same of the detector, and [were wrong](bugs/cycle-behind-a-slow-scan.md): it must also hear of the queues that a writer has yet to join.
 
 - **A wrong first idea** was to let a scan look only at other transactions' pending writes, which are in order already. An heir holds locks and has no writes, so a scan would have seen long work half done.
 - A writer that takes its key first and then waits deadlocks with a scanner that goes on to update that key. One that waits first can be passed by new scans for ever. So it waits first once, and takes the key first after that.

@@ -105,6 +105,10 @@ impl Lock {
         self.backlog.is_some_and(|place| self.queue.contains_key(&place))
     }
 
+    pub fn holders(&self) -> impl Iterator<Item = &Claim> {
+        self.holders.iter()
+    }
+
     pub fn held_by(&self, txn: TxnId) -> Option<Mode> {
         self.holds_of(txn).next_back().map(Mode::of)
     }

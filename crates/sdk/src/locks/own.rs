@@ -195,6 +195,11 @@ impl OwnWaits {
         }
     }
 
+    /// Whether nobody waits.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.waits.is_empty()
+    }
+
     /// Those that wait for a pool, and that the detector has found in a cycle. Serve them first, or
     /// what a victim gives up may go to somebody who is stuck in the same way.
     pub fn suspects(&self) -> Vec<TxnId> {

@@ -146,6 +146,24 @@ impl LockTable {
         self.locks.get(key)?.held_by(txn)
     }
 
+    /// The other transactions whose holds keep this one from having the lock in this mode.
+    pub(crate) fn conflicting_holders(
+        &self,
+        txn: TxnId,
+        key: &[u8],
+        mode: Mode,
+    ) -> impl Iterator<Item = TxnId> {
+        let holders = self.locks.get(key).into_iter().flat_map(Lock::holders);
+        holders
+            .filter(move |it| it.txn != txn && (it.exclusive || Mode::of(it) != mode))
+            .map(|it| it.txn)
+    }
+
+    /// The key for which a request waits, unless it has been granted or withdrawn.
+    pub(crate) fn awaited_key(&self, txn: TxnId, ticket: Ticket) -> Option<&Bytes> {
+        self.parties.get(&txn)?.keys.get(&ticket)
+    }
+
     /// How many keys the transaction has locked.
     pub fn held(&self, txn: TxnId) -> usize {
         self.parties.get(&txn).map_or(0, |party| party.held.len())

@@ -227,8 +227,8 @@ impl Access {
                 if attempt.has_changed() {
                     self.note_change();
                 }
-                // An add may have given a lock back, perhaps on another thread than the driver's.
-                if shared.machine.locks().has_grants() {
+                // This may be another thread than the driver's.
+                if shared.machine.needs_poll() {
                     self.link.wake();
                 }
                 let hurdle = match step {

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod events;
+mod further_waits;
 mod large;
 mod operations;
 mod results;
@@ -25,7 +26,7 @@ pub use self::{
     large::VALUE_BYTES_MAX,
     scans::{Cursor, Page},
 };
-use self::{large::owner_of, scans::Ranges};
+use self::{further_waits::FurtherWaits, large::owner_of, scans::Ranges};
 use super::{
     Durability, Options, Values, Writes,
     counters::{Escrow, count_of, plus},
@@ -87,6 +88,7 @@ pub struct Machine {
     growth_bytes: u64,
     locks: LockTable,
     ranges: Ranges,
+    further_waits: FurtherWaits,
     /// Where the search for expired results goes on.
     next_expiry: Bytes,
     events_published: u64,
@@ -153,6 +155,7 @@ impl Machine {
             growth_bytes: 0,
             locks: LockTable::new(),
             ranges: Ranges::default(),
+            further_waits: FurtherWaits::default(),
             next_expiry: Bytes::new(),
             events_published: 0,
             writer: Writer::default(),
@@ -168,7 +171,10 @@ impl Machine {
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
             Notice::Prepare(prepare) => self.vote(prepare.txn, prepare.keep_locks()),
-            Notice::Interrupt(interrupt) => self.locks.cancel_all(interrupt.txn),
+            Notice::Interrupt(interrupt) => {
+                self.locks.cancel_all(interrupt.txn);
+                self.further_waits.note_change();
+            }
             Notice::End(end) => self.end(end.txn, end.committed),
             Notice::Bequeath(bequest) => self.bequeath(bequest),
             Notice::Forced(_) => self.writer.handle_forced(&mut self.requests),
@@ -176,7 +182,10 @@ impl Machine {
                 Phase::Recovering(recovery) => recovery.checkpoint_wanted = true,
                 _ => self.writer.want_checkpoint(),
             },
-            Notice::Deadlock(notice) => self.locks.handle_detector(notice),
+            Notice::Deadlock(notice) => {
+                self.locks.handle_detector(notice);
+                self.further_waits.handle_detector(notice, &self.locks, &self.ranges);
+            }
             other => return Err(unexpected(other.clone())),
         }
         self.give_turn();
@@ -200,6 +209,7 @@ impl Machine {
     pub fn withdraw(&mut self, hurdle: Hurdle) {
         if let Hurdle::Lock(txn, ticket) = hurdle {
             self.locks.cancel(txn, ticket);
+            self.further_waits.note_change();
         }
     }
 
@@ -211,12 +221,22 @@ impl Machine {
 
     /// The next request for the daemon.
     pub fn poll_request(&mut self, now: Duration) -> Option<Request> {
-        self.requests.pop_front().or_else(|| self.locks.poll_detector(now).map(Into::into))
+        self.requests.pop_front().or_else(|| {
+            let report = self.locks.poll_detector(now);
+            let further = || self.further_waits.poll_detector(now, &self.locks, &self.ranges);
+            report.or_else(further).map(Into::into)
+        })
     }
 
     /// When [`Self::poll_request`] will have a wait to report.
     pub fn wake_at(&self) -> Option<Duration> {
-        self.locks.wake_at()
+        self.locks.wake_at().into_iter().chain(self.further_waits.wake_at(&self.ranges)).min()
+    }
+
+    /// Whether an operation that did not wait has left the driver something to poll: an add may give
+    /// a lock back, and a scan or a read may get in the way of a waiting write.
+    pub fn needs_poll(&self) -> bool {
+        self.locks.has_grants() || self.further_waits.needs_refresh(&self.ranges)
     }
 
     /// Whether a page of the log waits for [`Self::replay_backlog`].
@@ -369,6 +389,7 @@ impl Machine {
         }
         self.writer.retire(&part.redo);
         self.ranges.release(txn, part.claimed);
+        self.further_waits.release(txn);
         self.locks.release(txn);
     }
 

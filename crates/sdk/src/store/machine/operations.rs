@@ -5,7 +5,7 @@ use std::time::Duration;
 use amalgam_wire::{Abort, Reason, TxnId};
 use bytes::Bytes;
 
-use super::{Hurdle, Machine, Operation, Part, Step};
+use super::{Hurdle, Machine, Operation, Part, Step, further_waits::BlockedWrite};
 use crate::{
     locks::{Acquired, Mode},
     store::{
@@ -99,6 +99,7 @@ impl Machine {
                 if !held.covers(wanted) && !part.late && self.locks.give_back(txn, key) =>
             {
                 *switches += 1;
+                self.further_waits.note_change();
             }
             _ => {}
         }
@@ -125,7 +126,28 @@ impl Machine {
         key: &Bytes,
         mode: Mode,
     ) -> Result<(), Step<T>> {
-        let Some(stand_in) = self.ranges.obstacle(txn, key) else {
+        let locked = self.pass_scanners_and_lock(now, txn, key, mode);
+        if let Err(Step::Wait(Hurdle::Lock(_, ticket))) = locked {
+            let is_upgrade = self.locks.held_by(txn, key).is_some_and(|held| held != mode);
+            let mode = if is_upgrade { Mode::Exclusive } else { mode };
+            if mode != Mode::Shared {
+                let (age, key) = (self.part(txn).rank.age, key.clone());
+                let write = BlockedWrite { txn, age, key, mode, ticket, since: now };
+                self.further_waits.note_blocked(write);
+            }
+        }
+        locked
+    }
+
+    fn pass_scanners_and_lock<T>(
+        &mut self,
+        now: Duration,
+        txn: TxnId,
+        key: &Bytes,
+        mode: Mode,
+    ) -> Result<(), Step<T>> {
+        let Some(stand_in) = self.ranges.obstacles(txn, key).next().map(|(_, it)| it.clone())
+        else {
             return self.lock_key(now, txn, key, mode);
         };
         // A lock that was granted after the scan must not be used before the scanner's end.
@@ -158,6 +180,7 @@ impl Machine {
             return Err(part.turn_away("a lock's queue is too long"));
         }
         let acquired = self.locks.acquire(now, txn, part.rank, key.clone(), mode);
+        self.further_waits.note_change();
         part.has_waited |= acquired != Acquired::Granted;
         if mode != Mode::Shared {
             self.note_claim(txn, key);

@@ -7,6 +7,7 @@
 //!   asks for that key's shared lock. It has the range before that key meanwhile.
 //! - A transaction with ranges holds the shared lock of a reserved key, its *stand-in*. One that wants to
 //!   change a key in those ranges first asks for the stand-in as an adder, so such writers do not wait for each other.
+//!   It asks for one stand-in at a time, and [`super::further_waits`] reports the other scanners.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -98,14 +99,19 @@ impl Ranges {
             && !key.starts_with(RESERVED)
     }
 
-    /// The stand-in of another transaction that has scanned over this key.
-    pub fn obstacle(&self, txn: TxnId, key: &Bytes) -> Option<Bytes> {
-        if self.scanners.is_empty() || key.starts_with(RESERVED) {
-            return None;
-        }
-        let key = Edge::Before(key.clone());
-        let mut others = self.scanners.iter().filter(|(other, _)| **other != txn);
-        others.find(|(_, it)| it.ranges.contains(&key)).map(|(_, it)| it.stand_in.clone())
+    pub fn is_empty(&self) -> bool {
+        self.scanners.is_empty()
+    }
+
+    /// The other transactions that have scanned over this key, with their stand-ins.
+    pub fn obstacles(&self, txn: TxnId, key: &Bytes) -> impl Iterator<Item = (TxnId, &Bytes)> {
+        let may_be_scanned = !self.is_empty() && !key.starts_with(RESERVED);
+        may_be_scanned.then(|| Edge::Before(key.clone())).into_iter().flat_map(move |key| {
+            self.scanners
+                .iter()
+                .filter(move |(other, it)| **other != txn && it.ranges.contains(&key))
+                .map(|(other, it)| (*other, &it.stand_in))
+        })
     }
 
     pub fn bequeath(&mut self, txn: TxnId, heir: TxnId) {
@@ -236,6 +242,7 @@ impl Machine {
             Scanner { stand_in, ranges: RangeSet::new() }
         });
         scanner.ranges.insert(range);
+        self.further_waits.note_change();
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The machine against a log in memory, with every step under the test's control.
 
 mod counters;
+mod further_waits;
 mod large;
 mod results;
 mod scans;
@@ -26,6 +27,8 @@ struct Rig {
     voted: BTreeMap<TxnId, Vote>,
     committed: BTreeSet<TxnId>,
     forcing: bool,
+    now: Duration,
+    to_detector: Vec<amalgam_wire::deadlock::to_detector::Kind>,
 }
 
 fn id(sequence: u64) -> TxnId {
@@ -53,7 +56,16 @@ impl Rig {
         committed: BTreeSet<TxnId>,
     ) -> Self {
         let machine = Machine::new("store", durability);
-        let mut rig = Self { machine, log, tail, voted, committed, forcing: false };
+        let mut rig = Self {
+            machine,
+            log,
+            tail,
+            voted,
+            committed,
+            forcing: false,
+            now: Duration::ZERO,
+            to_detector: Vec::new(),
+        };
         rig.serve_requests();
         assert!(rig.machine.is_serving());
         rig
@@ -80,7 +92,7 @@ impl Rig {
     }
 
     fn serve_requests(&mut self) {
-        while let Some(request) = self.machine.poll_request(Duration::ZERO) {
+        while let Some(request) = self.machine.poll_request(self.now) {
             let next = self.log.len() as Lsn;
             match request {
                 Request::Attach(local::Attach { tag, .. }) => {
@@ -100,6 +112,7 @@ impl Rig {
                     self.log.push(LogRecord { lsn, txn, data, aborted: false });
                 }
                 Request::Force(_) => assert!(!std::mem::replace(&mut self.forcing, true)),
+                Request::Deadlock(message) => self.to_detector.extend(message.kind),
                 Request::MoveTail(tail) => self.tail = tail.lsn,
                 Request::Ballot(ballot) => _ = self.voted.insert(ballot.txn, ballot.vote()),
                 _ => {}
@@ -115,7 +128,7 @@ impl Rig {
 
     fn call(&mut self, txn: u64, late: bool, operation: &Operation) -> Step {
         self.tell(Invoke { txn: id(txn), late, ..Invoke::default() });
-        let step = self.machine.execute(Duration::ZERO, id(txn), operation);
+        let step = self.machine.execute(self.now, id(txn), operation);
         self.serve_requests();
         step
     }
