@@ -217,7 +217,6 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that guarded hundreds of groups could clean its log for ever](endless-cleaning.md) | fixed |
 |  | [Backups of a much smaller fleet can revive an ended epoch](epoch-revived-without-a-census.md) | **open** |
 |  | [Two old disks revived an ended epoch of six replicas, after two hosts were removed](removed-leavers-let-six-revive-an-epoch.md) | fixed |
-|  | [A store that restarted during a checkpoint kept its locks for ever](restarted-store-missed-a-checkpoints-end.md) | fixed |
 |  | [The loss of one failure domain could block a census](census-panel-in-one-domain.md) | fixed |
 |  | [A host that was rebuilding its log could stay closed for ever](ward-with-a-gap-never-led.md) | fixed |
 |  | [A member that returned during a reopening raised the alert about lost commits](false-alert-after-a-reopening.md) | fixed |

@@ -336,9 +336,7 @@ impl Participants {
     }
 
     /// What remains can commit without a server that has died. With records, it is in doubt when it returns.
-    /// Any heir aborts, so the server's next run has no locks to leave.
     pub fn forget(&mut self, server: ServerId) {
-        self.find(server).into_iter().for_each(|it| it.bequeaths = false);
         self.list.retain(|it| it.server != server || it.last_lsn.is_some() || it.is_closed);
         // Its next run has no locks to leave to an heir, and needs a plain end.
         self.find(server).into_iter().for_each(|it| it.bequeaths = false);

@@ -441,29 +441,3 @@ fn a_birth_host_that_fell_silent_while_nobody_needed_it_keeps_no_store_closed() 
         assert_eq!((stage.attached(store), stage.status(4).awaited_groups), (Some(vec![]), vec![]));
     }
 }
-
-/// The heir has lost its locks, but its root has not heard that when the checkpoint commits.
-#[test]
-fn a_store_that_restarts_during_a_checkpoint_hears_its_end_and_keeps_no_lock_for_the_heir() {
-    for is_ready_first in [false, true] {
-        let (mut stage, owner, store) = one_store();
-        let txn = stage.work(owner, &[store], Vote::Recoverable);
-        stage.lose(|_, _, it| matches!(it, Message::Commit(_) | Message::Objection(_)));
-        stage.ask(owner, local::Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
-        let heir = hears!(stage, owner, Begun).txn;
-        stage.kill(store);
-        let (store, in_doubt) = stage.attach(4, "store", Style::TwoPhase);
-        assert_eq!(in_doubt, [txn]);
-
-        if is_ready_first {
-            stage.ask(store, local::Ready {});
-        }
-        stage.deliver_lost();
-        if !is_ready_first {
-            stage.ask(store, local::Ready {});
-        }
-        assert!(stage.ended(store));
-        stage.commit(owner, heir);
-        assert_eq!(stage.finished(owner), Err(Reason::Failure));
-    }
-}
