@@ -122,6 +122,8 @@ TRIED = {
     107: ("store_*", "orders_take_effect_once"),
     108: ("store_*", "events_are_those_of_commits events_keep_their_ids_and_order"),
     109: ("store_* backups_of_large_values", RIGHT),
+    110: ("proxy_*", ALL_WELL),
+    112: ("aborts_race_with_commits", f"{RIGHT} {AS_TOLD}"),
 }
 
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.

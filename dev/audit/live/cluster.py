@@ -139,7 +139,8 @@ class Cluster:
         return await self.fleet("show", "--wait")
 
     async def await_services(self):
-        while any(len(host["services"]) < len(self.services) for host in (await self.settle())["hosts"]):
+        count = len(self.services) + self.header.get("proxies", 0)
+        while any(len(host["services"]) < count for host in (await self.settle())["hosts"]):
             await asyncio.sleep(0.1)
 
     async def found(self):

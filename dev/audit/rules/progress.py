@@ -95,8 +95,10 @@ def blames_a_host(record, attempt):
 def provoked_it(record, attempt):
     """A mishap on the way, or a handler's misstep, may abort the transaction that it befalls, and no other.
 
-    PostgreSQL vetoes a checkpoint, since it cannot keep its locks.
+    PostgreSQL vetoes a checkpoint, since it cannot keep its locks. `amalgam abort` vetoes the transaction that it names.
     """
+    if attempt.get("reason") == "vetoed" and "operator_aborts" in attempt:
+        return True
     steps = list(every_step(record.plans.get(attempt["id"], {}).get("steps", [])))
     if attempt.get("reason") == "vetoed" and {"op": "checkpoint"} in steps:
         return any(record.header["services"][op["service"]].get("sql") for op in attempt["ops"])
