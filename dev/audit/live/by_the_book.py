@@ -93,7 +93,7 @@ def sizes_at_their_limits(seed):
     async def script(cluster):
         host = amalgam.AsyncHost(cluster.socket(0), timeout=120)
         for service in (0, 1):
-            for size, wanted in ((523_000, 0), (525_000, 0), (5_000_000, 0)):
+            for size, wanted in ((523_000, 0), (525_000, None), (5_000_000, None)):
                 got = await alone(cluster, 0, add((1, service, f"of {size}"), 1) | {"bytes": size})
                 cluster.expect(f"what a value of {size} bytes replaced in service {service}", 0, got)
                 got = await alone(cluster, 0, add((1, service, "k" * size), 1))
