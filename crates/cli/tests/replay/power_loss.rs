@@ -5,14 +5,12 @@ use super::*;
 const DEAD: u16 = 11;
 
 /// How long after the start the last transaction committed that was due by then, and needs no dead host.
-///
-/// No key is very hot. The commits on one key take turns, so its backlog would measure the machine's speed.
-fn time_to_commit_us(more_faults: &str) -> u64 {
+fn time_to_commit_us(options: &str) -> u64 {
     let directory = tempfile::tempdir().unwrap();
     let args = format!(
         "bench --hosts 12 --services 2 --rate 150 --seconds 9 --retries 64 --ordered --data data \
          --history history.jsonl --fault power_loss@3s+500ms:0-10 --fault power_loss@3s+8s:{DEAD} \
-         --hottest-rate 2 {more_faults}"
+         {options}"
     );
     succeeded(amalgam(directory.path(), &args).output().unwrap());
     let history = checked(History::load(&[directory.path().join("history.jsonl")]).unwrap());
@@ -27,12 +25,18 @@ fn time_to_commit_us(more_faults: &str) -> u64 {
     delays.into_iter().max().inspect(|us| eprintln!("all committed after {us} µs")).unwrap()
 }
 
+/// The commits on the hot key take turns, so the time for its backlog is the machine's speed.
 #[test]
-fn all_that_needs_no_dead_host_commits_within_5_s_of_the_start() {
-    assert!(time_to_commit_us("") < 5_000_000);
+fn all_of_the_standard_mix_that_needs_no_dead_host_commits() {
+    assert!(time_to_commit_us("") > 0);
+}
+
+#[test]
+fn without_a_hot_key_that_takes_under_5_s_from_the_start() {
+    assert!(time_to_commit_us("--hottest-rate 2") < 5_000_000);
 }
 
 #[test]
 fn a_site_opens_by_itself_although_two_disks_beside_the_dead_host_were_restored() {
-    assert!(time_to_commit_us("--fault rollback@3s+500ms:9,10/1s") < 5_000_000);
+    assert!(time_to_commit_us("--hottest-rate 2 --fault rollback@3s+500ms:9,10/1s") < 5_000_000);
 }

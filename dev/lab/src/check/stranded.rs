@@ -68,7 +68,10 @@ fn pending((attempt, op): Use) -> Span {
 /// Whether it is answered as soon as it has this lock. Its call must take no other. Nor may it end together with a
 /// call that has a nested one, since the root holds all replies until it has heard of that from both ends.
 fn is_alone((attempt, op): Use) -> bool {
-    let ends_with_it = |it| attempt.over_us(it).abs_diff(attempt.over_us(op)) <= TOGETHER_US;
+    let ends_with_it = |it: &Op| {
+        it.sent_us < attempt.over_us(op)
+            && attempt.over_us(it).abs_diff(attempt.over_us(op)) <= TOGETHER_US
+    };
     !attempt.ops.iter().any(|it| it.nested && (it.sent_us == op.sent_us || ends_with_it(it)))
 }
 
