@@ -11,6 +11,7 @@ mod commit;
 mod completion;
 mod counting;
 mod deadlock;
+mod failover;
 mod gate;
 mod handover;
 mod one_force;
