@@ -42,7 +42,7 @@ const DEFAULTS: &str = "
 /// it. So the adapter does all its own work in that role. It must also hear warnings: see [`STANDBY_WAIT`].
 const OWN_WAYS: &str = "SET ROLE NONE; SET default_transaction_isolation = 'read committed';
                         SET client_min_messages = notice";
-const RESET: &str = "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; DISCARD SEQUENCES; SELECT pg_advisory_unlock_all();
+const RESET: &str = "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; SELECT pg_advisory_unlock_all();
                      SET client_connection_check_interval = '250ms'";
 const BEFORE_PREPARE: [&str; 3] =
     ["SET SESSION AUTHORIZATION DEFAULT", "SET ROLE NONE", "SET client_min_messages = notice"];
@@ -166,6 +166,8 @@ pub struct Connection {
     is_role_unknown: AtomicBool,
     /// A client of the proxy may have run code that changed the session, which the next client must not inherit.
     needs_reset: AtomicBool,
+    /// Even such a client's keyed statement may have left a number for `lastval` and `currval`.
+    has_used_sequences: AtomicBool,
     /// Its sender lives as long as the socket, and may say why that closed.
     life: watch::Receiver<Option<(Reason, String)>>,
     _socket: Task,
@@ -246,6 +248,7 @@ impl Address {
             application: self.application.clone().unwrap_or_default(),
             is_role_unknown: false.into(),
             needs_reset: false.into(),
+            has_used_sequences: false.into(),
             life,
             _socket,
         })
@@ -277,8 +280,10 @@ impl Connection {
             .await?;
         }
         let isolation = if locks_reads { "read committed" } else { &self.isolation };
-        let role = self.role.as_ref().map(|role| format!("; SET LOCAL ROLE {role}"));
-        self.script(&format!("BEGIN ISOLATION LEVEL {isolation}{}", role.unwrap_or_default())).await
+        let begin = format!("BEGIN ISOLATION LEVEL {isolation}");
+        let role = self.role.as_ref().map(|role| format!("SET LOCAL ROLE {role}"));
+        let statements = [Some(&*begin), role.as_deref(), self.owed_discard()];
+        self.script(&Vec::from_iter(statements.into_iter().flatten()).join("; ")).await
     }
 
     /// Leaves `BEGIN` to the request that opens this locking statement, if that is known to be keyed. If the
@@ -293,12 +298,21 @@ impl Connection {
         can_wait
     }
 
-    pub fn owed_begin(&self) -> Option<&'static str> {
-        self.owes_begin.swap(false, Relaxed).then_some("BEGIN ISOLATION LEVEL read committed")
+    pub fn owed_begin(&self) -> [Option<&'static str>; 2] {
+        match self.owes_begin.swap(false, Relaxed) {
+            true => [Some("BEGIN ISOLATION LEVEL read committed"), self.owed_discard()],
+            false => [None; 2],
+        }
     }
 
-    pub fn note_unknown_session(&self) {
-        self.needs_reset.store(true, Relaxed);
+    fn owed_discard(&self) -> Option<&'static str> {
+        self.has_used_sequences.swap(false, Relaxed).then_some("DISCARD SEQUENCES")
+    }
+
+    /// A client of the proxy has run a statement. If that `is_plain`, it did only what its text shows.
+    pub fn note_client(&self, is_plain: bool) {
+        self.has_used_sequences.store(true, Relaxed);
+        self.needs_reset.fetch_or(!is_plain, Relaxed);
     }
 
     pub fn note_unknown_role(&self) {
@@ -359,6 +373,11 @@ impl Connection {
     pub async fn working_pids(&self) -> Result<Vec<i32>, Trouble> {
         let list = "SELECT pid FROM pg_locks WHERE virtualxid = virtualtransaction";
         Ok(self.query(list, &[]).await?.iter().map(|row| row.get(0)).collect())
+    }
+
+    pub fn forget_statement(&self, text: &str) {
+        lock(&self.statements).remove(text);
+        self.raw.forget(text);
     }
 
     pub fn forget_statements(&self) {

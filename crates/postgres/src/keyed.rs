@@ -236,6 +236,7 @@ impl Locking<'_> {
 
     /// Parsing already waits for the table, and only then are the parameters' true types known.
     async fn parse(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Result<Prepared, Trouble> {
+        query.forget_if_it_has_a_time(self.connection);
         if let Some(known) = query.parsed(self.connection) {
             return Ok(known);
         }

@@ -139,8 +139,8 @@ impl Locking<'_> {
             let keyed = Keyed::new(shape, known.table.clone());
             let mode = if shape.verb == Verb::Select { "ROW SHARE" } else { "ROW EXCLUSIVE" };
             let take = known.table.can_lock.then(|| format!("LOCK {} IN {mode} MODE", shape.table));
-            let opening = [connection.owed_begin(), Some("SAVEPOINT amalgam"), take.as_deref()];
-            let opening = Vec::from_iter(opening.into_iter().flatten());
+            let opening = [connection.owed_begin(), [Some("SAVEPOINT amalgam"), take.as_deref()]];
+            let opening = Vec::from_iter(opening.into_iter().flatten().flatten());
             let statement = Query { text: keyed.text(query), ..query }.parsed(connection);
             let arguments = Arguments {
                 values: query.parameters,

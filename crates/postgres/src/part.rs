@@ -184,16 +184,17 @@ impl Part {
                 self.apply(relayed.settings, connection).await?;
             }
             let done = match action {
-                Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await?,
-                Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await?,
+                Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
+                Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
                 Action::Describe => {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
-                    locking.describe_statement(query.text, types).await?
+                    locking.describe_statement(query.text, types).await
                 }
             };
-            if query.relayed.is_some() && done.may_hide_code {
-                connection.note_unknown_session();
+            if query.relayed.is_some() {
+                connection.note_client(done.as_ref().is_ok_and(|it| !it.may_hide_code));
             }
+            let done = done?;
             // The two share a round trip.
             let both = tokio::join!(
                 async {
@@ -245,6 +246,11 @@ impl Part {
         lock(&self.state).settings.clone_from(settings);
         self.rows.next_epoch();
         connection.script(&statement).await
+    }
+
+    /// A client's statement has made this setting, so the next one may have to undo it.
+    pub fn note_setting(&self, name: &str, value: Option<String>) {
+        lock(&self.state).settings.0.extend(value.map(|it| (name.to_owned(), it)));
     }
 
     /// PostgreSQL's own error, if that is why it has failed.

@@ -18,6 +18,7 @@ const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
 const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
 /// PostgreSQL takes no snapshot for these either. The first is the empty statement.
 const SIGNALS: [&str; 5] = ["", "checkpoint", "listen", "notify", "unlisten"];
+const MOVING_TIMES: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 /// What to do with a statement.
 #[derive(Clone, Copy, PartialEq)]
@@ -87,6 +88,21 @@ impl Query<'_> {
         SETTINGS.iter().chain(&SAVEPOINTS).chain(&SIGNALS).any(|it| it.eq_ignore_ascii_case(verb))
     }
 
+    /// PostgreSQL turns a string such as `'now'` or `'2026-03-01 12:00'` into a time as it parses, by the clock and the
+    /// time zone of that moment. So such a statement must be parsed again. To take another for one costs a round trip.
+    pub fn forget_if_it_has_a_time(self, connection: &Connection) {
+        let is_digit = |it: char| it.is_ascii_digit();
+        let is_quote = |&(place, mark): &(usize, &str)| {
+            mark == "'" || !self.text[place + 1..].starts_with(is_digit)
+        };
+        let mut quotes = self.text.match_indices(['\'', '$']).filter(is_quote);
+        let Some(((first, _), (last, _))) = quotes.next().zip(quotes.next_back()) else { return };
+        let strings = Self { text: &self.text[first..last], ..self };
+        if strings.text.contains(is_digit) || MOVING_TIMES.iter().any(|it| strings.mentions(it)) {
+            connection.forget_statement(self.text);
+        }
+    }
+
     pub fn parsed(self, connection: &Connection) -> Option<Prepared> {
         match self.relayed {
             Some(it) => connection.raw.parsed(self.text, it.types).map(Prepared::Raw),
@@ -106,6 +122,7 @@ impl Query<'_> {
     pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
         // No stamp shows whether its tables have changed.
         connection.raw.forget(self.text);
+        self.forget_if_it_has_a_time(connection);
         let statement = self.parse(connection).await?;
         if self.is_about_savepoint() {
             return Ok(Done::default());

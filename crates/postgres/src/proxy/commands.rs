@@ -5,14 +5,15 @@ use sqlparser::{
     tokenizer::{Token, Tokenizer},
 };
 
+use super::set_config::SetConfig;
 use crate::{report::Report, sql::words};
 
 #[derive(Debug, PartialEq)]
 pub enum Command {
     /// It goes to PostgreSQL.
     Sql,
-    /// The same, and it gives these settings values for the whole session, by `set_config`.
-    Configure(Vec<String>),
+    /// The same, and it calls `set_config`.
+    Configure(Vec<SetConfig>),
     Empty,
     Begin {
         is_read_only: Option<bool>,
@@ -82,10 +83,10 @@ const SESSION_LOCKS: [&str; 4] = [
 ];
 
 /// A token that is neither space nor comment.
-struct Lexeme {
-    token: Token,
+pub struct Lexeme {
+    pub token: Token,
     /// A name as PostgreSQL folds it, and anything else as SQL.
-    text: String,
+    pub text: String,
     /// In bytes.
     start: usize,
 }
@@ -136,7 +137,7 @@ pub fn split(text: &str) -> Vec<&str> {
     if statements.is_empty() { vec![""] } else { statements }
 }
 
-fn unsupported<T>(what: &str) -> Result<T, Report> {
+pub fn unsupported<T>(what: &str) -> Result<T, Report> {
     Err(Report::new("0A000", format!("this proxy does not support {what}")))
 }
 
@@ -216,7 +217,10 @@ impl Command {
             _ if texts.windows(2).any(|it| SESSION_LOCKS.contains(&it[0]) && it[1] == "(") => {
                 return unsupported("a session's advisory locks. Use pg_advisory_xact_lock");
             }
-            _ if texts.contains(&"set_config") => configured(&lexemes, &texts)?,
+            [verb, ..] if verb != "create" && texts.contains(&"set_config") => {
+                let calls = SetConfig::all_in(&lexemes)?;
+                if calls.is_empty() { Self::Sql } else { Self::Configure(calls) }
+            }
             _ => call(&lexemes, &texts).unwrap_or(Self::Sql),
         })
     }
@@ -249,24 +253,6 @@ fn setting(clause: &[&str]) -> (String, bool) {
         }
     };
     (name, matches!(value, ["default"] | ["to" | "=", "default"]))
-}
-
-fn configured(lexemes: &[Lexeme], texts: &[&str]) -> Result<Command, Report> {
-    let mut names = Vec::new();
-    for start in (0..texts.len()).filter(|&it| texts[it..].starts_with(&["set_config", "("])) {
-        let mut depth = 0;
-        let closes = |&place: &usize| {
-            depth += i32::from(texts[place] == "(") - i32::from(texts[place] == ")");
-            depth == 0
-        };
-        if (start + 1..texts.len()).find(closes).is_some_and(|end| texts[end - 1] == "false") {
-            let Token::SingleQuotedString(name) = &lexemes[start + 2].token else {
-                return unsupported("set_config for a whole session, unless the name is a string");
-            };
-            names.push(name.to_lowercase());
-        }
-    }
-    Ok(if names.is_empty() { Command::Sql } else { Command::Configure(names) })
 }
 
 /// Reads `SELECT amalgam_join($1::text) AS name`, in which the cast and the name may be left out.

@@ -10,7 +10,7 @@
 //! | `listener`, `client`, `login` | accept a client, frame its messages, and let it in |
 //! | `protocol` | the simple and the extended query protocols: statements, portals and `Sync` |
 //! | `commands`, `session` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
-//! | `variables` | check a client's settings |
+//! | `variables`, `set_config` | check and keep a client's settings |
 //! | `work` | the call in which a client's statements run |
 
 mod client;
@@ -19,6 +19,7 @@ mod listener;
 mod login;
 mod protocol;
 mod session;
+mod set_config;
 mod variables;
 mod work;
 

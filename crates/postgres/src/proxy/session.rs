@@ -16,6 +16,7 @@ use super::{
     Proxy,
     client::Client,
     commands::{Argument, Command, Function},
+    set_config::SetConfig,
     variables::Variables,
     work::{Work, client_has_gone},
 };
@@ -123,17 +124,15 @@ impl Session {
         let mut answer = Answer::default();
         let tag = match &statement.command {
             Command::Sql => return self.run(statement, binding, client).await,
-            Command::Configure(names) => {
+            Command::Configure(calls) => {
                 let answer = self.run(statement, binding, client).await?;
-                for name in names {
-                    self.keep_setting(name, client).await?;
-                }
+                self.keep_settings(calls, &binding.values, client).await?;
                 return Ok(answer);
             }
             Command::Empty => "",
             Command::Begin { is_read_only } => {
                 self.status = TransactionStatus::Transaction;
-                self.is_read_only = is_read_only.or(self.is_read_only);
+                self.is_read_only = is_read_only.or(Some(self.is_read_only()));
                 "BEGIN"
             }
             Command::SetTransaction { is_read_only } => {
@@ -155,9 +154,13 @@ impl Session {
                 self.variables.set(&self.proxy, name, clause.as_deref(), *is_local).await?;
                 "SET"
             }
-            Command::ResetAll | Command::DiscardAll => {
+            Command::ResetAll => {
+                self.variables.reset_all_but_the_role();
+                "RESET"
+            }
+            Command::DiscardAll => {
                 self.variables.reset_all();
-                if statement.command == Command::ResetAll { "RESET" } else { "DISCARD ALL" }
+                "DISCARD ALL"
             }
             Command::Deallocate(Some(_)) => "DEALLOCATE",
             Command::Deallocate(None) => "DEALLOCATE ALL",
@@ -210,6 +213,10 @@ impl Session {
         committed
     }
 
+    fn is_read_only(&self) -> bool {
+        self.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
+    }
+
     fn end(&mut self, is_committed: bool) {
         (self.status, self.is_read_only) = (TransactionStatus::Idle, None);
         self.variables.end_transaction(is_committed);
@@ -248,7 +255,7 @@ impl Session {
         let locks_reads = self.variables.locks_reads();
         let done = self.relay(statement, binding, Action::Run { locks_reads }, client).await?;
         // PostgreSQL is not told, since a read-only transaction could lock no rows there.
-        if self.is_read_only.unwrap_or_else(|| self.variables.is_read_only()) {
+        if self.is_read_only() {
             let verb = done.answer.tag.split(' ').next().unwrap_or_default();
             if locks_reads && done.may_have_written || !READING.contains(&verb) {
                 return Err(Report::new("25006", "cannot write in a read-only transaction"));
@@ -257,13 +264,25 @@ impl Session {
         Ok(done.answer)
     }
 
-    /// Makes a setting that the transaction has now last for the session.
-    async fn keep_setting(&mut self, name: &str, client: &mut Client) -> Result<(), Report> {
+    /// Makes the values that these calls have set the client's own, as if it had said `SET`.
+    async fn keep_settings(
+        &mut self,
+        calls: &[SetConfig],
+        values: &[Parameter],
+        client: &mut Client,
+    ) -> Result<(), Report> {
+        let names = &Vec::from_iter(calls.iter().map(|it| it.name(values)));
         let read = |sql: Sql| async move {
-            sql.query_one("SELECT current_setting($1, true)", &[&name]).await
+            let text = "SELECT current_setting(unnest($1::text[]), true)";
+            Ok((sql.query(text, &[names]).await?, sql.part))
         };
-        let value = self.attempt(client, read).await?.get(0);
-        self.variables.keep(&self.proxy, name, value, false).await
+        let (rows, part) = self.attempt(client, read).await?;
+        for ((call, name), row) in calls.iter().zip(names).zip(rows) {
+            let value: Option<String> = row.get(0);
+            part.note_setting(name, value.clone());
+            self.variables.keep(&self.proxy, name, value, call.is_local(values)).await?;
+        }
+        Ok(())
     }
 
     async fn relay(

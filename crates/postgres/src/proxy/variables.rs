@@ -130,6 +130,15 @@ impl Variables {
         (self.session, self.current) = (self.at_login.clone(), self.at_login.clone());
     }
 
+    /// As PostgreSQL's `RESET ALL`, which pools send when they take a connection back.
+    pub fn reset_all_but_the_role(&mut self) {
+        for values in [&mut self.session, &mut self.current] {
+            let role = values.settings.0.remove_entry("role");
+            values.clone_from(&self.at_login);
+            values.settings.0.extend(role);
+        }
+    }
+
     pub fn end_transaction(&mut self, is_committed: bool) {
         let lasting = if is_committed { &self.session } else { &self.committed };
         if [&self.committed, &self.session, &self.current]
@@ -155,7 +164,7 @@ fn current_setting(name: &str) -> String {
 }
 
 impl Values {
-    /// Refuses the settings on which the adapter relies.
+    /// Refuses the settings on which the adapter relies, and `seed`, whose value cannot be read back.
     fn put(&mut self, name: &str, value: Option<String>) -> Result<(), Report> {
         let Some(value) = value else {
             self.settings.0.remove(name);
@@ -174,6 +183,7 @@ impl Values {
             (
                 "standard_conforming_strings"
                 | "session_authorization"
+                | "seed"
                 | "synchronous_commit"
                 | "track_counts"
                 | "transaction_isolation"

@@ -1,6 +1,7 @@
 //! `amalgam postgres`, in place of the first bank's service.
 
 mod drivers;
+mod leftovers;
 mod sessions;
 
 use std::{fs, process::Stdio};

@@ -23,7 +23,15 @@ async fn a_client_that_joins_nothing_gets_the_answers_that_postgres_gives() {
     let (proxied, direct, bump, get) =
         (proxy.connect().await, fleet.bypass(2).await, &*bump(1), &*get(1));
     let deferred = "CREATE TABLE d (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)";
-    let scripts: [&[&str]; 13] = [
+    let scripts: [&[&str]; 14] = [
+        &[
+            "SET default_transaction_read_only = on",
+            "BEGIN",
+            "RESET ALL",
+            bump,
+            "COMMIT",
+            "RESET ALL",
+        ],
         &[
             "SELECT set_config('app.a', '1', false), set_config('app.b', '2', true)",
             "SHOW app.a",
@@ -90,6 +98,7 @@ async fn what_cannot_work_on_a_shared_connection_is_refused() {
         "SELECT pg_advisory_lock(1)",
         "SELECT set_config(lower('search_path'), 'a', false)",
         "SET synchronous_commit = off",
+        "SET seed = 0.5",
         "SET client_encoding = 'LATIN1'",
         "SET amalgam.reads = loose",
     ] {
