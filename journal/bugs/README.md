@@ -441,6 +441,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A statement that was sent again stored an old time](postgres-stale-time-strings.md) | fixed |
 |  | [A client of the proxy got another's `lastval`](proxy-leaked-lastval.md) | fixed |
 |  | [The proxy lost some of a client's settings, and kept others too long](proxy-lost-settings.md) | fixed |
+|  | [`amalgam postgres` ignored SIGTERM](proxy-ignored-sigterm.md) | fixed |
 |  | [A Python transaction committed without a write or a call that lacked its `await`](python-unawaited-write.md) | fixed |
 |  | [A Python server's `async def end` never ran](python-async-end.md) | fixed |
 |  | [The Python package hung, or gave a false reason, under gevent, after a fork and on a second event loop](python-runtimes.md) | fixed |

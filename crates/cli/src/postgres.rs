@@ -14,6 +14,7 @@ use amalgam_postgres::{
     proxy::{self, Listener},
 };
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{SigSet, Signal};
 
 use crate::{inspect::INSTALLED_SOCKET, operate::daemon::Logging};
 
@@ -63,6 +64,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let _logs = args.logging.start()?;
+    // Logging holds this signal back for a daemon's orderly stop. The proxy may end at any time.
+    SigSet::from(Signal::SIGTERM).thread_unblock()?;
     serve(args).map(|()| ExitCode::SUCCESS)
 }
 

@@ -2,6 +2,10 @@
 
 use amalgam::Reason;
 use amalgam_postgres::tokio_postgres::{Client, NoTls};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -348,6 +352,13 @@ async fn a_malformed_message_ends_only_its_own_connection() {
         assert!(String::from_utf8_lossy(&answer).contains(&format!("FATAL\0C{code}")), "{bytes:?}");
         assert_eq!(ask(&bystander, &get(0)).await, "0");
     }
+}
+
+#[tokio::test]
+async fn sigterm_ends_the_proxy() {
+    let (_fleet, mut proxy) = Proxy::start().await;
+    kill(Pid::from_raw(proxy.process.id().unwrap() as i32), Signal::SIGTERM).unwrap();
+    eventually(async || proxy.process.try_wait().unwrap().is_some()).await;
 }
 
 fn message(kind: u8, body: &[u8]) -> Vec<u8> {
