@@ -115,6 +115,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Clogs](clogs.md) | How can a lock refuse early, and spare an honest convoy? | Count the waiters that block a busy lock, and first refuse owners who can retry |
 | [Failover](failover.md) | What does an outage add to the p99 of everybody? | Mostly our own caution. The retries that waited now go sooner, oldest first |
 | [**Blockers**](blockers.md) | Can one rule and one limit replace all that? | Blockers go first, queues stay short, and a stuck blocker yields. Without any one of the three, real machines jam |
+| [**The server's time**](server-time.md) | Is a slow call a sign of overload? | Not its first 25 ms in a server that has processors to spare |
 | [**One cap**](one-cap.md) | How little overload control is enough? | A cap on each lock's queue, a pace that follows the queueing delay, and timeouts that follow the round trip |
 | [**Storms**](storms.md) | Why did 400 hosts jam when one came back, where 64 did not? | Each sender had a budget, and all aimed at one slow machine. Searches now spare it, and dials take turns |
 

@@ -72,7 +72,7 @@ To split the adapter's cost from the commit protocol's, the benchmark now has a 
 So trimming the adapter's SQL cannot reach half.
 
 With 16 clients the rate is 16 over the latency. In the quietest run plain two-phase commit took 1.2 ms, so half of its rate allows 2.5 ms. A transaction whose one call ran no SQL and wrote nothing took 3.1 ms: 0.1 to begin, 2.0 for the call and 1.0 to commit.
-The ceiling took 4.7 ms, and the adapter 6.2. More clients did not help: with 64, in memory, the ceiling had 27 to 29% and the adapter 11 to 16%. There its transactions spent half of their time waiting to begin, and we did not find out which rule of admission held them.
+The ceiling took 4.7 ms, and the adapter 6.2. More clients did not help: with 64, in memory, the ceiling had 27 to 29% and the adapter 11 to 16%. There its transactions spent half of their time waiting to begin, held by [the limit's timing of calls](server-time.md).
 
 ### The runs
 Release builds without LTO, on six reserved cores of a machine whose load average was 35 to 113, and whose disk was shared. Commits a second, with 16 clients and a pool of 32:

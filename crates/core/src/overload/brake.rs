@@ -11,7 +11,7 @@ use super::limit::EPOCH;
 use crate::Time;
 
 /// Processors are short if timers are this late on average. A transaction waits that long a dozen times.
-const LATENESS_MAX: Duration = Duration::from_millis(1);
+pub(super) const LATENESS_MAX: Duration = Duration::from_millis(1);
 /// An abort holds the host back for the time of so many requests to begin, or this long at most.
 const REQUESTS_PER_ABORT: u32 = 10;
 const HOLD_MAX: Duration = Duration::from_secs(3);

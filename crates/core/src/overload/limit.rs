@@ -5,6 +5,9 @@
 //! way is *usual*, whatever the cause, since holding work back cannot cure it. The limit falls while
 //! they take clearly longer, or this host's own timers are late, and otherwise it grows.
 //!
+//! The server's own time is left out, unless its host is short of processors. A database takes longer over
+//! each of many calls than over one and yet serves more of them, and a slow service beside a quick one is no sign of overload.
+//!
 //! Only young transactions count. An older one sleeps or waits for a lock, and must not keep others out.
 
 use std::{mem, time::Duration};
@@ -18,6 +21,8 @@ use crate::Time;
 pub(super) const EPOCH: Duration = Duration::from_millis(50);
 /// Calls queue for processors if their median is this much above twice the usual.
 const DELAY_MAX: Duration = Duration::from_millis(1);
+/// So much of a server's own time is left out of a call's. More is taken for a queue at that server.
+const SERVED_MAX: Duration = Duration::from_millis(25);
 /// So few transactions do not slow each other down, and fewer calls say nothing until more have come.
 pub(super) const FEW: usize = 8;
 /// Calls that have been slow for this long, however few, have another cause than our load.
@@ -56,8 +61,8 @@ impl Limit {
         _ = self.young.iter_mut().any(|young| young.remove(&txn));
     }
 
-    pub fn note_call(&mut self, took: Duration) {
-        self.calls.push(took);
+    pub fn note_call(&mut self, took: Duration, served: Duration) {
+        self.calls.push(took.saturating_sub(served.min(SERVED_MAX)));
     }
 
     /// Begins a new epoch if one is due, and says whether it did. On a host that is far behind it lasts

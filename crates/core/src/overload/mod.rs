@@ -129,8 +129,8 @@ impl Admission {
     }
 
     /// Another host has answered a call of a transaction that has met no lock wait.
-    pub fn handle_return(&mut self, took: Duration) {
-        self.limit.note_call(took);
+    pub fn handle_return(&mut self, took: Duration, served_us: u32) {
+        self.limit.note_call(took, Duration::from_micros(served_us.into()));
     }
 
     /// A peer has answered a host that has no guardians, and so must time its round trips with pings.

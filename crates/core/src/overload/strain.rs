@@ -48,6 +48,10 @@ impl Strain {
         }
     }
 
+    pub fn has_spare_cpu(&self) -> bool {
+        self.lateness <= super::brake::LATENESS_MAX
+    }
+
     pub fn is_high(&self) -> bool {
         self.lateness > LATENESS_MAX
     }

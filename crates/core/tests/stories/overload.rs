@@ -38,6 +38,13 @@ fn answers(stage: &mut Stage, owner: Process) -> (Vec<u64>, usize) {
     (begun, refused)
 }
 
+/// Where a call spends its time.
+#[derive(Clone, Copy, PartialEq)]
+enum Delay {
+    BetweenHosts,
+    InServer,
+}
+
 /// For some rounds, so many transactions at once each make 16 calls, whose time depends on how many began.
 fn work(
     stage: &mut Stage,
@@ -45,6 +52,7 @@ fn work(
     rounds: u32,
     at_once: u32,
     call_ms: fn(u64) -> u64,
+    delay: Delay,
 ) {
     for _ in 0..rounds {
         let begin = Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None };
@@ -58,8 +66,13 @@ fn work(
         }
         let calls: Vec<_> =
             (0..16 * txns.len()).map(|_| hears!(stage, server, Invoke).call).collect();
-        stage.pass_ms(call_ms(txns.len() as u64));
+        let ms = call_ms(txns.len() as u64);
+        let served_ms = if delay == Delay::InServer { ms } else { 0 };
+        stage.pass_ms(served_ms);
+        stage.lose(|_, _, message| matches!(message, Message::Return(_)));
         calls.into_iter().for_each(|call| stage.reply(server, call));
+        stage.pass_ms(ms - served_ms);
+        stage.deliver_lost();
         // Those that had to wait begin as these end.
         while let Some(txn) = txns.pop() {
             stage.ask(owner, Cancel { txn });
@@ -76,9 +89,9 @@ fn work(
 fn after_load(at_once: u32, call_ms: fn(u64) -> u64, is_hot: bool) -> (Stage, Process) {
     let mut stage = Stage::new(4);
     let [owner, server] = [stage.owner(0), stage.server(3, "s")];
-    work(&mut stage, [owner, server], 10, 1, |_| 1);
+    work(&mut stage, [owner, server], 10, 1, |_| 1, Delay::BetweenHosts);
     stage.contended.extend(is_hot.then_some(server));
-    work(&mut stage, [owner, server], 30, at_once, call_ms);
+    work(&mut stage, [owner, server], 30, at_once, call_ms, Delay::BetweenHosts);
     (stage, owner)
 }
 
@@ -96,13 +109,26 @@ fn a_crowd_waits_only_if_calls_are_slow_with_many_under_way_and_not_for_locks() 
 }
 
 #[test]
+fn a_slow_server_holds_nobody_back_until_it_has_a_long_queue() {
+    let let_in_after = |call_ms| {
+        let (mut stage, owner) = after_load(1, |_| 1, false);
+        let server = stage.server(2, "s");
+        work(&mut stage, [owner, server], 30, 40, call_ms, Delay::InServer);
+        let_in((stage, owner))
+    };
+    assert_eq!(let_in_after(|_| 10), CROWD, "it is only slower than another");
+    assert_eq!(let_in_after(|running| 2 + running / 2), CROWD, "it gains by batches");
+    assert!(let_in_after(|running| running) < 40);
+}
+
+#[test]
 fn calls_that_stay_slow_while_a_crowd_is_held_back_become_usual_only_after_ten_seconds() {
     for (rounds, crowd, is_limited) in
         [(100, 40, true), (100, 100, true), (600, 40, false), (600, 100, false)]
     {
         let (mut stage, owner) = after_load(40, |running| running, false);
         let server = stage.server(2, "s");
-        work(&mut stage, [owner, server], rounds, crowd, |_| 10);
+        work(&mut stage, [owner, server], rounds, crowd, |_| 10, Delay::BetweenHosts);
         assert_eq!(let_in((stage, owner)) <= 8, is_limited, "after {rounds} rounds");
     }
 }

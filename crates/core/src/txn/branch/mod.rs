@@ -67,6 +67,8 @@ pub(super) struct Branch {
     arrived_at: Time,
     /// When it last made progress.
     moved_at: Time,
+    /// How long a server took over its last call, for the next return. `None` if it may have waited for a processor.
+    served_us: Option<u32>,
     /// The last round of Prepare that it has seen.
     round: u32,
     /// That came straight from the root, which is not its superior.
@@ -187,6 +189,7 @@ impl Branch {
             deadline,
             arrived_at: now,
             moved_at: now,
+            served_us: None,
             round: 0,
             is_distant: false,
             is_late: false,

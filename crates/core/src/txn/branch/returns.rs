@@ -57,9 +57,12 @@ impl Branch {
             };
             return self.fail(cx, shared, abort);
         }
-        let Some(Call { caller, .. }) = self.untrack(cx, shared, reply.call, |_| true) else {
+        let Some(Call { caller, since, .. }) = self.untrack(cx, shared, reply.call, |_| true)
+        else {
             return;
         };
+        let served_us = cx.now.since(since).as_micros().try_into().ok();
+        self.served_us = served_us.filter(|_| cx.strain.has_spare_cpu());
         if reply.wants_last_call() {
             self.participants.note_last_call(server);
         }
@@ -266,6 +269,7 @@ impl Branch {
         let basis;
         (returned.ballots, basis) = self.cast(cx, shared, vote, digest);
         returned.marks = cx.marks.of(self.txn);
+        returned.served_us = self.served_us.take();
         shared.proofs.send(cx, to, returned.into(), basis);
     }
 
