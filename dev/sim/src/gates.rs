@@ -111,9 +111,10 @@ impl World {
         if group.len() >= 6 {
             let hears_enough = hears_all || others().filter(|it| !is_heard(it)).count() == 1;
             let is_enough = is_vouched_for && !member.is_replacement;
+            let is_undecided = member.is_between_branches && !self.agree_on_a_branch(ward, logs());
             return is_enough && member.is_proven
                 || hears_enough
-                    && !member.is_between_branches
+                    && !is_undecided
                     && (is_enough || shown >= needed && !rests_on_one_disk);
         }
         let knows_its_epoch = member.is_proven
@@ -122,6 +123,16 @@ impl World {
         knows_its_epoch
             && (is_vouched_for && !member.is_replacement
                 || hears_all && shown >= needed && !rests_on_one_disk && !is_majority_behind)
+    }
+
+    /// Whether three of these guardians' logs end alike, which leaves any other branch without a quorum of six.
+    fn agree_on_a_branch<'a>(&self, ward: HostId, logs: impl Iterator<Item = &'a Member>) -> bool {
+        let end_of = |it: &Member| {
+            let state = self.machine_of(it.host).daemon.as_ref()?.host.replicas().state(ward)?;
+            Some((state.roster.epoch, state.last, state.checksum))
+        };
+        let ends = Vec::from_iter(logs.filter(|it| it.host != ward).filter_map(end_of));
+        ends.iter().any(|end| ends.iter().filter(|&it| it == end).count() >= 3)
     }
 
     /// Whether enough of the fleet is in reach to tell a host that its group has other members by now.
