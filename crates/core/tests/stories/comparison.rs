@@ -12,7 +12,7 @@ const LOW: Range<HostId> = 0..4;
 
 /// Both ways of voting.
 fn stages() -> [Stage; 2] {
-    [Stage::new(12), Stage::new(12)]
+    [Stage::new(12), Stage::with(12, |config| config.coordinator_log = false)]
 }
 
 /// Born on the first host, it calls along the chain. Only the last host writes.
