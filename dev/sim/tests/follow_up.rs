@@ -37,17 +37,20 @@ fn a_host_that_is_cut_off_in_silence_does_not_triple_the_p99_of_bystanders() {
         Transaction { retries: 16, ..Transaction::new(FIRST_ID + nth, nth * 5000, host(0), steps) }
     }));
     trace.transactions.sort_by_key(|it| it.at_us);
-    let (stories, _) = play(&trace, conditions(6), 901);
-    let mut seconds: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
-    for (it, story) in trace.transactions.iter().zip(stories).filter(|it| it.0.id >= FIRST_ID) {
-        let Some((at_us, Ending::Done)) = story.end else { panic!("{}: {story:?}", it.id) };
-        seconds.entry(it.at_us / 1_000_000).or_default().push(at_us - it.at_us);
+    for cores in [None, Some(8), Some(6)] {
+        let overheads = Some(Overheads::measured(cores));
+        let (stories, _) = play(&trace, Conditions { overheads, ..conditions(6) }, 901);
+        let mut seconds: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
+        for (it, story) in trace.transactions.iter().zip(stories).filter(|it| it.0.id >= FIRST_ID) {
+            let Some((at_us, Ending::Done)) = story.end else { panic!("{}: {story:?}", it.id) };
+            seconds.entry(it.at_us / 1_000_000).or_default().push(at_us - it.at_us);
+        }
+        let p99s = Vec::from_iter(seconds.into_values().map(|mut latencies| {
+            latencies.sort_unstable();
+            latencies[latencies.len() * 99 / 100]
+        }));
+        assert!(p99s[2..].iter().all(|&p99| p99 <= 3 * p99s[1]), "{cores:?} cores: {p99s:?}");
     }
-    let p99s = Vec::from_iter(seconds.into_values().map(|mut latencies| {
-        latencies.sort_unstable();
-        latencies[latencies.len() * 99 / 100]
-    }));
-    assert!(p99s[2..].iter().all(|&p99| p99 <= 3 * p99s[1]), "{p99s:?}");
 }
 
 /// Commits a second from the third second to the eighth, of 100 hosts on two cores.
