@@ -66,9 +66,10 @@ A proof takes two guardians, and the ward sent only to two. So every stall of ei
 | **three while hedges are frequent** | 22; 32 | 28; 41 | 54; 41 | 191; 44 |
 
 Real processes agree. On 12 hosts at 1,500 a second, with `--round-trip-ms 1,4 --steal 4-6:30/2,20`, p99 went from 89, 98 and 96 ms to 71, 71 and 74, with three after any hedge.
-At 40 hosts on one machine p99 did not change, and the segments rose from 41 to 45. Hedges of forces made a quiet ward dearer, so in the end only late proofs count.
+At 40 hosts on one machine p99 did not change, and the segments rose from 41 to 45. Hedges of forces made a quiet ward dearer, so in the end only late proofs count. The table is from before that.
 
 Before that, a guardian that stood in for the ward's slow disk also got every lazy entry. Holding those back saves only 0.2 packets, where we had expected 2 to 4.
 Choosing the witnesses before they had been timed picked dead ones, and was taken back.
 
 **A tail of 15 ms still nearly jams the hottest key**, where `7223469` had a p99 of 41 ms. Counters are the cure for such a key.
+Forty hosts on one machine jam too when 2 to 7% of its CPU is withheld. They did so before the spare witness and after it, and we do not know whether its packets make that worse.
