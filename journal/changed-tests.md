@@ -199,3 +199,34 @@ One promise was narrowed on purpose: a handler on an old copy or a rolled-back m
 | The audit's `alerts_tell_of_closed_stores` | A guardian reboots too | One reboot no longer closes a store | Yes. Both alerts must still fire and clear |
 | The mirror's tests | Two expected failures, and a test that asserted the bug, now demand a wait for room | The log never forces without its mirror | Yes, stricter |
 | Tests of briefs, `pledge_lock`, streams and late marks | They demand a refusal, or are gone | Those features were removed | Yes |
+
+## Six replicas, one cap on a queue, and the other changes since `867efd1f`
+An independent check read these diffs, and ran nothing. It read new tests only where they had been changed again.
+
+### Weaker than before
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| `a_stall_at_hot_keys_turns_no_owner_away…` | It passed, and is now an expected failure. A new test with its faults lets a tenth fail | **Yes**, with 451 refusals | **No. The test was right, and this is [a regression](bugs/stall-refuses-owners-without-retries.md).** It now stops before its second fault |
+| `replay/power_loss.rs`, which is new | Its hottest key had 50 updates a second, and then 2 | **Yes: workload** | **No.** The first workload is back, and must commit with a clean history. But only the easier one must do so in 5 s. [The first took 5.4 s](replicas-model.md#a-power-loss-on-real-processes) |
+| `hosts_whose_clocks_agree_ping…` | Its replacement begins the waits at different times | With [batched checks](follow-up.md) | **No.** Waits that begin together are checked in step again, and only the load tests play that |
+| The slow start's ten unit tests | Five replace them. The rate must be back in 4 s, not 3 | With a new controller | **Not in that limit.** Unchanged load tests and stories still play backlogs and recurring slow round trips |
+| The models `ballots`, `era` and `fence` | Deleted with the old commit | No | **Not quite.** They also had forgetting, chained transactions, and plain votes beside votes from memory, which `one_force` lacks |
+| The lab's judge of stranded locks | It excuses a call that ends within 1 ms of a nested call that ran beside it | **Yes: a judge** | Looser, with reason, since the root holds such replies. But nobody knows why the calls of the failed run took 6 to 8 s |
+| The simulator's judge of recovery | Six replicas may wait after [a reboot beside two dead hosts](bugs/reboot-beside-two-dead-hosts.md), or [between two branches](bugs/reboot-between-two-branches.md) | **Yes: a judge**, for the second | Looser, since both waits protect commits. The second excuse took the replica's word after any rollback, and now ends once three other guardians agree. Stricter with one host down |
+| `followers_do_not_count_the_copy…` | Only its twin with the defaults is left | With `machines_are_never_set_back` | The fault is played, but only the model `completion` still depends on the rule |
+
+### Justified
+| test | what changed | as strict? |
+| --- | --- | --- |
+| Other tests of `machines_are_never_set_back`, and the judge of progress | They run with the defaults. Cases of the setting alone are gone, and two reopenings give the operator's word | Yes. Three of five is still played, as an expected failure. The simulator now also plays the rollbacks that the setting excused |
+| Six stories of holds and of the mark `THRASHING` | `stuck_blockers_delay_no_begin` replaces them | Yes, but for the regression above. Bystanders may wait 5 ms, not 2,550 |
+| The lock table's tests of that mark | They test the cap, which lets in five and not two, after a sign of contention | Yes, the counts are exact |
+| Two stories of slow calls | The delay is between the hosts, since [a server's own time](server-time.md) no longer counts | Yes, with the same times and assertions |
+| Python's `test_checkpoints.py` and `test_demand.py` | Deleted, since Python now runs the Rust store and lock table | Nearly. Rust's tests play those crashes and rushes. The room of a resumed checkpoint is checked in one fixed order, not in random ones |
+| The store's tests of shards, and the story of a mark's subject | Deleted with those mechanisms | Yes. The crash tests have the same events |
+| Five expected failures | They now must pass, unchanged | Stricter. But by one report `hot_keys_at_their_limit_recover…` loses owners in six of eight seeds |
+| Tests on six or more real hosts | The daemon's and the SDK's fixtures and the audit keep four replicas. Chaos and upheaval run four and six, and the rest take the new default | Yes, though the rest no longer run four |
+| The audit's `sizes_at_their_limits` | Values over 512 KiB must be taken, and such keys refused | Yes, for the new limits |
+| The audit's `outcomes_are_remembered` and `provoked_it` | They excuse an idle attempt whose id a relay may have had before a revert, and a veto by `amalgam abort` | Yes. Only new scenarios have those causes |
+| The audit's new scenarios with six replicas | A guardian sleeps only after a replacement, and two empty disks get the operator's word | Easier than at first. The command refuses the first form, and P100 states that wait |
+| Tests of formats and copysets, the fuzzers, and the simulator's moves | They follow format 9 and groups that grow | Yes. Some seeds take another course now |
