@@ -306,6 +306,21 @@ fn a_true_veto_reaches_the_owner_although_it_first_cancels_another_of_its_calls(
     }
 }
 
+#[test]
+fn a_true_veto_reaches_the_owner_although_the_cancelled_calls_return_slowly() {
+    for mut scene in casts().map(Scene::new) {
+        let (txn, x, y) = (scene.txn, scene.x, scene.y);
+        let [call, _] = [x, y].map(|it| scene.leave_call_in_hand(it));
+        scene.start_call(txn, x, Some(call), y);
+        scene.stage.lose(|_, to, it| to == 4 && matches!(it, Message::Return(_)));
+        scene.refuse(x, call, Reason::Vetoed);
+        scene.stage.pass_ms(150);
+        scene.stage.deliver_lost();
+        let heard = [(); 2].map(|()| scene.wait_for_return(scene.reader));
+        assert_eq!(heard, [Err(Reason::Vetoed); 2]);
+    }
+}
+
 /// The writer's call may reach `x`, but the writer is not shown the reply. Host 0 notices nothing.
 fn assert_no_writer_gets_past_x(scene: &mut Scene) {
     scene.try_call(scene.writer, scene.owner, None, scene.x);

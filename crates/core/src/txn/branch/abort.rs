@@ -34,6 +34,9 @@ use crate::{
 const PATIENCE_MIN: Duration = Duration::from_millis(50);
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
 const PATIENCE_ROUND_TRIPS: u32 = 4;
+/// The least wait if the owner can learn the cause only from those returns. Each may need several forces even on
+/// healthy hosts, and without them a veto is reported as a failure, which the owner retries.
+const CAUSE_PATIENCE: Duration = Duration::from_millis(400);
 /// A branch that is not bound waits so many times as long for the root's word, which takes a force too.
 const WORD_PATIENCES: u32 = 4;
 /// An owner hears of an abort after this long even if it is not forced, so a deadlock is reported in time.
@@ -84,8 +87,12 @@ impl Stop {
     /// Whether the root should hear of it by an objection. A veto goes up only with the returns, whose proofs
     /// show that no handler on its way was shown a stale value.
     pub fn objects(&self, now: Time) -> bool {
-        let waits_for_returns = self.is_cause_unknown || self.abort.reason() == Reason::Vetoed;
-        !waits_for_returns || now.since(self.since) >= PATIENCE_MAX
+        !self.cause_needs_returns() || now.since(self.since) >= PATIENCE_MAX
+    }
+
+    /// Whether the returns of cancelled calls may bring the cause, or must prove it.
+    fn cause_needs_returns(&self) -> bool {
+        self.is_cause_unknown || self.abort.reason() == Reason::Vetoed
     }
 }
 
@@ -280,9 +287,9 @@ impl Branch {
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let is_hopeless = self.calls.hosts().any(|host| Some(host) == abort.lost_host);
-        if !self.calls.is_empty() && (waited >= patience || is_hopeless)
-            || planted!("cancel-not-awaited")
-        {
+        let is_overdue =
+            waited >= patience && (!stop.cause_needs_returns() || waited >= CAUSE_PATIENCE);
+        if !self.calls.is_empty() && (is_overdue || is_hopeless) || planted!("cancel-not-awaited") {
             cx.out.count("cancels_given_up");
             if !planted!("cancel-not-awaited") {
                 self.declare_dead(cx);
