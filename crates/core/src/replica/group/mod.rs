@@ -93,6 +93,8 @@ pub struct Group {
     post: Post,
     /// By seat, how many more bytes of records the others last said that their disks could hold.
     rooms: Vec<u64>,
+    /// The leader whose entries it has dropped because its disk was behind.
+    shed_from: Option<Seat>,
 
     // The state of the protocols that outlast a change of role.
     backfill: Option<Backfill>,
@@ -142,6 +144,7 @@ impl Group {
             node,
             post: Post::new(store.written),
             rooms: vec![u64::MAX; members.len()],
+            shed_from: None,
             backfill: None,
             branches: Branches::new(members.len()),
             census: Census::default(),
@@ -310,6 +313,7 @@ impl Group {
         self.tick_recovery(turn);
         self.tick_rival(turn);
         self.tick_pull(turn);
+        self.ask_for_shed_entries(turn);
         self.tick_election(turn);
         self.tick_sounding(turn);
         self.tick_mover(turn);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     HostId,
-    replica::{Append, Body, GroupMessage, Outdated, Poll, Polled},
+    replica::{Append, Body, CaughtUp, GroupMessage, Outdated, Poll, Polled},
 };
 
 use super::{Condition, Group};
@@ -126,6 +126,7 @@ impl Group {
             if self.hopes_for_a_tail(turn) {
                 self.start_pull(from, turn);
             }
+            self.shed_from = fits.then_some(from);
             return turn.out.count("appends_shed");
         }
         if !self.yields_to_leader(&append, turn) {
@@ -137,6 +138,15 @@ impl Group {
         }
         if self.condition == Condition::Sound {
             self.take_append(from, append, turn);
+        }
+    }
+
+    /// The leader's own retry gets slower as answers do, so the disk would idle for most of a backlog.
+    pub(super) fn ask_for_shed_entries(&mut self, turn: &mut Turn) {
+        if let Some(leader) = self.shed_from.take_if(|_| !turn.disk.is_overloaded())
+            && self.role.votes()
+        {
+            self.send(leader, CaughtUp::default(), turn);
         }
     }
 
