@@ -302,7 +302,8 @@ impl LockTable {
             party.claims.insert(key.clone(), claim.id);
             party.waits.insert(claim.id, Wait { request, place, followers: BTreeMap::new() });
             // A reader that has passed the head may fit in with those that hold the lock.
-            self.grant_waiters(&key);
+            // That is no hand-over: the others still wait for the same holder.
+            while self.grant_next(&key) {}
         }
         Acquired::Waiting(ticket)
     }
@@ -348,21 +349,28 @@ impl LockTable {
     }
 
     fn grant_waiters(&mut self, key: &Bytes) {
-        while let Some(lock) = self.locks.get_mut(key)
-            && let Some(waiter) = lock.grant_next(&mut self.reports)
-        {
-            let Claim { id, txn, .. } = waiter.claim;
-            self.young.remove(&id);
+        while self.grant_next(key) {
             self.demand.note_handover(key);
-            self.grants.push_back(Grant { txn, ticket: waiter.ticket });
-            let party = self.parties.entry(txn).or_default();
-            if waiter.claim.standing() == Standing::Queued {
-                party.held.push(key.clone());
-            }
-            if let Some(wait) = party.take_request(waiter.ticket) {
-                self.resubmit(wait.followers);
-            }
         }
+    }
+
+    /// False if no waiter can have the lock now.
+    fn grant_next(&mut self, key: &Bytes) -> bool {
+        let lock = self.locks.get_mut(key);
+        let Some(waiter) = lock.and_then(|it| it.grant_next(&mut self.reports)) else {
+            return false;
+        };
+        let Claim { id, txn, .. } = waiter.claim;
+        self.young.remove(&id);
+        self.grants.push_back(Grant { txn, ticket: waiter.ticket });
+        let party = self.parties.entry(txn).or_default();
+        if waiter.claim.standing() == Standing::Queued {
+            party.held.push(key.clone());
+        }
+        if let Some(wait) = party.take_request(waiter.ticket) {
+            self.resubmit(wait.followers);
+        }
+        true
     }
 
     fn obstacles(&self, wait: &Wait) -> impl Iterator<Item = &Claim> {

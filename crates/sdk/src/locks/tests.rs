@@ -353,6 +353,17 @@ fn ask_as_blocker(table: &mut LockTable, age: u64, mode: Mode) -> Ticket {
 }
 
 #[test]
+fn a_reader_that_passes_a_convoy_does_not_make_the_lock_busy() {
+    let mut table = LockTable::new();
+    hold(&mut table, 0, Shared);
+    assert!(ask(&mut table, 0, 1, FRESH));
+    ask_as_blocker(&mut table, 2, Shared);
+    assert!(table.held_by(txn(2), &KEY).is_some());
+    let marks = Marks::BLOCKER | Marks::MAY_HOLD_LOCKS;
+    assert!((3..20).all(|who| ask(&mut table, who, who, marks)));
+}
+
+#[test]
 fn blockers_pass_the_head_but_not_one_who_is_far_older() {
     let mut table = LockTable::new();
     hold(&mut table, 9, Exclusive);
