@@ -58,6 +58,9 @@ pub struct Cleaner {
     rests_with: Option<u64>,
     /// The last save was followed by a trim, so the next is not.
     has_trimmed: bool,
+    /// The last save rode on a write, and nothing has been written since: when the log counts as idle, and the
+    /// segment in which that save began.
+    trim_due: Option<(Time, u64)>,
     /// While a trim lasts, the segment in which the save before it began.
     trims_below: Option<u64>,
     pass: Option<Pass>,
@@ -149,6 +152,7 @@ impl Cleaner {
             next_save: None,
             rests_with: None,
             has_trimmed: false,
+            trim_due: None,
             trims_below: None,
             pass: None,
             sweep: Sweep::default(),
@@ -169,6 +173,12 @@ impl Cleaner {
             let head = *turn.disk.log.segments().end();
             self.save(groups, turn);
             self.has_trimmed = !self.has_trimmed && !has_written && self.trim(head, groups, turn);
+            let may_need_trim =
+                has_written && self.rests_with.is_some() && is_save_large(groups, turn);
+            self.trim_due = may_need_trim.then_some((turn.now + SAVE_DELAY, head));
+        }
+        if let Some((_, saved_from)) = self.trim_due.take_if(|(at, _)| *at <= turn.now) {
+            self.has_trimmed = self.pass.is_none() && self.trim(saved_from, groups, turn);
         }
         self.rests_with.take_if(|live| live_bytes(groups, turn) < *live);
         if self.rests_with.is_none() || self.pass.is_some() || turn.disk.needs_room() {
@@ -214,15 +224,16 @@ impl Cleaner {
         }
     }
 
-    /// When an idle log is to be saved.
+    /// When an idle log is to be saved or trimmed.
     pub fn look_at(&self) -> Option<Time> {
-        self.next_save.map(|it| it.alone_at)
+        self.next_save.map(|it| it.alone_at).or(self.trim_due.map(|(at, _)| at))
     }
 
     /// True if anything has been written since the last call.
     fn plan_save(&mut self, groups: &[Group], turn: &mut Turn) -> bool {
         let has_written = turn.disk.take_news() && self.restart_segments.is_some();
         if has_written {
+            self.trim_due = None;
             let first = || {
                 let bytes = saved_bytes(groups, turn);
                 let segments = bytes / turn.disk.limits.frame_bytes as u64;
@@ -261,10 +272,9 @@ impl Cleaner {
     /// save what lies beyond `saved_from`, wins back that save and the one for which it calls. True if it begins.
     fn trim(&mut self, saved_from: u64, groups: &mut [Group], turn: &mut Turn) -> bool {
         let disk = &turn.disk;
-        let is_large = saved_bytes(groups, turn) > SLACK_SEGMENTS * disk.limits.frame_bytes as u64;
         let has_room =
             !disk.needs_room() && !disk.log.is_cramped(room_to_save(groups, turn) as usize);
-        if self.rests_with.is_none() || !is_large || !has_room {
+        if self.rests_with.is_none() || !is_save_large(groups, turn) || !has_room {
             return false;
         }
         let oldest = *disk.log.segments().start();
@@ -377,6 +387,10 @@ fn saved_bytes(groups: &[Group], turn: &Turn) -> u64 {
     let bytes: u64 = groups.iter().map(|group| group.store.saved_bytes()).sum();
     let framing = bytes / turn.disk.limits.chunk_bytes as u64 * FRAMING_BYTES as u64;
     bytes + framing + turn.directory.live_bytes()
+}
+
+fn is_save_large(groups: &[Group], turn: &Turn) -> bool {
+    saved_bytes(groups, turn) > SLACK_SEGMENTS * turn.disk.limits.frame_bytes as u64
 }
 
 fn is_restart_point_due(restart_segments: u64, groups: &[Group], turn: &Turn) -> bool {
