@@ -244,6 +244,12 @@ impl World {
         let ward = self.dice.below(self.mix.hosts());
         let mut lost = self.members(ward);
         lost.swap_remove(self.dice.below(lost.len() as u32) as usize);
+        // A group that has grown may contain all of a smaller one, which needs a survivor too.
+        for members in self.hosts().map(|other| self.members(other)) {
+            if members.iter().all(|host| lost.contains(host)) {
+                lost.retain(|&host| host != members[0]);
+            }
+        }
         for &host in &lost {
             self.wipe(self.current[host as usize]);
         }
