@@ -14,7 +14,6 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](log-ends-without-a-mirror.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |
 |  | [A guardian that had dropped entries sat idle until its leader's next retry](shed-entries-waited-for-a-retry.md) | fixed |
-|  | [An idle log stayed too long if its last save shared the force of its last write](no-trim-after-a-riding-save.md) | fixed |
 |  | [A reader that passed a convoy made its lock count as busy](passing-reader-counted-as-a-handover.md) | fixed |
 |  | [The first segment of a new log had half a mirror](half-a-mirror.md) | fixed |
 |  | [On a full disk, a last file that was cut short was not mended from its mirror](no-room-to-mend.md) | fixed |

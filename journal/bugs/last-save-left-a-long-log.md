@@ -12,7 +12,7 @@ A save makes garbage and a pass calls for a save, so the cleaner rests after a s
 ## The fix
 If an idle log is too long after such a save, one more pass of two strides *trims* it. The save that follows is not trimmed, so the log still comes to rest.
 Nor is a busy log trimmed, or one without room for another save. A first version did that, and kept a small disk full.
-That left [two gaps, which are still open](trim-was-skipped-or-too-short.md).
+That left [two gaps, which were closed later](trim-was-skipped-or-too-short.md).
 
 ## What it costs
 One more pass and one more save when a log goes idle, only where a save takes more than three segments.

@@ -29,7 +29,8 @@ A debugger showed that the pass was an ordinary one and no trim. So this seems t
 
 ## What is mended
 The second gap is closed: a trim goes on until the next save fits too. [Taking the reserve at the first start](cleaning-in-the-last-file.md) had moved `the_last_save_does_not_leave_an_idle_log_too_long` onto it, with 67 segments.
-The first gap is still open.
+The first gap is closed too, after seed 273 met it: a save that rode on a write is trimmed once the log has been idle for a second.
+Only the host that stayed closed, above, is still open.
 
 ## Tests
-`nor_does_a_save_that_shared_its_fsync_with_the_last_write` is expected to fail. Its log rests with up to 70 segments. It had 69 with the first gap closed, and 59 with both.
+`an_idle_log_is_trimmed_after_a_save_that_shared_the_fsync_of_its_last_write`. Its log used to rest with up to 70 segments. It had 69 with the first gap closed, and 59 with both.

@@ -348,10 +348,9 @@ fn the_last_save_does_not_leave_an_idle_log_too_long() {
     assert!(lengths.iter().all(|&segments| segments <= 64), "{lengths:?}");
 }
 
-// Known issue: journal/bugs/trim-was-skipped-or-too-short.md
+/// Seed 273.
 #[test]
-#[should_panic(expected = "it rests with")]
-fn nor_does_a_save_that_shared_its_fsync_with_the_last_write() {
+fn an_idle_log_is_trimmed_after_a_save_that_shared_the_fsync_of_its_last_write() {
     let mut stage = Stage::with(4, |config| config.segment_bytes = 2048);
     let servers = Vec::from_iter((0..200).map(|it| stage.server(0, format!("{it:060}").leak())));
     let write = |stage: &mut Stage, server, lsn| {
