@@ -8,7 +8,7 @@ import subprocess
 from datetime import datetime
 from typing import Any
 
-from record import SECOND, cell
+from record import SECOND, cell, committed, told
 from traffic import Trace, at_once, read
 
 import amalgam
@@ -105,6 +105,11 @@ class Backups:
     async def restore_service(self, cut: Line, cells: list[Any]) -> None:
         cluster, name = self.cluster, f"old{cut['cut']}"
         host = cluster.random.choice(cut["absent_hosts"] or list(cluster.machines))
+        earlier = (a for a in cluster.player.history if committed(a) and told(a) < cut["time_us"])
+        if not any(
+            op["op"] == "add" and cell(op)[:2] == (host, 0) for a in earlier for op in a["ops"]
+        ):
+            return  # A cut need not know a service that had no records yet.
         source = "restore", self.vault, "--at", cut["cut"], "--dir", cluster.root / "fleet"
         await self.succeeds(*source, "--service", "accounts", "--host", host, "--as", name)
         services = [cluster.services[0] | {"name": name}]
