@@ -9,8 +9,71 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## At 8d4a627a, with six replicas, backups and the new store
+This is the latest check, by somebody who wrote none of the product. It followed the code from 971cd09c, at a load average of 60 to 540. The builds were debug builds until c7aae107, and release builds without LTO from then on.
+One batch of 34 scenarios and the runs of the full disk had the real disk, and the others kept their disks in memory.
+
+**No history had a lost, mixed or stale value or a false victim,** in over 300 runs with over 880,000 commits, 7,700 faults and 600 reverts. They held over 380 restores, 44,000 scans, 1,700 reads of large values, 7,600 deliveries of events and 4,100 idempotent requests.
+The three scenarios that lose a commit beyond the bound on bad disks still do. They have three or four replicas, and six bore a clone beside a bad disk.
+
+Not every scenario ran: those for upgrades, the package, alerts and the largest loads are among the ones that did not. At c79bfbe1, 37 of 41 scenarios with faults or new features passed, and 1 of 6 that are mainly about time. After one more change to the overload control, 11 ran at 8d4a627a, and all passed.
+P104, P105 and P111 have no scenario, and no scenario lets an idempotency key expire. Scans, events and idempotent requests ran only from Python.
+
+### How the new features are judged
+Scans and large values got no rule of their own. The Python service keeps some cells as the sum of a range, where only the scan's lock keeps two adds apart. It keeps others beside a large value whose every byte follows from the cell.
+So a phantom shows as a lost update, and all the old rules apply, including those for cycles.
+
+Cuts are taken every 50 ms while hosts fail, and the command is killed now and then. Twelve of them are restored as clusters and as single services, mostly those nearest to a fault. A cell's restored version tells which of its commits the cut has.
+
+| planted or hand-made fault | caught by | missed by |
+| --- | --- | --- |
+| `recovery-hears-one-less` | `six_lose_power_and_two_disks` | |
+| `return-unproved` | `reverts_among_six` | |
+| `no-fence` | `memory_is_lost_among_six` | `store_on_six_slow_disks`, `growth_under_kills` |
+| `cut-without-markers` with `cut-unchecked` | `cuts_are_consistent` in `backups_under_kills`, but just once in 12 cuts | |
+| writers ignore scans | the rules for cells, in `store_under_kills` | |
+| one append in 20 has a wrong byte | `only_commits_are_seen`, in the same run | |
+| one event in 100 is dropped | both rules for events, in the same run | |
+| one result in 50 is not kept | `orders_take_effect_once`, in the same run | |
+
+The other two rules for cuts have rejected only doctored histories. No fault was planted for the proxy, `amalgam abort` or the relays of fences.
+
+### What it found
+| finding | |
+| --- | --- |
+| [A deadlock between two scanners stood until a third ended](bugs/cycle-behind-a-slow-scan.md), which broke P3 with no fault | fixed in c7aae107 |
+| [A draining convoy turned away over half of its owners](bugs/draining-convoy-refuses-owners.md) | fixed in 7522e0a8. `convoys_and_chains` still failed both later runs on crowded cores, as 867efd1f failed its one |
+| [A store went on refusing writes after it had filled its disk](bugs/store-stays-without-room.md) | **open** |
+| [Six replicas free some locks late after a power loss](bugs/late-locks-after-a-blackout-of-six.md) | **open** |
+| Six replicas with one host down and two empty disks wait for an operator | by design, and now in the fault model |
+
+### The other failures
+None of them is cleared by a later pass. Those about time need a machine that runs nothing else.
+
+| scenario | what failed |
+| --- | --- |
+| `blackout_leaves_one_down_by_default`, `stopped_hosts_wait_for_nobody`, `last_pages_are_lost_with_no_operator` | as their known issues say |
+| `healthy_contention`, `cycles`, `birth_hosts_lost` | `overload` in every run but one of `cycles`, and late locks in the last. 867efd1f failed the first too, and did not run the others |
+| `birth_host_and_participant_lost`, `long_logs_restart` | locks that were freed after more than 5 s, in two runs of three and in the only run. The second also had two services that were back late |
+| `postgres_stalls_at_busy_rows` | 4 of 245 committed in time. On quieter cores it passed, as 867efd1f did |
+| `buried_cycles` | a member of a ring was turned away, before the fix for convoys |
+| three of lost memory | timeouts that were heard after 2.1 to 2.3 s. In the two that were examined the driver was 4 to 9 s behind |
+| `tower_hears_late` | a cycle of 3 s by the rule, but a handler slept for 2.9 s of those before its nested call. The rule cannot see that, and is unchanged |
+| `postgres_successor_on_an_old_database` | once, the successor had not said within 3 s why it was refused. It told no stale value. That is not explained |
+| `news_is_held_up` | 12, 0 and 6 lost locks where it needs 100, so it tried little. That is fewer than in earlier checks, and not explained |
+| five others | too little happened for their floors |
+| six runs | a fault landed 30 to 35 ms late, and in `cycles_beside_cut_links` one member of a ring also heard `failure` |
+
+### Changes to the checks
+- `sizes_at_their_limits` demanded that a value of 525,000 bytes is refused. Values may now be larger, so it demands that of a key.
+- The new scenarios of a power loss first demanded that six open by themselves beside two empty disks, and failed. They now demand that the group asks for the operator's word, and opens on it.
+- `outcomes_are_remembered` lets a reverted machine give a commit's id to an owner who is shown nothing. In `store_beside_reverts` it found no such commit four times, since relays and orders are not in the history. With those it now excuses such an owner during the revert.
+- `no_false_alarm` excuses a veto of the very transaction that `amalgam abort` named.
+- With six replicas, two dead hosts no longer excuse a late decision in the scenarios of the audit's own driver.
+- Three new scenarios failed by their own mistakes: a `replace` that was rightly refused, load that began before its service, and a restore of a service that had no records yet.
+
 ## At 88fc2ed3, with the commit of one force
-This is the latest check, by somebody who wrote none of the product. It followed [the new commit](../docs/commit.md) from its first build to 88fc2ed3, with debug builds, on 6 to 26 cores at a load average of 20 to 190.
+This check was made by somebody who wrote none of the product. It followed [the new commit](../docs/commit.md) from its first build to 88fc2ed3, with debug builds, on 6 to 26 cores at a load average of 20 to 190.
 Most runs kept their disks in memory, since the shared disk was swamped. Those at f255c65a, the first six at e5be03a7, and the long batches at 0c038a13 and bedf036b had the real disk.
 
 **No history had a lost, mixed or stale value or a false victim,** in about 300 runs with 1.5 million commits, 12,000 faults and 1,360 reverts. The three scenarios that lose a commit beyond the bound on bad disks still do.

@@ -1,0 +1,13 @@
+# After a power loss that leaves a host down, six replicas free some locks only after 5 s
+
+New. Open.
+
+## How it showed
+Twelve hosts lose power under load, and one of each copyset stays down. The others open with no operator. But of 120 probes for the locks of a dead host's transactions, 91, 2, 4, 1 and 19 got them after more than 5 s, in five runs.
+All runs had a crowded machine.
+
+## The cause
+In the best run the first commits came 3.2 s after the power loss. The comparison of logs spends 2 s of that waiting for the dead hosts. The late probe then waited 2.3 s more to begin.
+
+## Tests
+`scripts/audit --seed 21 --only blackout_leaves_one_of_six_down`
