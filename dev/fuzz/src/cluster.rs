@@ -109,6 +109,9 @@ impl Cluster {
                 self.crash(host);
                 if host == 0 {
                     self.disks[0] = MemoryStorage::new();
+                } else if host == 1 {
+                    // A fence takes two replicas that lose their memory together.
+                    self.crash(2);
                 }
             }
             if self.rng.random_ratio(1, 15) {
