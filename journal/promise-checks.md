@@ -9,14 +9,14 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
-## At 8d4a627a, with six replicas, backups and the new store
+## At 2a66c077, with six replicas, backups and the new store
 This is the latest check, by somebody who wrote none of the product. It followed the code from 971cd09c, at a load average of 60 to 540. The builds were debug builds until c7aae107, and release builds without LTO from then on.
 One batch of 34 scenarios and the runs of the full disk had the real disk, and the others kept their disks in memory.
 
 **No history had a lost, mixed or stale value or a false victim,** in over 300 runs with over 880,000 commits, 7,700 faults and 600 reverts. They held over 380 restores, 44,000 scans, 1,700 reads of large values, 7,600 deliveries of events and 4,100 idempotent requests.
 The three scenarios that lose a commit beyond the bound on bad disks still do. They have three or four replicas, and six bore a clone beside a bad disk.
 
-Not every scenario ran: those for upgrades, the package, alerts and the largest loads are among the ones that did not. At c79bfbe1, 37 of 41 scenarios with faults or new features passed, and 1 of 6 that are mainly about time. After one more change to the overload control, 11 ran at 8d4a627a, and all passed.
+Not every scenario ran: those for upgrades, the package, alerts and the largest loads are among the ones that did not. At c79bfbe1, 37 of 41 scenarios with faults or new features passed, and 1 of 6 that are mainly about time. After one more change to the overload control, 11 ran at 8d4a627a, and all passed. So did 10 at 2a66c077, after four more fixes.
 P104, P105 and P111 have no scenario, and no scenario lets an idempotency key expire. Scans, events and idempotent requests ran only from Python.
 
 ### How the new features are judged
