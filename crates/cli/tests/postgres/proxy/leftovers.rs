@@ -5,10 +5,16 @@ use amalgam_postgres::tokio_postgres::Client;
 use super::{Proxy, ask, joined};
 use crate::fleet::{Fleet, eventually, sql};
 
-/// Waits until the connection is back in the pool, so that the next transaction gets the same one.
+/// Waits until the connection is back in the pool, so that the next transaction gets the same one. A session that
+/// bypasses Amalgam sees the last commit only once nothing is prepared.
+async fn let_it_end(fleet: &Fleet, host: u32) {
+    eventually(async || fleet.hosts[host as usize].status().await.unwrap().transactions == 0).await;
+    eventually(async || fleet.prepared(host).await.is_empty()).await;
+}
+
 async fn ask_alone(fleet: &Fleet, client: &Client, text: &str) -> String {
     let answer = ask(client, text).await;
-    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
+    let_it_end(fleet, 1).await;
     answer
 }
 
@@ -52,7 +58,7 @@ async fn a_time_in_a_statement_is_read_anew_each_time_that_it_is_sent() {
         let txn = fleet.begin().await;
         sql(&txn, 2, &write("now")).await.unwrap();
         txn.commit().await.unwrap();
-        eventually(async || fleet.hosts[2].status().await.unwrap().transactions == 0).await;
+        let_it_end(&fleet, 2).await;
         assert_ne!(fleet.peek(2, read).await, before[1], "in a handler");
     }
 }
