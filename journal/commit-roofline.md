@@ -36,7 +36,7 @@ So only fewer messages would close the gap. We found no safe way to send fewer:
 - **One named witness** would save 9 of 31 packets, but nobody could stand in for it when it stalls. The last section shows that a noisy network wants more witnesses, not fewer.
 - **A return that rides on a guardian's word** would save 3. It would no longer keep its order with the news on its link.
 
-A build that is guided by a profile has not been tried.
+A build that is guided by a profile has not been tried. [A patch](commit-roofline-trials.patch) for `867efd1f` has the trials of alarms, allocators and forces.
 
 ## The core that finishes the writes
 At 40 hosts the disk answers in 0.2 ms, and yet a commit takes 6. One core takes the disk's interrupts, and runs the kernel's workers that finish each durable write. It is 93 to 97% busy, and 79 to 84% with `7223469`.
