@@ -73,3 +73,11 @@ Choosing the witnesses before they had been timed picked dead ones, and was take
 
 **A tail of 15 ms still nearly jams the hottest key**, where `7223469` had a p99 of 41 ms. Counters are the cure for such a key.
 Forty hosts on one machine jam too when 2 to 7% of its CPU is withheld. They did so before the spare witness and after it, and we do not know whether its packets make that worse.
+
+## All changes together
+On one machine the main job is no faster than at `867efd1f`, and six replicas make the default slower. These are three alternating runs of release builds, with seed 931.
+
+| p99, ms | `867efd1f` | `58a180c0`, four replicas | six, the new default |
+| --- | --- | --- | --- |
+| 40 hosts, 6,000 a second | 70, 36, 37 | 37, 31, 55 | 116, 42, 48 |
+| 8 hosts, 3,000 a second | 9.8, 8.8, 8.0 | | 10.3, 9.6, 9.0 |
