@@ -230,3 +230,19 @@ An independent check read these diffs, and ran nothing. It read new tests only w
 | The audit's `outcomes_are_remembered` and `provoked_it` | They excuse an idle attempt whose id a relay may have had before a revert, and a veto by `amalgam abort` | Yes. Only new scenarios have those causes |
 | The audit's new scenarios with six replicas | A guardian sleeps only after a replacement, and two empty disks get the operator's word | Easier than at first. The command refuses the first form, and P100 states that wait |
 | Tests of formats and copysets, the fuzzers, and the simulator's moves | They follow format 9 and groups that grow | Yes. Some seeds take another course now |
+
+## The last changes, up to `e8edf107`
+A second independent check read these diffs and the logs of the failures, and did not run these tests. It also read the changes behind five rows above again, and agrees with them: the lock table's, the slow calls', and the audit's three.
+
+| test | what changed | after a failure? | as strict? |
+| --- | --- | --- | --- |
+| The proxy's `a_time_in_a_statement_is_read_anew…`, and two tests that share its helper | They wait until nothing is prepared before they go on | Yes, once. The test was wrong: see below | Yes. A stale time would still fail the same assertion, and a transaction that stays prepared now fails too |
+| The fuzzers' cluster | Host 2 loses power whenever host 1 does | **Yes: workload.** Three tests found that their ten seeds no longer reached a fence | Stricter. It adds a fault, and keeps all seeds and assertions. Other hosts still crash alone. But the change that lost the fences was not traced, and the three kept seeds of `long_fields` may take another course now |
+| The simulator's `lose_a_majority` | It spares one replica of a smaller group that it would have wiped whole | **Yes: a fault** | Yes. Such a run panicked in the fault's own code, which needs a survivor. It draws no dice, so other runs are the same |
+| `nor_does_a_save_that_shared_its_fsync…` | It is renamed `an_idle_log_is_trimmed_after_a_save…`, and must pass | No | Stricter, with the same body |
+| The audit's `without_majority` | With six replicas, two dead hosts excuse no late decision | No | Stricter |
+| The audit's `restore_service` | It skips a service with no confirmed write before the cut | **Yes** | Slightly looser, with reason, since the cut need not know that service. The same cut is still restored as a cluster. But those restores alone meet the floor of twelve, so a run that skipped every service would pass |
+
+The proxy's test read the same time twice through a session that bypasses Amalgam. A stale `'now'` would look the same, so the log alone cannot tell the two apart. The code can:
+- A stale time needs a statement that was parsed earlier. A client's statement runs only through `Query::run`, or after `parse` in `keyed.rs`. Both first call `forget_if_it_has_a_time`, which depends on the text alone and drops it from both caches. No timing enters into that, so a miss would fail every run.
+- The race is real. The daemon forgets a transaction once it has sent `End`, and the adapter runs `COMMIT PREPARED` only on hearing that. The test waited only for the daemon. [The manual](../docs/postgres.md) already said that such a session may see a commit late.
