@@ -6,11 +6,37 @@
 sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give a verdict for each number
 ```
 
-All runs had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
+All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## At e8edf107, on an idle machine
+This is the latest check, by somebody who wrote neither the product nor the audit. It repeats scenarios that had failed on the crowded machine, and some of reverts and lost memory. It is not the whole audit.
+It used a release build of e8edf107 without LTO, the real disk, seed 21, and two scenarios at a time on 32 cores. The load average was 7 to 21, and no sleeper woke more than 8 ms late.
+
+**15 of 17 scenarios passed. No history had a lost, mixed or stale value, a late decision or a false victim,** in 185,622 commits, 952 faults and 72 reverts.
+
+| scenario | result |
+| --- | --- |
+| `convoys_and_chains` | **Failed.** [One draining convoy turned away 34 owners](bugs/draining-convoy-still-refuses-some.md). Seeds 22 and 23 passed, which does not clear it. 867efd1f passed all three, so this is a regression |
+| `long_logs_restart` | **Failed.** [A wiped host's services answered 7.2 s after the power loss](bugs/services-return-late-from-long-logs.md). 867efd1f broke the same rule. No lock was late |
+| `blackout_leaves_one_of_six_down` | Passed, and with seeds 22 to 25 too |
+| `healthy_contention`, `cycles`, `cycles_beside_cut_links`, `birth_hosts_lost`, `birth_host_and_participant_lost`, `python_under_kills`, `postgres_stalls_at_busy_rows` | Passed |
+| `news_is_held_up` | Passed, with 258 lost locks where it needs 100 |
+| `memory_is_lost_with_a_disk`, `memory_is_lost_with_stores`, `memory_is_lost_among_six` | Passed |
+| `reverts_while_memory_is_recovered`, `reverts_among_six`, `reverts_that_go_unnoticed` | Passed |
+
+The audit also prints targets that are tighter than the promises, and fail no scenario. These were missed:
+
+| scenario | what | took | target |
+| --- | --- | --- | --- |
+| `birth_hosts_lost` | a lost host's callers have an answer | 1.1 to 2.2 s | 1 s |
+| `birth_host_and_participant_lost` | the same | 1.01 to 1.22 s | 1 s |
+| | its locks are free, also on the participant that was lost | 0.56 to 1.53 s | 0.5 s |
+| `cycles_beside_cut_links` | p99 until a victim is told | 447 ms | 250 ms |
+| `convoys_and_chains` | bystanders' p99 in the worst second | 142 ms, and 61 ms at 867efd1f | 50 ms |
+
 ## At 2a66c077, with six replicas, backups and the new store
-This is the latest check, by somebody who wrote none of the product. It followed the code from 971cd09c, at a load average of 60 to 540. The builds were debug builds until c7aae107, and release builds without LTO from then on.
+This check was by somebody who wrote none of the product. It followed the code from 971cd09c, at a load average of 60 to 540. The builds were debug builds until c7aae107, and release builds without LTO from then on.
 One batch of 34 scenarios and the runs of the full disk had the real disk, and the others kept their disks in memory.
 
 **No history had a lost, mixed or stale value or a false victim,** in over 300 runs with over 880,000 commits, 7,700 faults and 600 reverts. They held over 380 restores, 44,000 scans, 1,700 reads of large values, 7,600 deliveries of events and 4,100 idempotent requests.

@@ -4,7 +4,7 @@ New. Open.
 
 ## How it showed
 Twelve hosts lose power under load, and one of each copyset stays down. The others open with no operator. But of 120 probes for the locks of a dead host's transactions, 91, 2, 4, 1 and 19 got them after more than 5 s, in five runs.
-All runs had a crowded machine.
+All of those had a crowded machine. On an idle one no lock was late, in five runs at `e8edf107`.
 
 ## The cause
 In the best run the first commits came 3.2 s after the power loss. The comparison of logs spends 2 s of that waiting for the dead hosts. The late probe then waited 2.3 s more to begin.
