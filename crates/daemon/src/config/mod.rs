@@ -137,8 +137,8 @@ fn upgrade_step(error: &toml::de::Error) -> Option<&'static str> {
              leases. Delete that line from the config of every host",
         ),
         "machines_are_never_set_back" => Some(
-            "the setting machines_are_never_set_back was removed in 0.2.0, because commits are as \
-             fast without it. Delete that line from the config of every host",
+            "the setting machines_are_never_set_back was removed in 0.2.0, because every commit now \
+             survives a rollback. Delete that line from the config of every host",
         ),
         _ => None,
     }
