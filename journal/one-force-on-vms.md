@@ -1,0 +1,7 @@
+# The commit with one force, on many machines
+
+## The questions
+On one machine 40 hosts share a disk, and [that disk is their limit](commit-roofline.md). A round trip there is nearly free. Between virtual machines it is the other way round. So one machine cannot answer these:
+
+1. With real round trips and a disk for every four hosts, how far is p99 from the bare pattern, with four replicas, with six, and with counters? What do the slowest 1% wait for? Twelve machines are the fewest that hold two copysets of six.
+2. Once that is clean: do 400 hosts carry 60,000 a second, also beside faults and 20,000 waits, and do 1,000? That takes 100 machines.
