@@ -12,7 +12,7 @@ const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
 ///
 /// Version 7 had no watermarks, version 6 no mirrors, version 5 no frames that say where the replicas' logs end, version 4 plain headers and short
 /// labels, version 3 no plain bitmaps in its ledgers, version 2 no restart points, and version 1 no padding.
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = 10;
 const LAST_PLAIN_VERSION: u32 = 4;
 /// A label's size, which is also where a segment's first frame starts.
 pub const LABEL_BYTES: u32 = 88;

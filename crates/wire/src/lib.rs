@@ -37,10 +37,10 @@ pub type Lsn = u64;
 pub const VERSION: u32 = 1;
 
 /// The version of the protocol between daemons, which no client sees.
-pub const PEER_VERSION: u32 = 9;
+pub const PEER_VERSION: u32 = 10;
 
 /// The earliest version of it that this build can speak.
-pub const PEER_VERSION_MIN: u32 = 9;
+pub const PEER_VERSION_MIN: u32 = 10;
 
 /// The age that a retry passes if none of its earlier tries got as far as having one.
 pub const NEVER_BEGUN: u64 = 0;

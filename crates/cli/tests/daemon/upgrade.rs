@@ -17,7 +17,7 @@ fn files(cluster: &Fixture, host: HostId) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-/// Each host has one dollar, is down, and has a log of format 8.
+/// Each host has one dollar, is down, and has a log of format 9.
 fn old_cluster() -> (Fixture, [Option<Applied>; 4]) {
     let cluster = Fixture::plain(4);
     cluster.deposit(0, &[0, 1, 2, 3]);
@@ -25,7 +25,7 @@ fn old_cluster() -> (Fixture, [Option<Applied>; 4]) {
     let down = [0, 1, 2, 3].map(|host| cluster.apply(Fault::Kill, &[host]).ok());
     for (path, mut bytes) in (0..4).flat_map(|host| files(&cluster, host)) {
         if bytes.starts_with(b"amalgam\n") {
-            bytes[8] = 8;
+            bytes[8] = 9;
             let checksum = crc32c::crc32c(&bytes[..32]);
             bytes[32..36].copy_from_slice(&checksum.to_le_bytes());
             let file = fs::File::options().write(true).open(path).unwrap();
@@ -41,7 +41,7 @@ fn start(cluster: &Fixture, down: &mut [Option<Applied>]) {
 
 fn wait_until_it_misses(cluster: &Fixture, host: HostId, missing: &str) {
     let words = format!(
-        "host {host}: it refuses: waiting to upgrade its log from format 8 to 9, until these hosts run this version too: {missing}."
+        "host {host}: it refuses: waiting to upgrade its log from format 9 to 10, until these hosts run this version too: {missing}."
     );
     eventually(|| {
         let (_, said) = amalgam(cluster.directory(), &["fleet", "show", "--dir", "."]);

@@ -1,6 +1,6 @@
 //! The directories of earlier releases, whose daemons were all killed under load. `record` made the archives.
 //!
-//! Formats 1 to 8 are from 15b23f77, ad7c76d, 1cd2b922, 7223469, 2c3ab8c7, ac921191, a3d0c0d2 and 867efd1f. Format 7 ran with
+//! Formats 1 to 9 are from 15b23f77, ad7c76d, 1cd2b922, 7223469, 2c3ab8c7, ac921191, a3d0c0d2, 867efd1f and 89db7f92. Format 7 ran with
 //! `machines_are_never_set_back`. In formats 3 to 7, some commits are only in the logs of the birth hosts. From
 //! format 8 on that takes more than four hosts, since a guardian's fsync covers the entries of all its groups.
 
@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 use crate::{fixture::*, fleet::fleet};
 
-const FORMATS: RangeInclusive<u32> = 1..=8;
+const FORMATS: RangeInclusive<u32> = 1..=9;
 const ALL: [HostId; 4] = [0, 1, 2, 3];
 
 /// Gives the hosts free addresses too.
