@@ -44,7 +44,11 @@ The figures are simulated, for each transaction. *Waits* is 400 hosts with 700 c
 | the brake | see below | 280 to 500 |
 
 A blocker pays for none of this, but other long waits do: they now notice a silent host after up to 2 s. That used to be 1.2 s with waits on up to eight hosts.
-Gone are the crowd with its count and phases, three intervals for inquiries, and the timers for probes and for untold aborts.
+Gone are the crowd with its count, three intervals for inquiries, and the timers for probes and for untold aborts.
+
+Dropping each host's phase as well was a mistake: waits that began together on all hosts were then checked in step for good.
+Now a routine wait that is over a second old has its check moved to its host's phase. Moving it by a later check would break the 3 s for a cycle through a cut link, and a free earlier one would break the budget.
+So the earlier check is paid from the budget, and a host moves about 32 peers a second. The gain under load was not measured.
 
 ## The brake
 Two hundred hosts fill four cores with less than one transaction each, and the concurrency limit leaves each at least two. `overload/brake.rs` pauses such a host after an abort.

@@ -10,6 +10,9 @@
 //! 2. The checks for a wait get rarer as it gets older, and as all answers get slower.
 //! 3. Each awaited peer gets a check a second. Any more come out of one budget, of which half is kept for pressing waits.
 //!
+//! One stall can begin waits on every host at once. Their checks would then fill the network's queue once a second,
+//! so each host moves the checks of its old waits to its own *phase*, a fixed point of each second.
+//!
 //! Slow is not dead. A busy machine may stall for half a second, so a silent peer counts as *down* only after twice
 //! that. Long before, it is *quiet*, which is reason enough to ask its guardians. If they take over, the
 //! [news](crate::news) tells everybody, and no transaction that blocks others waits out the silence. A wrong verdict costs an abort,
@@ -32,6 +35,8 @@ const TICK_MAX: Duration = Duration::from_millis(100);
 const INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// A cycle through a cut link must be broken in 3 s, of which the silence takes another one.
 const INTERVAL_MAX: Duration = Duration::from_secs(1);
+/// The golden share of a second, which spreads the phases of any number of hosts evenly.
+const PHASE_STEP: Duration = Duration::from_millis(618);
 const TICKS_PER_REPEAT: u32 = 8;
 const CHECKS_PER_SECOND: f64 = 100.0;
 const CHECKS_SAVED_MAX: f64 = 64.0;
@@ -173,14 +178,21 @@ impl Peers {
             Urgency::Takeover => (tick * TICKS_PER_REPEAT).max(self.lull) / 2,
         };
         let is_due = now.since(since.max(peer.checked_at)) >= interval;
-        let is_owed = now.since(since.max(peer.fully_checked_at)) >= longest;
+        let unchecked_for = now.since(since.max(peer.fully_checked_at));
+        let shifted = now + PHASE_STEP * self.this_host;
+        let is_at_phase = urgency == Urgency::Routine
+            && peer.fully_checked_at.since(since) >= INTERVAL_MAX
+            && shifted.since(shifted.floor(INTERVAL_MAX)) < unchecked_for.min(INTERVAL_MIN);
+        // A check moves to the phase by coming early, at the budget's cost. Staying there is free.
+        let is_owed =
+            unchecked_for >= longest || is_at_phase && unchecked_for >= INTERVAL_MAX - INTERVAL_MIN;
         let is_checked = match urgency {
             Urgency::Takeover => is_due && self.health(host) != Health::Down,
             _ if self.debtors.contains_key(&host) => false,
-            _ => is_owed || is_due && self.spend(now, urgency),
+            _ => is_owed || (is_due || is_at_phase) && self.spend(now, urgency),
         };
         if is_checked {
-            self.begin_check(now, host);
+            self.begin_check(now, host, if is_at_phase { Check::Full } else { Check::Brief });
         }
         self.health(host)
     }
@@ -214,7 +226,7 @@ impl Peers {
             let waited = now.since(self.peers[host as usize].checked_at);
             let is_due = waited >= (tick * TICKS_PER_REPEAT).max(self.lull);
             if waited >= INTERVAL_MAX || is_due && self.spend(now, Urgency::Routine) {
-                self.begin_check(now, host);
+                self.begin_check(now, host, Check::Brief);
             }
         }
     }
@@ -237,12 +249,12 @@ impl Peers {
         self.budget.spares_at(reserve) <= now && self.budget.take(now)
     }
 
-    fn begin_check(&mut self, now: Time, host: HostId) {
+    fn begin_check(&mut self, now: Time, host: HostId, at_least: Check) {
         let (longest, (_, uptime)) = (self.longest_interval(), self.uptime);
         let (peer, check) =
             (&mut self.peers[host as usize], self.checks.entry(host).or_insert(Check::Brief));
         peer.checked_at = now;
-        if now.since(peer.fully_checked_at) >= longest / 2 {
+        if at_least == Check::Full || now.since(peer.fully_checked_at) >= longest / 2 {
             (peer.fully_checked_at, *check) = (now, Check::Full);
         }
         if host != self.this_host {

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::*;
 use crate::{Output, Placement};
 
@@ -6,7 +8,11 @@ fn at(ms: u64) -> Time {
 }
 
 fn peers() -> Peers {
-    Peers::new(&Config::new(0, Placement::ring(1000, 4)))
+    peers_of(0)
+}
+
+fn peers_of(this_host: HostId) -> Peers {
+    Peers::new(&Config::new(this_host, Placement::ring(1000, 4)))
 }
 
 /// One turn with these waits, each given by its host, start and urgency. Returns who is pinged.
@@ -26,7 +32,11 @@ fn turn(peers: &mut Peers, ms: u64, waits: &[(HostId, u64, Urgency)]) -> Vec<Hos
 
 /// When each ping of the first four seconds leaves, and for whom. All are answered at once.
 fn answered_pings(waits: &[(HostId, u64, Urgency)]) -> Vec<(u64, HostId)> {
-    let (mut peers, mut pings) = (peers(), Vec::new());
+    answered_pings_of(0, waits)
+}
+
+fn answered_pings_of(this_host: HostId, waits: &[(HostId, u64, Urgency)]) -> Vec<(u64, HostId)> {
+    let (mut peers, mut pings) = (peers_of(this_host), Vec::new());
     for ms in (0..4000).step_by(10) {
         for host in turn(&mut peers, ms, waits) {
             peers.heard(at(ms), host, &Message::Pong(Default::default()));
@@ -39,14 +49,19 @@ fn answered_pings(waits: &[(HostId, u64, Urgency)]) -> Vec<(u64, HostId)> {
 #[test]
 fn the_checks_for_a_wait_get_rarer_until_there_is_one_a_second() {
     let times = answered_pings(&[(1, 0, Urgency::Routine)]).into_iter().map(|(ms, _)| ms);
-    assert_eq!(Vec::from_iter(times), [100, 200, 400, 800, 1600, 2600, 3600]);
+    assert_eq!(Vec::from_iter(times), [100, 200, 400, 800, 1600, 2260, 3260]);
 }
 
 #[test]
-fn old_waits_that_began_at_different_times_are_not_checked_in_the_same_part_of_each_second() {
-    let last_ping = |since| answered_pings(&[(1, since, Urgency::Routine)]).pop().unwrap().0;
-    let tenths = (0..16).map(|nth| last_ping(nth * 60) / 100);
-    assert!(std::collections::BTreeSet::from_iter(tenths).len() >= 8);
+fn hosts_whose_clocks_agree_ping_their_crowds_at_different_times() {
+    let waits = Vec::from_iter((20..32).map(|host| (host, 0, Urgency::Routine)));
+    let tenths_with_pings = |host| {
+        let times = answered_pings_of(host, &waits).into_iter().map(|(ms, _)| ms);
+        BTreeSet::from_iter(times.filter(|&ms| ms >= 3000).map(|ms| ms / 100))
+    };
+    let each = Vec::from_iter((0..16).map(tenths_with_pings));
+    assert!(each.iter().all(|tenths| tenths.len() == 1), "{each:?}");
+    assert!(BTreeSet::from_iter(&each).len() >= 8, "{each:?}");
 }
 
 #[test]
