@@ -14,6 +14,22 @@ pub struct Placement {
     seals: Arc<[Seal]>,
     is_unsettled: bool,
     changes: u64,
+    services: Arc<[Service]>,
+}
+
+/// A server that has a name for the whole fleet, and may move between hosts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Service {
+    /// What callers name it by.
+    pub name: String,
+    /// What its processes attach as, on every host.
+    pub server: String,
+    /// The host that had its records when it was named.
+    pub first: HostId,
+    /// The hosts that the operator wants to be able to run it, in the order in which they take over.
+    pub candidates: Vec<HostId>,
+    /// All that have ever been candidates. On these, the server's name belongs to this service.
+    pub hosts: Vec<HostId>,
 }
 
 /// The authority's word that the map has every true roster which was made before some keys were shut out.
@@ -60,6 +76,7 @@ impl Placement {
             seals: Arc::default(),
             is_unsettled: false,
             changes: 0,
+            services: Arc::default(),
         }
     }
 
@@ -118,6 +135,26 @@ impl Placement {
     /// That number.
     pub fn changes(&self) -> u64 {
         self.changes
+    }
+
+    /// The same, with these services.
+    pub fn with_services(self, services: Vec<Service>) -> Self {
+        Self { services: services.into(), ..self }
+    }
+
+    /// Those services.
+    pub fn services(&self) -> &[Service] {
+        &self.services
+    }
+
+    /// The service that callers know by this name.
+    pub fn service(&self, name: &str) -> Option<&Service> {
+        self.services.iter().find(|it| it.name == name)
+    }
+
+    /// The service to which this server of this host belongs.
+    pub fn service_at(&self, host: HostId, server: &str) -> Option<&Service> {
+        self.services.iter().find(|it| it.server == server && it.hosts.contains(&host))
     }
 
     /// From the guardians of each host, in order of host. Each is a failure domain of its own.

@@ -30,7 +30,7 @@ mod stopping;
 mod txn;
 
 pub use amalgam_wire::Time;
-pub use config::{Config, Placement, Seal, Site, State};
+pub use config::{Config, Placement, Seal, Service, Site, State};
 pub use host::{Host, Input};
 pub use outbox::{Fatal, Outbox, Output, SessionId};
 pub use room::{Recipient, UNREAD_BYTES_MAX};

@@ -159,7 +159,21 @@ impl Caller {
         service: &str,
         request: impl Into<Bytes>,
     ) -> Result<Bytes> {
-        let request = request.into();
+        self.call_handler(Some(host), service, request.into()).await
+    }
+
+    /// Like [`Self::call`], by a name from `amalgam service add`. The daemon finds the host that
+    /// runs the service now.
+    pub async fn call_service(&self, name: &str, request: impl Into<Bytes>) -> Result<Bytes> {
+        self.call_handler(None, name, request.into()).await
+    }
+
+    async fn call_handler(
+        &self,
+        host: Option<HostId>,
+        service: &str,
+        request: Bytes,
+    ) -> Result<Bytes> {
         if is_built_in(&request) {
             return Err(Error::Refused(
                 "the request begins like one that is for a store itself".into(),
@@ -170,7 +184,7 @@ impl Caller {
 
     pub(crate) async fn call_unchecked(
         &self,
-        host: HostId,
+        host: Option<HostId>,
         service: &str,
         request: Bytes,
     ) -> Result<Bytes> {

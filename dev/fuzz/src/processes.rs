@@ -94,7 +94,7 @@ fn call(rng: &mut SmallRng, tag: u64, txn: TxnId, within: Option<u64>) -> Reques
     let mut payload = vec![7; rng.random_range(bytes)];
     (payload[0], payload[1]) = (rng.random_range(0..6), rng.random_range(0..2));
     let (host, service) = (rng.random_range(0..HOSTS), STORES[rng.random_range(0..3) / 2].0.into());
-    Call { tag, txn, host, service, payload: payload.into(), within }.into()
+    Call { tag, txn, host: Some(host), service, payload: payload.into(), within }.into()
 }
 
 fn own(rng: &mut SmallRng, owner: &mut Owner, notice: Notice) -> Option<Request> {

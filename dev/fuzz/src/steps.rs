@@ -180,7 +180,7 @@ impl Heckler {
             0 => {
                 let peer::Call { service, payload, .. } = self.calls.any(rng);
                 let host = rng.random_range(0..HOSTS);
-                local::Call { tag, txn, host, service, payload, within: None }.into()
+                local::Call { tag, txn, host: Some(host), service, payload, within: None }.into()
             }
             1 => local::Commit { tag, txn }.into(),
             2 => local::Checkpoint { tag, txn, timeout_ms: 500 }.into(),

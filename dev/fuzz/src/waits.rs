@@ -23,7 +23,13 @@ fn callers(cluster: &mut Cluster, count: usize) -> Vec<TxnId> {
     let call = |_| {
         let begin = Begin { tag: 1, timeout_ms: 60_000, age: None, can_yield: None };
         let Notice::Begun(begun) = cluster.ask(owner, begin) else { panic!("it was refused") };
-        let call = Call { tag: 2, txn: begun.txn, service: "liar".into(), ..Call::default() };
+        let call = Call {
+            tag: 2,
+            txn: begun.txn,
+            host: Some(0),
+            service: "liar".into(),
+            ..Call::default()
+        };
         cluster.tell(owner, call);
         begun.txn
     };

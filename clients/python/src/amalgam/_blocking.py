@@ -5,7 +5,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from typing import Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast
+from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
 from ._bodies import complete
 from ._bridge import Bridge, background
@@ -39,9 +39,16 @@ class Caller:
     def id(self) -> TxnId:
         return self._caller.id
 
-    def call(self, host: int, service: str, request: bytes | str) -> bytes:
+    @overload
+    def call(self, name: str, request: bytes | str, /) -> bytes: ...
+
+    @overload
+    def call(self, host: int, service: str, request: bytes | str) -> bytes: ...
+
+    def call(self, *args: Any, **kwargs: Any) -> bytes:
         """See `AsyncCaller.call`."""
-        return self._bridge.wait(self._caller.call(host, service, request))
+        reply: bytes = self._bridge.wait(self._caller.call(*args, **kwargs))
+        return reply
 
     def confirm(self) -> None:
         """See `AsyncCaller.confirm`."""

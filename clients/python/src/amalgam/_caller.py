@@ -5,7 +5,7 @@ import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
-from typing import Any, NoReturn, ParamSpec, TypeVar
+from typing import Any, NoReturn, ParamSpec, TypeVar, overload
 
 from ._bodies import complete_async
 from ._callbacks import awaited
@@ -94,15 +94,31 @@ class AsyncCaller:
     def __reduce__(self) -> NoReturn:
         raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
 
+    @overload
+    async def call(self, name: str, request: bytes | str, /) -> bytes: ...
+
+    @overload
+    async def call(self, host: int, service: str, request: bytes | str) -> bytes: ...
+
     @must_start
-    async def call(self, host: int, service: str, request: bytes | str) -> bytes:
+    async def call(
+        self, host: int | str, service: bytes | str, request: bytes | str | None = None
+    ) -> bytes:
         """Calls a server, which thereby joins the transaction. Calls may run in parallel.
 
+        `call(1, "inventory", request)` names a host and its server. `call("stock", request)` uses
+        a name from `amalgam service add`, and the daemon finds the host that runs it now.
         Cancelling this does not recall the call: what it does is still part of the transaction.
         """
+        if isinstance(host, str) and request is None:
+            return await self._call(None, host, as_bytes(service), is_built_in=False)
+        if isinstance(host, str) or not isinstance(service, str) or request is None:
+            raise TypeError("`call` takes (name, request) or (host, service, request)")
         return await self._call(host, service, as_bytes(request), is_built_in=False)
 
-    async def _call(self, host: int, service: str, request: bytes, *, is_built_in: bool) -> bytes:
+    async def _call(
+        self, host: int | None, service: str, request: bytes, *, is_built_in: bool
+    ) -> bytes:
         if request.startswith(BUILT_IN_PREFIX) and not is_built_in:
             raise Refused("the request begins like one that is for a store itself")
         if len(service.encode()) > _NAME_BYTES_MAX:

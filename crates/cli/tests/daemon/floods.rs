@@ -72,7 +72,7 @@ fn large() -> Bytes {
 }
 
 fn call(tag: u64, txn: TxnId, service: &str, payload: Bytes) -> Call {
-    Call { tag, txn, host: 0, service: service.into(), payload, within: None }
+    Call { tag, txn, host: Some(0), service: service.into(), payload, within: None }
 }
 
 fn answer(probe: &mut Probe) -> Answer {

@@ -26,7 +26,7 @@ fn beside_a_bystander(harm: impl FnOnce(&Fixture)) {
 }
 
 fn call(tag: u64, txn: &Txn, service: &str) -> Call {
-    Call { tag, txn: txn.id, host: 0, service: service.into(), ..Call::default() }
+    Call { tag, txn: txn.id, host: Some(0), service: service.into(), ..Call::default() }
 }
 
 #[test]

@@ -69,8 +69,14 @@ fn with_a_majority_cut_off_the_commands_alone_lead_to_the_waiter_its_holder_and_
     eventually(|| cluster.status(0)?.in_doubt.pop().context("it is not deciding"));
     let mut waiter = cluster.begin(participant).unwrap();
     let (service, payload) = ("billing".into(), "deposit acme 1".into());
-    let call =
-        Call { tag: 2, txn: waiter.id, host: participant, service, payload, ..Call::default() };
+    let call = Call {
+        tag: 2,
+        txn: waiter.id,
+        host: Some(participant),
+        service,
+        payload,
+        ..Call::default()
+    };
     waiter.probe.send(call).unwrap();
 
     // From here on the operator knows only what the commands say.

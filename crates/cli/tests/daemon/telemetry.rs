@@ -174,8 +174,13 @@ fn a_storm_of_aborts_a_blocked_log_and_stuck_scrapers_hold_up_nothing() {
     let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
     let abort = || {
         let mut txn = cluster.begin(0).unwrap();
-        let call =
-            Call { tag: 2, txn: txn.id, host: 3, service: "billing".into(), ..Call::default() };
+        let call = Call {
+            tag: 2,
+            txn: txn.id,
+            host: Some(3),
+            service: "billing".into(),
+            ..Call::default()
+        };
         txn.probe.ask(call).unwrap();
         txn.probe.send(Cancel { txn: txn.id }).unwrap();
         txn.id.to_string()

@@ -175,6 +175,10 @@ impl Manager {
 
     fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
         let Call { tag, txn, host, service, payload, within } = call;
+        let Some(host) = host else {
+            let why = format!("no service is named {service:?}; see `amalgam service list`");
+            return cx.refuse(session, tag, why);
+        };
         if host >= cx.config.placement.hosts() {
             cx.refuse(session, tag, format!("there is no host {host}"));
         } else if let Some(caller) = self.admit_caller(cx, txn, session, tag, within) {

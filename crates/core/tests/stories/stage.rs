@@ -549,7 +549,14 @@ impl Stage {
         self.calls.insert(tag, txn);
         self.ask(
             from,
-            local::Call { tag, txn, host, service, payload: Default::default(), within },
+            local::Call {
+                tag,
+                txn,
+                host: Some(host),
+                service,
+                payload: Default::default(),
+                within,
+            },
         );
     }
 

@@ -101,7 +101,7 @@ impl Play {
         let call = |txn, within: Option<u64>, to: Process| local::Call {
             tag: within.unwrap_or(1),
             txn,
-            host: to.host,
+            host: Some(to.host),
             service: "store".into(),
             payload: Default::default(),
             within,

@@ -138,6 +138,7 @@ impl Cluster {
             .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
             .with_changes(self.changes())
+            .with_services(self.services())
     }
 
     fn ids(&self) -> FxHashMap<&str, HostId> {

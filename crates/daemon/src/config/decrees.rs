@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use amalgam_core::Service;
 use amalgam_wire::fleet::{
     Admit, Decree, DecreeFrame, Decrees, Held, Readdress, Reopen, Seal, Signed, State,
 };
@@ -79,6 +80,32 @@ impl Cluster {
             Decree::Seal(seal) => Some(seal),
             _ => None,
         })
+    }
+
+    /// The named services, in order of name.
+    pub fn services(&self) -> Vec<Service> {
+        let mut decrees = Vec::from_iter(self.decrees().filter_map(|decree| match decree {
+            Decree::NameService(it) => Some(it),
+            _ => None,
+        }));
+        decrees.sort_by_key(|it| (it.clock, &it.server, it.first, &it.candidates));
+        let mut services = BTreeMap::new();
+        for decree in decrees {
+            let service = services.entry(&decree.name).or_insert_with(|| Service {
+                name: decree.name.clone(),
+                server: decree.server.clone(),
+                first: decree.first,
+                candidates: Vec::new(),
+                hosts: vec![decree.first],
+            });
+            if (&service.server, service.first) == (&decree.server, decree.first) {
+                service.candidates.clone_from(&decree.candidates);
+                service.hosts.extend(&decree.candidates);
+                service.hosts.sort_unstable();
+                service.hosts.dedup();
+            }
+        }
+        services.into_values().collect()
     }
 
     /// A map that lacks any of the decrees which have shut keys out has fewer.
@@ -227,7 +254,7 @@ impl Cluster {
 
     fn fold(&mut self) -> Result<()> {
         let (mut admits, mut restates, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
-        let mut addresses = Vec::new();
+        let (mut addresses, mut candidates) = (Vec::new(), Vec::<u32>::new());
         for decree in self.decrees() {
             match decree {
                 Decree::Readdress(Readdress { hosts, clock }) => {
@@ -238,6 +265,9 @@ impl Cluster {
                 Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
                 Decree::Bid(_) | Decree::Reopen(_) | Decree::Trust(_) | Decree::Retire(_) => {}
                 Decree::Seal(_) => {}
+                Decree::NameService(it) => {
+                    candidates.extend(it.candidates.iter().chain([&it.first]))
+                }
             }
         }
         // Of those that concern one host, the last counts.
@@ -264,6 +294,7 @@ impl Cluster {
         for (_, address, host) in addresses {
             hosts.get_mut(host as usize).context(UNKNOWN)?.address = address.parse()?;
         }
+        ensure!(candidates.iter().all(|&it| (it as usize) < hosts.len()), UNKNOWN);
         self.hosts = hosts;
         Ok(())
     }

@@ -24,7 +24,7 @@ impl Caller {
         kind: Kind,
     ) -> Result<StoreReply> {
         let request = [REQUEST_PREFIX, &StoreRequest { kind: Some(kind) }.encode_to_vec()].concat();
-        let mut reply = self.call_unchecked(host, name, request.into()).await?;
+        let mut reply = self.call_unchecked(Some(host), name, request.into()).await?;
         let body = reply.starts_with(REPLY_PREFIX).then(|| reply.split_off(REPLY_PREFIX.len()));
         body.and_then(|body| StoreReply::decode(body).ok()).ok_or_else(|| {
             // Its handler took the request for one of its own, and that must not commit.

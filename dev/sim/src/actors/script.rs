@@ -123,7 +123,14 @@ impl Jobs {
 
     pub fn call(&self, id: JobId, tag: u64, txn: TxnId, within: Option<u64>) -> Call {
         let Job { host, service, .. } = *self.all[id as usize];
-        Call { tag, txn, host, service: service.name().into(), payload: encode(&[id]), within }
+        Call {
+            tag,
+            txn,
+            host: Some(host),
+            service: service.name().into(),
+            payload: encode(&[id]),
+            within,
+        }
     }
 
     /// Whether the job, or a call that it makes, goes to this host.

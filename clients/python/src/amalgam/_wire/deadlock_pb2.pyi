@@ -31,7 +31,7 @@ LOOK_USUAL: Look
 LOOK_OVERDUE: Look
 
 class Claim(_message.Message):
-    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "is_busy")
+    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "is_busy", "adds")
     ID_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +39,7 @@ class Claim(_message.Message):
     STANDING_FIELD_NUMBER: _ClassVar[int]
     TURN_FIELD_NUMBER: _ClassVar[int]
     IS_BUSY_FIELD_NUMBER: _ClassVar[int]
+    ADDS_FIELD_NUMBER: _ClassVar[int]
     id: int
     txn: _txn_pb2.TxnId
     age: int
@@ -46,7 +47,8 @@ class Claim(_message.Message):
     standing: Standing
     turn: int
     is_busy: bool
-    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ..., is_busy: _Optional[bool] = ...) -> None: ...
+    adds: bool
+    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ..., is_busy: _Optional[bool] = ..., adds: _Optional[bool] = ...) -> None: ...
 
 class ToDetector(_message.Message):
     __slots__ = ("report", "checked")

@@ -69,7 +69,7 @@ class Answered(_message.Message):
     def __init__(self, id: _Optional[int] = ..., report: _Optional[_Union[Report, _Mapping]] = ...) -> None: ...
 
 class Question(_message.Message):
-    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams")
+    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams", "slow")
     FIGURES_FIELD_NUMBER: _ClassVar[int]
     OLDEST_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
@@ -78,6 +78,7 @@ class Question(_message.Message):
     BUSIEST_LOCKS_FIELD_NUMBER: _ClassVar[int]
     DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
     STREAMS_FIELD_NUMBER: _ClassVar[int]
+    SLOW_FIELD_NUMBER: _ClassVar[int]
     figures: bool
     oldest: int
     in_doubt: bool
@@ -86,10 +87,11 @@ class Question(_message.Message):
     busiest_locks: bool
     deadlocks: bool
     streams: bool
-    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ...) -> None: ...
+    slow: bool
+    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ..., slow: _Optional[bool] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated")
+    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated", "slow")
     SUMMARY_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     FIGURES_FIELD_NUMBER: _ClassVar[int]
@@ -98,6 +100,7 @@ class Report(_message.Message):
     DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    SLOW_FIELD_NUMBER: _ClassVar[int]
     summary: Summary
     replicas: _containers.RepeatedCompositeFieldContainer[Replica]
     figures: Figures
@@ -106,7 +109,42 @@ class Report(_message.Message):
     deadlocks: _containers.RepeatedCompositeFieldContainer[Deadlock]
     streams: _containers.RepeatedCompositeFieldContainer[Stream]
     truncated: bool
-    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ...) -> None: ...
+    slow: _containers.RepeatedCompositeFieldContainer[Slow]
+    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ...) -> None: ...
+
+class Slow(_message.Message):
+    __slots__ = ("txn", "ago_ms", "total_ms", "before_ms", "owner_ms", "calls_ms", "votes_ms", "end_ms", "called_hosts", "abort", "owner")
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    AGO_MS_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_MS_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_MS_FIELD_NUMBER: _ClassVar[int]
+    OWNER_MS_FIELD_NUMBER: _ClassVar[int]
+    CALLS_MS_FIELD_NUMBER: _ClassVar[int]
+    VOTES_MS_FIELD_NUMBER: _ClassVar[int]
+    END_MS_FIELD_NUMBER: _ClassVar[int]
+    CALLED_HOSTS_FIELD_NUMBER: _ClassVar[int]
+    ABORT_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    txn: _txn_pb2.TxnId
+    ago_ms: int
+    total_ms: int
+    before_ms: int
+    owner_ms: int
+    calls_ms: int
+    votes_ms: int
+    end_ms: int
+    called_hosts: _containers.RepeatedScalarFieldContainer[int]
+    abort: str
+    owner: Process
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., ago_ms: _Optional[int] = ..., total_ms: _Optional[int] = ..., before_ms: _Optional[int] = ..., owner_ms: _Optional[int] = ..., calls_ms: _Optional[int] = ..., votes_ms: _Optional[int] = ..., end_ms: _Optional[int] = ..., called_hosts: _Optional[_Iterable[int]] = ..., abort: _Optional[str] = ..., owner: _Optional[_Union[Process, _Mapping]] = ...) -> None: ...
+
+class Process(_message.Message):
+    __slots__ = ("pid", "uid")
+    PID_FIELD_NUMBER: _ClassVar[int]
+    UID_FIELD_NUMBER: _ClassVar[int]
+    pid: int
+    uid: int
+    def __init__(self, pid: _Optional[int] = ..., uid: _Optional[int] = ...) -> None: ...
 
 class Summary(_message.Message):
     __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host")
@@ -244,7 +282,7 @@ class Histogram(_message.Message):
     def __init__(self, buckets: _Optional[_Iterable[int]] = ..., sum_us: _Optional[int] = ...) -> None: ...
 
 class Branch(_message.Message):
-    __slots__ = ("txn", "superior", "recovered", "phase", "age_ms", "still_ms", "timeout_ms", "vote", "members", "subordinates", "called_servers", "called_hosts", "proving", "unanswered", "birth_group", "tokens")
+    __slots__ = ("txn", "superior", "recovered", "phase", "age_ms", "still_ms", "timeout_ms", "vote", "members", "subordinates", "called_servers", "called_hosts", "proving", "unanswered", "birth_group", "tokens", "owner")
     TXN_FIELD_NUMBER: _ClassVar[int]
     SUPERIOR_FIELD_NUMBER: _ClassVar[int]
     RECOVERED_FIELD_NUMBER: _ClassVar[int]
@@ -261,6 +299,7 @@ class Branch(_message.Message):
     UNANSWERED_FIELD_NUMBER: _ClassVar[int]
     BIRTH_GROUP_FIELD_NUMBER: _ClassVar[int]
     TOKENS_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     superior: int
     recovered: bool
@@ -277,7 +316,8 @@ class Branch(_message.Message):
     unanswered: bool
     birth_group: _containers.RepeatedScalarFieldContainer[int]
     tokens: int
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ..., recovered: _Optional[bool] = ..., phase: _Optional[_Union[Phase, str]] = ..., age_ms: _Optional[int] = ..., still_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., subordinates: _Optional[_Iterable[_Union[Subordinate, _Mapping]]] = ..., called_servers: _Optional[_Iterable[str]] = ..., called_hosts: _Optional[_Iterable[int]] = ..., proving: _Optional[bool] = ..., unanswered: _Optional[bool] = ..., birth_group: _Optional[_Iterable[int]] = ..., tokens: _Optional[int] = ...) -> None: ...
+    owner: Process
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ..., recovered: _Optional[bool] = ..., phase: _Optional[_Union[Phase, str]] = ..., age_ms: _Optional[int] = ..., still_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., subordinates: _Optional[_Iterable[_Union[Subordinate, _Mapping]]] = ..., called_servers: _Optional[_Iterable[str]] = ..., called_hosts: _Optional[_Iterable[int]] = ..., proving: _Optional[bool] = ..., unanswered: _Optional[bool] = ..., birth_group: _Optional[_Iterable[int]] = ..., tokens: _Optional[int] = ..., owner: _Optional[_Union[Process, _Mapping]] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("server", "polling", "wrote")
@@ -312,16 +352,18 @@ class Lock(_message.Message):
     def __init__(self, server: _Optional[str] = ..., key: _Optional[str] = ..., pool: _Optional[bool] = ..., waiters: _Optional[int] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ...) -> None: ...
 
 class Claim(_message.Message):
-    __slots__ = ("txn", "exclusive", "holds", "for_ms")
+    __slots__ = ("txn", "exclusive", "holds", "for_ms", "adds")
     TXN_FIELD_NUMBER: _ClassVar[int]
     EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
     HOLDS_FIELD_NUMBER: _ClassVar[int]
     FOR_MS_FIELD_NUMBER: _ClassVar[int]
+    ADDS_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     exclusive: bool
     holds: bool
     for_ms: int
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., exclusive: _Optional[bool] = ..., holds: _Optional[bool] = ..., for_ms: _Optional[int] = ...) -> None: ...
+    adds: bool
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., exclusive: _Optional[bool] = ..., holds: _Optional[bool] = ..., for_ms: _Optional[int] = ..., adds: _Optional[bool] = ...) -> None: ...
 
 class Deadlock(_message.Message):
     __slots__ = ("ago_ms", "cycle")

@@ -20,7 +20,7 @@ CAUTION_WARY: Caution
 CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "follow", "cut_marked", "deadlock", "ask_status", "inspect", "reload", "seize")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "follow", "cut_marked", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -50,6 +50,7 @@ class RequestFrame(_message.Message):
     INSPECT_FIELD_NUMBER: _ClassVar[int]
     RELOAD_FIELD_NUMBER: _ClassVar[int]
     SEIZE_FIELD_NUMBER: _ClassVar[int]
+    TERMINATE_FIELD_NUMBER: _ClassVar[int]
     hello: Hello
     begin: Begin
     call: Call
@@ -79,7 +80,8 @@ class RequestFrame(_message.Message):
     inspect: _inspect_pb2.Inspect
     reload: Reload
     seize: Seize
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ...) -> None: ...
+    terminate: Terminate
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
     __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "issued", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "deadlock", "status", "inspected", "reloaded")
@@ -234,6 +236,14 @@ class Cancel(_message.Message):
     def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class AskOutcome(_message.Message):
+    __slots__ = ("tag", "txn")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    txn: _txn_pb2.TxnId
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
+
+class Terminate(_message.Message):
     __slots__ = ("tag", "txn")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
