@@ -12,6 +12,8 @@ mod config;
 mod context;
 pub mod copysets;
 pub mod deadlock;
+#[allow(dead_code, reason = "the import and the routes use it next")]
+mod failover;
 mod fencing;
 mod gossip;
 mod hedge;

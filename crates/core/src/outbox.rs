@@ -121,6 +121,10 @@ impl Outbox {
             | Message::Fences(_)
             | Message::AskSettled(_)
             | Message::Settled(_) => "messages_fencing",
+            Message::ClaimService(_)
+            | Message::ClaimAnswer(_)
+            | Message::AskRole(_)
+            | Message::RoleAnswer(_) => "messages_failover",
             Message::Witnessed(_) | Message::Prove(_) => "messages_proofs",
             Message::News(_) | Message::AskNews(_) => "messages_news",
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",

@@ -17,6 +17,7 @@ impl Message {
             Self::Commit(it) => Some(&mut it.news),
             Self::Abort(it) => Some(&mut it.news),
             Self::Verdicts(it) => Some(&mut it.news),
+            Self::ClaimAnswer(it) => Some(&mut it.news),
             Self::Fenced(it) => Some(&mut it.news),
             Self::Fences(it) if !it.answers.is_empty() => Some(&mut it.news),
             _ => None,

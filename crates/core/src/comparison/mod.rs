@@ -268,6 +268,7 @@ fn spoken_for(message: &Message) -> BTreeSet<HostId> {
         Message::Voted(it) => it.ballots.iter().map(|ballot| ballot.host).collect(),
         Message::Commit(it) => [it.txn.birth].into(),
         Message::Verdicts(it) => it.verdicts.iter().map(|verdict| verdict.txn.birth).collect(),
+        Message::ClaimAnswer(it) => [it.claim.group].into(),
         Message::Fenced(it) => [it.fence.birth].into(),
         Message::Fences(it) => it.answers.iter().map(|answer| answer.fence.birth).collect(),
         _ => BTreeSet::new(),

@@ -25,6 +25,7 @@ use crate::{
     comparison::Comparison,
     context::Context,
     deadlock::Detector,
+    failover::Failover,
     fencing::Fencing,
     gossip::Gossip,
     inspect::Inspector,
@@ -43,6 +44,7 @@ pub struct Host {
     cx: Context,
     txns: Manager,
     fencing: Fencing,
+    failover: Failover,
     stopping: Stopping,
     lost_terms: LostTerms,
     admission: Admission,
@@ -84,6 +86,7 @@ impl Host {
             gossip: Gossip::new(now, seed),
             txns: Manager::default(),
             fencing: Fencing::default(),
+            failover: Failover::default(),
             stopping: Stopping::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),
@@ -209,6 +212,12 @@ impl Host {
         self.backups.poll_answer()
     }
 
+    /// Begins to move a service to this host. It may be repeated until the host serves.
+    pub fn take_service(&mut self, now: Time, name: &str) -> Result<(), String> {
+        self.cx.now = now;
+        self.failover.take(&mut self.cx, name)
+    }
+
     /// Fires timers, and sends and writes what this turn has gathered.
     pub fn flush(&mut self, now: Time) {
         self.cx.now = now;
@@ -218,11 +227,12 @@ impl Host {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
             self.flush_admission();
-            let Self { cx, txns, fencing, streams, detector, .. } = self;
+            let Self { cx, txns, fencing, failover, streams, detector, .. } = self;
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             fencing.flush(cx, txns);
+            failover.flush(cx, txns);
             txns.flush(cx);
             streams.flush(cx, txns.table());
             cx.replicas.set_stopping(txns.intake() == Intake::Nothing);
@@ -291,6 +301,7 @@ impl Host {
             self.streams.wake_at(),
             self.backups.wake_at(),
             self.fencing.wake_at(&self.cx),
+            self.failover.wake_at(),
             self.stopping.wake_at(),
             self.admission.wake_at(),
             self.cx.marks.wake_at(),

@@ -24,7 +24,7 @@ impl Host {
     }
 
     pub(super) fn heed_comparison(&mut self) {
-        let Self { cx, txns, fencing, withheld_term, .. } = self;
+        let Self { cx, txns, fencing, failover, withheld_term, .. } = self;
         let objection = cx.comparison.objection();
         let may_serve = objection.is_none();
         if !may_serve && withheld_term.is_none() && cx.replicas.standing() == Standing::Open {
@@ -36,6 +36,7 @@ impl Host {
         if let Some(term) = withheld_term.take_if(|_| may_serve || txns.table().has_opened()) {
             txns.handle_opened(cx, term);
             fencing.handle_opened(cx, term);
+            failover.handle_opened(cx);
         }
     }
 }

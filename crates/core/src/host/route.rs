@@ -70,6 +70,7 @@ impl Host {
                 cx.replicas.handle_link_lost(now, peer, &mut cx.out);
                 self.txns.handle_link_lost(cx, peer);
                 self.stopping.handle_link_lost(peer);
+                self.failover.handle_link_lost(now, peer);
                 self.inspector.handle_link_lost(cx, peer);
                 self.succession.handle_link_lost(cx, peer);
             }
@@ -89,6 +90,9 @@ impl Host {
             self.detector.grow_to(map.hosts());
             cx.replicas.handle_map(cx.now, map.clone(), &mut cx.out);
             cx.config.placement = map;
+            if self.txns.table().has_opened() {
+                self.failover.handle_map(cx);
+            }
         }
     }
 
@@ -177,6 +181,9 @@ impl Host {
                 cx.refuse(session, attach.tag, why);
             }
             Request::Attach(attach) => streams.attach(cx, session, attach),
+            Request::Seize(seize) if cx.replicas.own_ledger().copies().contains(&seize.name) => {
+                cx.refuse(session, seize.tag, "that server belongs to a service with standbys");
+            }
             Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),
             Request::Follow(follow) => self.succession.ask(cx, session, follow),
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
@@ -270,6 +277,11 @@ impl Host {
             | Message::Fences(_)
             | Message::AskSettled(_)
             | Message::Settled(_) => fencing.handle_message(cx, from, message),
+
+            Message::ClaimService(_)
+            | Message::ClaimAnswer(_)
+            | Message::AskRole(_)
+            | Message::RoleAnswer(_) => self.failover.handle_message(cx, from, message),
 
             Message::AskToStop(_) => self.stopping.handle_ask(from),
             Message::MayStop(_) => self.stopping.handle_answer(from),
@@ -382,8 +394,7 @@ impl Host {
                 self.handle_message(self.cx.config.host, message);
             } else if let Some((from, message)) = self.cx.news.poll_released() {
                 self.handle_message(from, message);
-            } else if let Some(session) = self.cx.servers.poll_evicted() {
-                let why = "a host that was rolled back has left work here that must be undone, so start again";
+            } else if let Some((session, why)) = self.cx.servers.poll_evicted() {
                 self.close(session, why.into());
             } else if let Some(event) = self.txns.poll_event() {
                 self.handle_txn_event(event);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use amalgam_wire::{HostId, TxnId, local::Status};
+use amalgam_wire::{HostId, TxnId, fleet::ServiceState, local::Status};
 
 use super::Host;
 use crate::{
@@ -49,6 +49,11 @@ impl Host {
     /// It refuses to serve, since the logs of these hosts lack commits.
     pub fn logs_with_losses(&self) -> BTreeSet<HostId> {
         self.cx.comparison.logs_with_losses()
+    }
+
+    /// Its part in each service that it may run.
+    pub fn service_states(&self) -> Vec<ServiceState> {
+        self.failover.states(&self.cx)
     }
 
     /// Whether it has been open in this run.

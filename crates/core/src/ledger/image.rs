@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use roaring::RoaringTreemap;
 
-use super::{Ballots, Decisions, Held, Ledger, News, Open, Stream, Watermarks};
+use super::{Ballots, Copies, Decisions, Held, Ledger, News, Open, Stream, Watermarks};
 
 /// A bitmap takes 28 bytes before its first member, and a host that flaps has many short terms.
 const LISTED_MAX: u64 = 16;
@@ -56,6 +56,7 @@ impl Ledger {
             trusted: trusted.collect(),
             held: self.held.iter().cloned().collect(),
             watermarks: self.watermarks.encode(),
+            services: self.copies.0.clone(),
         };
         image.encode_to_vec().into()
     }
@@ -111,6 +112,7 @@ impl Ledger {
             open: open.collect(),
             trusted: image.trusted.iter().map(|trust| (trust.birth, trust.term())).collect(),
             held,
+            copies: Copies(image.services),
             watermarks: image.watermarks.map(Watermarks::decode).unwrap_or_default(),
             decisions: Decisions {
                 committed: committed.collect::<Option<_>>()?,

@@ -6,6 +6,7 @@
 //! holds the parts that other hosts have in those commits, and the news that this host has heard.
 
 mod ballots;
+mod copies;
 mod decisions;
 mod held;
 mod image;
@@ -17,13 +18,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
     record::{
-        BallotName, Data, Decided, Loss, Prepared, Record, Restoring, Tail, Trust, Voided,
-        Witnesses,
+        BallotName, Data, Decided, Loss, Prepared, Record, Restoring, ServiceCopy, Tail, Trust,
+        Voided, Witnesses,
     },
 };
 
 pub use self::{
     ballots::Ballots,
+    copies::Copies,
     decisions::Decisions,
     held::Held,
     news::News,
@@ -79,6 +81,7 @@ pub struct Ledger {
     trusted: BTreeMap<HostId, u64>,
     held: Held,
     watermarks: Watermarks,
+    copies: Copies,
 }
 
 impl Ledger {
@@ -113,6 +116,9 @@ impl Ledger {
                 Record::News(row) => _ = self.news.merge(row),
                 Record::Witnesses(witnesses) => self.set_witnesses(witnesses),
                 Record::Restoring(restoring) => self.restore(restoring),
+                Record::Yielded(yielded) => self.copies.count_yield(&yielded.server),
+                Record::Adopted(adopted) => self.copies.adopt(adopted, term),
+                Record::Discarded(discarded) => self.copies.discard(&discarded.server),
                 Record::Pledge(_) | Record::Ceiling(_) | Record::Cut(_) => {}
                 Record::Run(run) => self.watermarks.begin_run(run),
                 Record::Seen(mark) => self.watermarks.see(*mark),
@@ -138,6 +144,21 @@ impl Ledger {
     /// A server's records, if it ever attached.
     pub fn stream(&self, server: &str) -> Option<&Stream> {
         self.streams.get(server)
+    }
+
+    /// What the log says of the services that fail over.
+    pub fn copies(&self) -> &Copies {
+        &self.copies
+    }
+
+    /// The copy of a service that this server's records are, or last were.
+    pub fn copy(&self, server: &str) -> Option<&ServiceCopy> {
+        self.copies.get(server)
+    }
+
+    /// The number of that copy, if it is whole.
+    pub fn copy_number(&self, server: &str) -> Option<u64> {
+        self.copy(server).filter(|it| it.is_whole).map(|it| it.number)
     }
 
     /// Whether this record, found in an entry of `term`, is one that a server still needs. A record

@@ -37,6 +37,7 @@ pub(crate) struct Server {
     pub coordinator_log: bool,
     pub marks_cuts: bool,
     pub prepares_when_asked: bool,
+    pub duty: Duty,
     presence: Presence,
     /// For how many reasons it may not start again yet.
     closures: usize,
@@ -51,6 +52,21 @@ pub(crate) struct Server {
     /// The transactions whose aborts it must not hear of yet, and what it is to be told afterwards.
     pauses: Vec<TxnId>,
     unheard: Vec<Notice>,
+}
+
+/// What a server may do, if it belongs to a service that [fails over](crate::failover).
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) enum Duty {
+    /// It belongs to none.
+    #[default]
+    Plain,
+    /// It may not start, and its calls fail.
+    Standby,
+    /// It may not start, and its calls wait.
+    Claiming,
+    Serving,
+    /// Only the transactions that have joined it may call.
+    Draining,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,8 +89,8 @@ pub(crate) struct Servers {
     vacant: Vec<ServerId>,
     /// Those that were left with ends, in order of `ends_due`. Most have been called since.
     lingering: VecDeque<(Time, ServerId)>,
-    /// The sessions that the host must close.
-    evicted: Vec<SessionId>,
+    /// The sessions that the host must close, and why.
+    evicted: Vec<(SessionId, &'static str)>,
 }
 
 impl std::ops::Index<ServerId> for Servers {
@@ -108,7 +124,14 @@ impl Server {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.closures > 0
+        self.closures > 0 || matches!(self.duty, Duty::Standby | Duty::Claiming)
+    }
+
+    /// Whether a service's process is about to take calls here, so that they had better wait than fail.
+    pub fn is_taking_over(&self) -> bool {
+        matches!(self.duty, Duty::Claiming | Duty::Serving)
+            && self.is_held()
+            && self.ready().is_none()
     }
 
     fn hear_ends(&mut self, out: &mut Outbox) {
@@ -158,9 +181,9 @@ impl Servers {
         self.servers.iter().filter(|server| !server.name.is_empty())
     }
 
-    /// Those that may not start again yet.
+    /// Those that may not start again yet, for the sake of some transaction.
     pub fn closed(&self) -> impl Iterator<Item = ServerId> {
-        (0..self.servers.len()).map(ServerId).filter(|&id| self[id].is_closed())
+        (0..self.servers.len()).map(ServerId).filter(|&id| self[id].closures > 0)
     }
 
     /// The id of a name, whether or not anybody holds it.
@@ -221,6 +244,10 @@ impl Servers {
         self.servers[id.0].closures -= 1;
     }
 
+    pub fn set_duty(&mut self, id: ServerId, duty: Duty) {
+        self.servers[id.0].duty = duty;
+    }
+
     pub fn start_recovery(&mut self, id: ServerId) {
         let presence = &mut self.servers[id.0].presence;
         if let Presence::Claimed(session) = *presence {
@@ -242,7 +269,7 @@ impl Servers {
         let server = &mut self.servers[id.0];
         let (name, closures) = (std::mem::take(&mut server.name), server.closures);
         let pauses = std::mem::take(&mut server.pauses);
-        *server = Server { name, closures, pauses, ..Server::default() };
+        *server = Server { name, closures, pauses, duty: server.duty, ..Server::default() };
         self.vacant.extend(server.name.is_empty().then_some(id));
         Some(id)
     }
@@ -301,15 +328,15 @@ impl Servers {
     }
 
     /// The server must start again from its records, if it has read them. It hears nothing more.
-    pub fn evict(&mut self, id: ServerId) {
+    pub fn evict(&mut self, id: ServerId, why: &'static str) {
         let server = &mut self.servers[id.0];
         if let Presence::Recovering(session) | Presence::Ready(session) = server.presence {
             server.presence = Presence::Claimed(session);
-            self.evicted.push(session);
+            self.evicted.push((session, why));
         }
     }
 
-    pub fn poll_evicted(&mut self) -> Option<SessionId> {
+    pub fn poll_evicted(&mut self) -> Option<(SessionId, &'static str)> {
         self.evicted.pop()
     }
 

@@ -15,7 +15,7 @@ use amalgam_wire::{
     record::{Data, Pledge},
 };
 
-use super::ServerId;
+use super::{Duty, ServerId};
 use crate::{
     SessionId, State,
     context::{Awaiting, Context},
@@ -109,7 +109,7 @@ impl Succession {
         }
         let others = names.iter().filter(|&name| Some(name) != except.as_ref());
         let mut unmarked = Vec::from_iter(others.map(|name| cx.servers.intern(name)));
-        unmarked.retain(|&server| next_of(cx, server).is_some());
+        unmarked.retain(|&it| cx.servers[it].duty == Duty::Plain && next_of(cx, it).is_some());
         if unmarked.iter().any(|&server| cx.servers[server].is_held()) {
             return cx.send(from, reply(Predecessor::Running));
         }

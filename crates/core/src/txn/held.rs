@@ -1,14 +1,19 @@
 //! Calls that wait for their host, or for their server.
 //!
 //! A host that has lost the lead of its group for a moment, or closes a [gap](crate::fencing) after that, holds
-//! new calls instead of failing them.
+//! new calls instead of failing them. So does one that is [taking a service over](crate::failover).
 
 use std::collections::VecDeque;
 
 use amalgam_wire::{Abort, TxnId};
 
 use super::{already_ended, call::Payload, not_open, owner::refuse};
-use crate::{SessionId, Time, context::Context, replica::Standing, servers::ServerId};
+use crate::{
+    SessionId, Time,
+    context::Context,
+    replica::Standing,
+    servers::{Duty, ServerId},
+};
 
 /// A call that is outstanding, and that its server has yet to hear of.
 pub(super) struct Invocation {
@@ -29,7 +34,10 @@ impl Invocation {
     }
 
     fn must_wait(&self, cx: &Context) -> bool {
-        cx.replicas.standing() != Standing::Open || cx.servers[self.server].is_closed()
+        let server = &cx.servers[self.server];
+        let is_opening =
+            server.is_closed() && server.duty != Duty::Standby || server.is_taking_over();
+        cx.replicas.standing() != Standing::Open || is_opening
     }
 }
 

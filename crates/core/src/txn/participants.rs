@@ -271,7 +271,8 @@ impl Participants {
                 Voided { txn, server, from: counted.map_or(0, |lsn| lsn.saturating_add(1)) }.into(),
             );
             if counted.is_some() {
-                cx.servers.evict(it.server);
+                let why = "a host that was rolled back has left work here that must be undone, so start again";
+                cx.servers.evict(it.server, why);
             }
             it.tell(cx, Ending { txn, outcome: Outcome::Aborted, reason: None, heir: None });
             false

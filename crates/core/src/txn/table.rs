@@ -146,6 +146,11 @@ impl Table {
         joined.map(|branch| (branch.txn(), branch.first_record_of(server))).collect()
     }
 
+    /// Whether any transaction calls the server, or has a part there.
+    pub fn is_using(&self, server: ServerId) -> bool {
+        self.iter().any(|it| it.calls().is_calling(server) || it.has_participant(server))
+    }
+
     /// Whether a server is being called for the transaction, or still takes part in it.
     pub fn has_joined(&self, txn: TxnId, server: ServerId) -> bool {
         self.get(txn).is_some_and(|it| it.calls().is_calling(server) || it.has_participant(server))

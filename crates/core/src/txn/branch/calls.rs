@@ -19,7 +19,7 @@ use super::{Branch, State, Unproved, returns::forgotten_call};
 use crate::{
     Recipient, SessionId,
     context::Context,
-    servers::ServerId,
+    servers::{Duty, ServerId},
     txn::{
         Shared, already_ended,
         call::{Call, Callee, Caller, Payload},
@@ -87,7 +87,9 @@ impl Branch {
             return self.call_peer(cx, shared, caller, host, Target::Service(service, payload));
         }
         match cx.servers.named(&service) {
-            Some(server) if cx.servers[server].ready().is_some() => {
+            Some(server)
+                if cx.servers[server].ready().is_some() || cx.servers[server].is_taking_over() =>
+            {
                 self.invoke(cx, shared, caller, server, payload, None);
             }
             None if cx.replicas.own_ledger().stream(&service).is_none() => {
@@ -203,14 +205,26 @@ impl Branch {
         }
     }
 
+    fn check_server(&self, cx: &Context, id: ServerId) -> Result<(), Abort> {
+        let (server, host) = (&cx.servers[id], cx.config.host);
+        if server.duty == Duty::Standby
+            || server.duty == Duty::Draining && !self.has_participant(id)
+        {
+            return Err(Abort::lost(
+                host,
+                format!("{:?} is moving away from host {host}", server.name),
+            ));
+        }
+        server.ready().map(drop).ok_or_else(|| lost_its_part(host))
+    }
+
     /// The transaction may have failed while the call was held.
     fn deliver_now(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
         if !self.calls.is_for(invocation.call, invocation.server) {
             return invocation.give_up(cx);
         }
         let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
-        let is_running = cx.servers[invocation.server].ready().map(drop);
-        let room = is_running.ok_or_else(|| lost_its_part(cx.config.host));
+        let room = self.check_server(cx, invocation.server);
         if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, bytes)) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);

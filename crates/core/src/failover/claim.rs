@@ -1,0 +1,408 @@
+//! One host's role in one service, and the claim that leads from standing by to serving.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId,
+    fleet::ServiceState,
+    peer::{ClaimAnswer, ClaimService, RoleAnswer},
+    record::{Adopted, ServiceCopy, Yielded},
+};
+
+use super::{
+    Epoch, Origin, Want,
+    policy::{self, Policy},
+    service_of,
+};
+use crate::{
+    Time,
+    context::Context,
+    replica::{Standing, Ticket},
+    servers::{Duty, ServerId},
+    txn::Table,
+};
+
+/// The transactions that use a service have this long to end before it moves. Then they are aborted.
+const DRAIN_TIME: Duration = Duration::from_millis(50);
+/// A group that has not answered is asked again after a quarter of the time so far, within these bounds.
+const ASK_INTERVAL_MIN: Duration = Duration::from_millis(20);
+const ASK_INTERVAL_MAX: Duration = Duration::from_millis(200);
+
+pub(super) struct Candidate {
+    server: String,
+    id: ServerId,
+    role: Role,
+    /// The force of its last yield. Until then the ledger does not show the epoch.
+    yielded: Ticket,
+    pub policy: Policy,
+}
+
+enum Role {
+    Standby,
+    Asking(Claim),
+    /// With the copy that it is making.
+    Importing(Origin, ServiceCopy),
+    /// It waits for the force of the copy's number.
+    Adopting(Epoch, Ticket),
+    /// With the force of the last change to the list of candidates.
+    Serving(Epoch, Ticket),
+    /// It is about to yield, at this time at the latest.
+    Draining(Time),
+}
+
+struct Claim {
+    epoch: Epoch,
+    is_planned: bool,
+    /// The term and the copy of each group that has answered, this host's among them.
+    answers: BTreeMap<HostId, (u64, Option<ServiceCopy>)>,
+    since: Time,
+    ask_at: Time,
+}
+
+impl Claim {
+    /// The copy with the highest number so far, its host and that host's term.
+    fn newest(&self) -> Option<(&ServiceCopy, HostId, u64)> {
+        let copies =
+            self.answers.iter().filter_map(|(&host, it)| Some((it.1.as_ref()?, host, it.0)));
+        copies.max_by_key(|(copy, ..)| copy.number)
+    }
+
+    /// The hosts on that copy's list whose groups have yet to answer.
+    fn awaited(&self) -> impl Iterator<Item = HostId> {
+        let listed = self.newest().into_iter().flat_map(|(copy, ..)| &copy.candidates);
+        listed.copied().filter(|it| !self.answers.contains_key(it))
+    }
+}
+
+impl Candidate {
+    pub fn new(cx: &mut Context, server: &str) -> Self {
+        let (id, policy) = (cx.servers.intern(server), Policy::new(cx, server));
+        let mut candidate = Self {
+            server: server.into(),
+            id,
+            role: Role::Standby,
+            yielded: Ticket::default(),
+            policy,
+        };
+        match candidate.is_founder(cx) {
+            true => candidate.claim(cx, false),
+            false => candidate.enter(cx, Role::Standby),
+        }
+        candidate
+    }
+
+    /// No copy has a number yet, so no other host can have served.
+    fn is_founder(&self, cx: &Context) -> bool {
+        cx.replicas.own_ledger().copy(&self.server).is_none()
+            && service_of(cx, &self.server).is_some_and(|it| it.first == cx.config.host)
+    }
+
+    /// The process may keep its state only while no other host can have served.
+    fn enter(&mut self, cx: &mut Context, role: Role) {
+        let duty = match role {
+            Role::Standby => Duty::Standby,
+            Role::Asking(_) | Role::Importing(..) | Role::Adopting(..) => Duty::Claiming,
+            Role::Serving(..) => Duty::Serving,
+            Role::Draining(_) => Duty::Draining,
+        };
+        if matches!(role, Role::Standby | Role::Importing(..))
+            && !planted!("standby-keeps-its-state")
+        {
+            cx.servers.evict(self.id, "its service is moving to another host, so start again");
+        }
+        cx.servers.set_duty(self.id, duty);
+        self.role = role;
+    }
+
+    /// A guardian may have answered a claim since the last term.
+    pub fn handle_opened(&mut self, cx: &mut Context) {
+        match self.role {
+            Role::Serving(..) if planted!("serves-in-a-later-term") => {}
+            Role::Standby => {}
+            Role::Draining(_) => self.enter(cx, Role::Standby),
+            _ => self.claim(cx, false),
+        }
+    }
+
+    /// An operator wants the service here.
+    pub fn take(&mut self, cx: &mut Context) -> Result<(), String> {
+        if !cx.servers[self.id].is_held() {
+            let (server, host) = (&self.server, cx.config.host);
+            return Err(format!("no process has attached as {server:?} on host {host}; start one"));
+        }
+        if let Role::Asking(claim) = &mut self.role {
+            claim.is_planned = true;
+        } else if self.may_claim(cx) {
+            self.claim(cx, true);
+        }
+        Ok(())
+    }
+
+    fn may_claim(&self, cx: &Context) -> bool {
+        matches!(self.role, Role::Standby)
+            && cx.replicas.standing() == Standing::Open
+            && (self.yielded <= cx.replicas.forced() || planted!("claim-in-an-unforced-epoch"))
+    }
+
+    fn claim(&mut self, cx: &mut Context, is_planned: bool) {
+        let ledger = cx.replicas.own_ledger();
+        let epoch = (ledger.term(), ledger.copies().yields(&self.server));
+        if self.is_founder(cx) {
+            return self.open(cx, epoch);
+        }
+        let answers =
+            [(cx.config.host, (ledger.term(), ledger.copy(&self.server).cloned()))].into();
+        cx.out.count("service_claims");
+        self.enter(
+            cx,
+            Role::Asking(Claim { epoch, is_planned, answers, since: cx.now, ask_at: cx.now }),
+        );
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, answer: ClaimAnswer) {
+        let ClaimService { group, term, yields, .. } = answer.claim;
+        let Role::Asking(claim) = &mut self.role else { return };
+        if claim.epoch != (term, yields) && !planted!("answer-to-an-old-claim") {
+            return;
+        }
+        match answer.term {
+            Some(_) if claim.answers.contains_key(&group) => {}
+            Some(term) => {
+                claim.answers.insert(group, (term, answer.copy));
+                claim.ask_at = cx.now;
+            }
+            None if answer.claim.is_planned != claim.is_planned => {}
+            None => self.give_up(cx),
+        }
+    }
+
+    fn give_up(&mut self, cx: &mut Context) {
+        self.policy.wait(cx);
+        self.enter(cx, Role::Standby);
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, txns: &Table, is_stopping: bool) {
+        self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
+        if self.policy.poll(cx, &self.server, self.may_claim(cx)) {
+            self.claim(cx, false);
+        }
+        match self.role {
+            Role::Asking(_) => self.ask(cx),
+            Role::Adopting(epoch, force)
+                if force <= cx.replicas.forced() || planted!("serves-before-the-force") =>
+            {
+                self.open(cx, epoch)
+            }
+            Role::Draining(until) if until <= cx.now || !txns.is_using(self.id) => {
+                self.enter(cx, Role::Standby)
+            }
+            _ => {}
+        }
+        self.update_candidates(cx);
+    }
+
+    /// Asks the groups that have yet to answer, or goes on if none is needed.
+    fn ask(&mut self, cx: &mut Context) {
+        let Role::Asking(claim) = &mut self.role else { return };
+        let mut groups = BTreeSet::from_iter(claim.awaited());
+        let has_enough = groups.is_empty()
+            || planted!("claim-hears-a-majority") && groups.len() < claim.answers.len();
+        if let Some((copy, host, term)) = claim.newest().filter(|_| has_enough) {
+            let (origin, copy) =
+                (Origin { host, term, number: copy.number, epoch: claim.epoch }, copy.clone());
+            return self.choose(cx, origin, copy);
+        }
+        if cx.now < claim.ask_at {
+            return;
+        }
+        let waited = cx.now.since(claim.since);
+        claim.ask_at = cx.now + (waited / 4).clamp(ASK_INTERVAL_MIN, ASK_INTERVAL_MAX);
+        groups.extend(
+            policy::others(cx, &self.server)
+                .into_iter()
+                .filter(|it| !claim.answers.contains_key(it)),
+        );
+        if groups.is_empty() {
+            return self.give_up(cx);
+        }
+        // The owner goes on serving until nothing else can hold the move up.
+        if claim.is_planned
+            && let Some(owner) = self.policy.owner().filter(|it| {
+                it.candidates.iter().any(|host| *host != it.host && groups.contains(host))
+            })
+        {
+            groups.remove(&owner.host);
+        }
+        let (claimer, (term, yields), is_planned) = (cx.config.host, claim.epoch, claim.is_planned);
+        let (number, hosts) =
+            (cx.replicas.own_ledger().copy_number(&self.server), cx.config.placement.hosts());
+        for group in groups.into_iter().filter(|&it| it < hosts) {
+            let server = self.server.clone();
+            let claim = ClaimService { server, claimer, term, yields, group, number, is_planned };
+            let widely = waited >= ASK_INTERVAL_MIN || cx.peers.is_down(cx.now, group);
+            for member in cx.who_answers_for(group, widely) {
+                cx.send(member, claim.clone());
+            }
+        }
+    }
+
+    /// Every host on the newest copy's list has yielded.
+    fn choose(&mut self, cx: &mut Context, origin: Origin, copy: ServiceCopy) {
+        let host = cx.config.host;
+        let is_ours = service_of(cx, &self.server).is_some_and(|it| it.first == copy.first);
+        let has_copy = cx.replicas.own_ledger().copy_number(&self.server).is_some();
+        if !is_ours || !copy.is_whole || !copy.candidates.contains(&host) {
+            self.give_up(cx);
+        } else if origin.host == host || has_copy && planted!("old-copy-serves") {
+            self.open(cx, origin.epoch);
+        } else {
+            tracing::info!(server = self.server, from = origin.host, "taking a service over");
+            let number = copy.number.saturating_add(1);
+            self.enter(cx, Role::Importing(origin, ServiceCopy { number, ..copy }));
+        }
+    }
+
+    pub fn want(&self, cx: &Context) -> Option<Want> {
+        match self.role {
+            Role::Importing(origin, _) => Some(Want::Claim(origin)),
+            Role::Standby if cx.servers[self.id].is_held() && self.may_claim(cx) => {
+                let own = cx.replicas.own_ledger().copy(&self.server).map(|it| it.number);
+                self.policy.owner().filter(|it| it.number > own).map(|it| Want::Follow(it.host))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn handle_transferred(&mut self, cx: &mut Context, is_imported: bool) {
+        let Role::Importing(Origin { epoch, .. }, ref copy) = self.role else { return };
+        if !is_imported {
+            return self.give_up(cx);
+        }
+        cx.out.count("services_imported");
+        let force = self.adopt(cx, epoch, copy.clone());
+        self.enter(cx, Role::Adopting(epoch, force));
+    }
+
+    fn adopt(&self, cx: &mut Context, (term, yields): Epoch, copy: ServiceCopy) -> Ticket {
+        cx.replicas.write(Adopted { server: self.server.clone(), copy, term, yields }.into());
+        cx.replicas.force()
+    }
+
+    fn open(&mut self, cx: &mut Context, epoch: Epoch) {
+        tracing::info!(server = self.server, "serving");
+        self.policy.forget_owner();
+        self.enter(cx, Role::Serving(epoch, Ticket::default()));
+        for host in policy::others(cx, &self.server) {
+            cx.send(host, self.role_answer(cx));
+        }
+    }
+
+    /// The map only says which candidates the operator wants. The list that counts is the copy's, and only the host
+    /// that serves changes it.
+    fn update_candidates(&mut self, cx: &mut Context) {
+        let Role::Serving(epoch, force) = self.role else { return };
+        let Some(service) = service_of(cx, &self.server) else { return };
+        let own = Some(cx.config.host).filter(|it| !service.candidates.contains(it));
+        let wanted = service.candidates.iter().copied().chain(own);
+        let old = cx.replicas.own_ledger().copy(&self.server);
+        if force <= cx.replicas.forced()
+            && old.is_none_or(|it| wanted.clone().ne(it.candidates.iter().copied()))
+        {
+            let number = old.map_or(1, |it| it.number.saturating_add(1));
+            let copy = ServiceCopy {
+                number,
+                first: service.first,
+                candidates: wanted.collect(),
+                is_whole: true,
+            };
+            self.role = Role::Serving(epoch, self.adopt(cx, epoch, copy));
+        }
+    }
+
+    /// Begins to yield to another's claim, unless this host has the better one.
+    pub fn stand_down(&mut self, cx: &mut Context, rival: &ClaimService) -> bool {
+        let copy = cx.replicas.own_ledger().copy(&self.server);
+        let is_stranger = copy.is_none_or(|it| !it.candidates.contains(&rival.claimer));
+        let goes_first = match &self.role {
+            // Its claim would fail, and leave nobody serving.
+            Role::Serving(..) if is_stranger => return false,
+            Role::Standby | Role::Draining(_) => false,
+            Role::Asking(claim) => policy::goes_first(cx, claim.is_planned, rival),
+            // The host of the newest copy needs no import.
+            Role::Importing(origin, _) => !rival.is_planned && rival.claimer != origin.host,
+            Role::Adopting(..) | Role::Serving(..) => !rival.is_planned,
+        };
+        if goes_first && self.policy.is_able(cx) {
+            return false;
+        }
+        match self.role {
+            Role::Standby | Role::Draining(_) => return true,
+            Role::Serving(..) => self.enter(cx, Role::Draining(cx.now + DRAIN_TIME)),
+            _ if planted!("yield-keeps-own-claim") => {}
+            _ => self.enter(cx, Role::Standby),
+        }
+        self.policy.wait(cx);
+        true
+    }
+
+    /// Whether it has begun a claim since it stood down.
+    pub fn is_contending(&self) -> bool {
+        !matches!(self.role, Role::Standby | Role::Draining(_))
+            && !planted!("yield-keeps-own-claim")
+    }
+
+    /// Whether its process is gone, and no transaction has a lock in the service or is in doubt there.
+    pub fn is_drained(&self, txns: &Table) -> bool {
+        !matches!(self.role, Role::Draining(_))
+            && (!txns.is_using(self.id) || planted!("yield-with-locks-held"))
+    }
+
+    pub fn log_yield(&mut self, cx: &mut Context) {
+        cx.replicas.write(Yielded { server: self.server.clone() }.into());
+        self.yielded = cx.replicas.force();
+    }
+
+    pub fn serves(&self) -> bool {
+        matches!(self.role, Role::Serving(..))
+    }
+
+    pub fn role_answer(&self, cx: &Context) -> RoleAnswer {
+        let is_active = !matches!(self.role, Role::Standby) && self.policy.is_able(cx);
+        let copy = cx.replicas.own_ledger().copy(&self.server).filter(|_| self.serves()).cloned();
+        RoleAnswer { server: self.server.clone(), is_active, copy }
+    }
+
+    pub fn state(&self, cx: &Context) -> Option<ServiceState> {
+        let standing = match &self.role {
+            Role::Standby => "standing by".into(),
+            Role::Asking(claim) => match Vec::from_iter(claim.awaited()) {
+                groups if groups.is_empty() => "taking over: looking for the newest copy".into(),
+                groups => format!("taking over: waiting for the groups of hosts {groups:?}"),
+            },
+            Role::Importing(origin, _) => format!("taking over: copying from host {}", origin.host),
+            Role::Adopting(..) => "taking over: forcing its copy".into(),
+            Role::Serving(..) => "serving".into(),
+            Role::Draining(_) => "handing over".into(),
+        };
+        let copy = cx.replicas.own_ledger().copy(&self.server);
+        Some(ServiceState {
+            name: service_of(cx, &self.server)?.name.clone(),
+            serves: self.serves(),
+            standing,
+            has_process: cx.servers[self.id].is_held(),
+            number: copy.map(|it| it.number),
+            candidates: copy.map_or(Vec::new(), |it| it.candidates.clone()),
+        })
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        match self.role {
+            Role::Standby => self.policy.wake_at(),
+            Role::Asking(Claim { ask_at: at, .. }) | Role::Draining(at) => Some(at),
+            _ => None,
+        }
+    }
+}

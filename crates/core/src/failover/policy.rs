@@ -1,0 +1,121 @@
+//! When a standby claims, and which of two claims goes first. A wrong choice costs time, never a right answer.
+
+use std::{cmp::Reverse, time::Duration};
+
+use amalgam_wire::{
+    HostId,
+    peer::{AskRole, ClaimService, RoleAnswer},
+};
+
+use super::{is_member, service_of};
+use crate::{Time, context::Context, replica::Standing};
+
+/// A standby with a process asks the other candidates for their roles this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The host that last said that it serves.
+pub(super) struct Owner {
+    pub host: HostId,
+    /// Those of its copy.
+    pub number: Option<u64>,
+    pub candidates: Vec<HostId>,
+}
+
+pub(super) struct Policy {
+    owner: Option<Owner>,
+    /// A standby claims then, unless it hears again that another host serves or is about to.
+    claim_at: Time,
+    /// None while this host could not claim.
+    poll_at: Option<Time>,
+    /// Since when no process has held the server's name.
+    vacant_since: Option<Time>,
+    is_stopping: bool,
+}
+
+impl Policy {
+    /// A host with a whole copy was most likely the last to serve, and does not wait.
+    pub fn new(cx: &Context, server: &str) -> Self {
+        let has_copy = cx.replicas.own_ledger().copy_number(server).is_some();
+        let claim_at = if has_copy { cx.now } else { cx.now + cx.config.patience };
+        Self { owner: None, claim_at, poll_at: None, vacant_since: None, is_stopping: false }
+    }
+
+    pub fn owner(&self) -> Option<&Owner> {
+        self.owner.as_ref()
+    }
+
+    pub fn forget_owner(&mut self) {
+        self.owner = None;
+    }
+
+    /// Gives another host time to open the service, or to say that it still serves.
+    pub fn wait(&mut self, cx: &Context) {
+        self.claim_at = cx.now + cx.config.patience;
+    }
+
+    pub fn note_gone(&mut self, now: Time, host: HostId) {
+        if self.owner.take_if(|it| it.host == host).is_some() {
+            self.claim_at = now;
+        }
+    }
+
+    pub fn note_process(&mut self, now: Time, is_attached: bool, is_stopping: bool) {
+        self.vacant_since = self.vacant_since.or(Some(now)).filter(|_| !is_attached);
+        self.is_stopping = is_stopping;
+    }
+
+    pub fn handle_role(&mut self, cx: &Context, host: HostId, answer: &RoleAnswer) {
+        match &answer.copy {
+            Some(_) if !answer.is_active => return self.note_gone(cx.now, host),
+            Some(copy) => {
+                let (number, candidates) = (Some(copy.number), copy.candidates.clone());
+                self.owner = Some(Owner { host, number, candidates });
+            }
+            None => {}
+        }
+        if answer.is_active {
+            self.wait(cx);
+        }
+    }
+
+    /// Whether this host could take calls soon. A process that has gone gets a moment to start again.
+    pub fn is_able(&self, cx: &Context) -> bool {
+        !self.is_stopping
+            && self.vacant_since.is_none_or(|it| cx.now.since(it) < cx.config.patience)
+            && (cx.replicas.standing() == Standing::Open || cx.is_reopening())
+    }
+
+    /// Asks for the others' roles if that is due. True if it is time to claim.
+    pub fn poll(&mut self, cx: &mut Context, server: &str, may_claim: bool) -> bool {
+        if !may_claim || self.is_stopping || self.vacant_since.is_some() {
+            self.poll_at = None;
+            return false;
+        }
+        if self.poll_at.is_none_or(|at| at <= cx.now) {
+            self.poll_at = Some(cx.now + POLL_INTERVAL.min(cx.config.patience / 4));
+            others(cx, server)
+                .into_iter()
+                .for_each(|it| cx.send(it, AskRole { server: server.into() }));
+        }
+        self.claim_at <= cx.now
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.poll_at.map(|at| at.min(self.claim_at))
+    }
+}
+
+/// The other hosts that may have a copy, as far as the map says.
+pub(super) fn others(cx: &Context, server: &str) -> Vec<HostId> {
+    let hosts = service_of(cx, server).into_iter().flat_map(|it| it.hosts.iter().copied());
+    hosts.filter(|&host| host != cx.config.host && is_member(cx, host)).collect()
+}
+
+/// Whether this host's claim goes before the rival's: a planned one first, then the newer copy, then the list's order.
+pub(super) fn goes_first(cx: &Context, is_planned: bool, rival: &ClaimService) -> bool {
+    let listed = service_of(cx, &rival.server).map_or(&[][..], |it| &it.candidates);
+    let place = |host| Reverse((listed.iter().take_while(|&&it| it != host).count(), host));
+    let number = cx.replicas.own_ledger().copy_number(&rival.server);
+    (is_planned, number, place(cx.config.host))
+        > (rival.is_planned, rival.number, place(rival.claimer))
+}
