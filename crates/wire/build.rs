@@ -38,6 +38,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // Or every message would be as large as a report.
         .boxed(".amalgam.inspect.Inspected.report")
         .boxed(".amalgam.inspect.Answered.report")
+        .boxed(".amalgam.peer.Call.trace")
         .skip_debug([".amalgam.txn.TxnId"])
         .type_attribute(".amalgam.txn.TxnId", ordered)
         .type_attribute(".amalgam.txn.Stamp", ordered)

@@ -228,7 +228,8 @@ impl Store {
             }
             Notice::Invoke(it) => {
                 let payload = PyBytes::new(events.py(), &it.payload);
-                events.append((id_of(it.txn), it.age, it.call, it.late, it.marks(), payload))
+                let (txn, parent) = (id_of(it.txn), it.traceparent.as_deref());
+                events.append((txn, it.age, it.call, it.late, it.marks(), payload, parent))
             }
             Notice::End(End { txn, .. }) | Notice::Interrupt(Interrupt { txn })
                 if self.unanswered.contains_key(&txn) =>

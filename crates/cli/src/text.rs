@@ -1,21 +1,51 @@
 //! Tables, and figures in words.
 
-use std::io::{self, Write};
+use std::{
+    env,
+    io::{self, IsTerminal, Write},
+};
 
 use amalgam_wire::HostId;
+use ratatui::crossterm::terminal;
 use serde::Serialize;
 use tabwriter::TabWriter;
+use textwrap::{Options, WordSplitter, core::display_width};
 
 /// Aligns the cells of lines that follow each other, which are separated by tabs.
 pub fn print(text: &str) -> io::Result<()> {
+    print_within(text, usize::MAX)
+}
+
+/// The same, and wraps each line that is wider than `width`.
+pub fn print_within(text: &str, width: usize) -> io::Result<()> {
+    let mut out = io::BufWriter::new(io::stdout().lock());
+    for line in align(text)?.lines().map(str::trim_end) {
+        // The rest goes under the last cell, if that leaves it room.
+        let last_cell = line.rfind("  ").map_or(0, |gap| display_width(&line[..gap + 2]));
+        let indent = " ".repeat(if last_cell <= width / 2 { last_cell } else { 4 });
+        let options = Options::new(width).word_splitter(WordSplitter::NoHyphenation);
+        writeln!(out, "{}", textwrap::fill(line, options.subsequent_indent(&indent)))?;
+    }
+    out.flush()
+}
+
+/// Whether no line of the text would be wrapped.
+pub fn fits(text: &str, width: usize) -> io::Result<bool> {
+    Ok(align(text)?.lines().all(|line| display_width(line.trim_end()) <= width))
+}
+
+/// `COLUMNS`, or else the terminal's width. A pipe has no limit, so that `grep` sees whole lines.
+pub fn output_width() -> usize {
+    let of_terminal = || Some(terminal::size().ok()?.0.into());
+    let columns = env::var("COLUMNS").ok().and_then(|it| it.parse().ok());
+    let width = columns.or_else(|| io::stdout().is_terminal().then(of_terminal)?);
+    width.filter(|&it| it > 0).unwrap_or(usize::MAX)
+}
+
+fn align(text: &str) -> io::Result<String> {
     let mut table = TabWriter::new(Vec::new()).minwidth(0).padding(2);
     table.write_all(text.as_bytes())?;
-    let aligned = table.into_inner().map_err(io::Error::other)?;
-    let mut out = io::BufWriter::new(io::stdout().lock());
-    String::from_utf8_lossy(&aligned)
-        .lines()
-        .try_for_each(|it| writeln!(out, "{}", it.trim_end()))?;
-    out.flush()
+    Ok(String::from_utf8_lossy(&table.into_inner().map_err(io::Error::other)?).into())
 }
 
 pub fn print_json(value: &impl Serialize) -> io::Result<()> {

@@ -14,6 +14,7 @@ pub struct Placement {
     seals: Arc<[Seal]>,
     is_unsettled: bool,
     changes: u64,
+    protocol: u32,
     services: Arc<[Service]>,
 }
 
@@ -76,6 +77,7 @@ impl Placement {
             seals: Arc::default(),
             is_unsettled: false,
             changes: 0,
+            protocol: amalgam_wire::PEER_VERSION,
             services: Arc::default(),
         }
     }
@@ -115,6 +117,17 @@ impl Placement {
     /// How many of those times this group's last seal covers.
     pub fn seal_of(&self, group: HostId) -> u32 {
         self.seals.iter().rfind(|it| !it.exempt.contains(&group)).map_or(0, |it| it.shut_outs)
+    }
+
+    /// The same, in a fleet that has reached this version of the protocol.
+    pub fn with_protocol(self, protocol: u32) -> Self {
+        Self { protocol, ..self }
+    }
+
+    /// The latest version whose records and messages this host may write. While that is not this build's own,
+    /// the previous release may have to read them.
+    pub fn protocol(&self) -> u32 {
+        self.protocol
     }
 
     /// The same, with or without a removed host whose servers may have left transactions prepared elsewhere.

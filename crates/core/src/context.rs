@@ -12,6 +12,7 @@ use crate::{
     Config, Outbox, Recipient, SessionId, Time,
     comparison::Comparison,
     news::Newsfeed,
+    observer::Observer,
     overload::{MarkTable, Strain},
     peers::Peers,
     replica::{Replicas, Ticket},
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub news: Newsfeed,
     pub strain: Strain,
     pub marks: MarkTable,
+    pub observer: Observer,
     /// Messages from this host to itself, which are handled within the turn.
     pub loopback: VecDeque<Message>,
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use amalgam_wire::{
-    HostId,
+    HostId, PEER_VERSION,
     frame::FRAME_BYTES_MAX,
     inspect::{
         Answered, Asked, Figures, Inspect, Inspected, Process, Question, Report, Slow, Summary,
@@ -32,6 +32,7 @@ pub(crate) struct Inspector {
     processes: BTreeMap<SessionId, Process>,
     /// Each with the time of its end.
     slow: VecDeque<(Time, Slow)>,
+    pub vm_generation: Option<u64>,
 }
 
 impl Inspector {
@@ -42,6 +43,7 @@ impl Inspector {
             waiting: BTreeMap::new(),
             processes: BTreeMap::new(),
             slow: VecDeque::new(),
+            vm_generation: None,
         }
     }
 
@@ -132,12 +134,17 @@ impl Inspector {
             strained: cx.strain.is_high(),
             uptime_ms: cx.now.millis_since(self.started),
             servers: servers.map(|server| server.name.clone()).collect(),
+            release: Some(env!("CARGO_PKG_VERSION").into()),
+            protocol: Some(PEER_VERSION),
+            active_protocol: Some(cx.config.placement.protocol()),
+            vm_generation: self.vm_generation,
             ..Summary::default()
         };
         let figures = question.figures.then(|| Figures {
             counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
             commits: cx.out.commit_times.clone(),
             fsyncs: cx.out.fsync_times.clone(),
+            services: cx.observer.services(&cx.servers),
         });
         Report { summary, figures, ..Report::default() }
     }

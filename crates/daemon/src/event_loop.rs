@@ -33,6 +33,7 @@ use crate::{
     steward::{Parts, Steward},
     stop::Stop,
     supervisor::Supervisor,
+    telemetry::traces::Exporter,
     upgrade,
 };
 
@@ -129,6 +130,7 @@ struct Daemon {
     wreck: Wreck,
     machine: Machine,
     steward: Steward,
+    traces: Exporter,
     stop: Stop,
 }
 
@@ -164,10 +166,11 @@ impl Daemon {
         if let Some(address) = config.metrics {
             crate::telemetry::http::serve(address, &config)?;
         }
+        let traces = Exporter::start(config.host, config.traces.clone())?;
         tracing::info!(host = config.host, address = %config.listen, "started");
         let wreck = Wreck::new(&config.log);
         let steward = Steward::new(config, first_authority);
-        Ok(Self { host, turn, clock, sessions, links, disk, wreck, machine, steward, stop })
+        Ok(Self { host, turn, clock, sessions, links, disk, wreck, machine, steward, traces, stop })
     }
 
     fn turn(&mut self, events: &Events) -> Result<()> {
@@ -199,6 +202,7 @@ impl Daemon {
         self.sessions.flush(&mut self.turn);
         self.links.report_unread(self.host.outbox());
         self.sessions.report_unread(self.host.outbox());
+        self.traces.export(&self.clock, self.host.take_spans());
         Ok(())
     }
 

@@ -67,6 +67,7 @@ impl Machine {
         let path = marker_path(&config.tls.authority, config.host, &config.log)?;
         let (file, name) = (config.cluster_file.with_file_name("machine"), name_of(&path));
         let generation = Generation::read(config.vmclock.as_ref())?;
+        host.note_vm_generation(generation.as_ref().map(|it| it.count));
         let earlier = fs::read(&path).ok().and_then(|bytes| decode_generation(&bytes));
         if earlier.is_some() && earlier != generation.as_ref().map(|it| it.count) {
             tracing::warn!("this machine has been set back or cloned, and counts as a replacement");

@@ -32,6 +32,7 @@ pub struct Caller {
     late: bool,
     pub(crate) marks: Marks,
     keeps_locks: bool,
+    traceparent: Option<Arc<str>>,
     /// Only an owner has one. A handler is stopped when its transaction ends.
     deadline: Option<Deadline>,
     outstanding: Arc<Semaphore>,
@@ -84,6 +85,7 @@ impl Caller {
             late: false,
             marks: Marks::empty(),
             keeps_locks: false,
+            traceparent: None,
             deadline: None,
             outstanding,
             progress: Arc::default(),
@@ -96,12 +98,20 @@ impl Caller {
 
     pub(crate) fn for_handler(link: Link, invoke: &Invoke) -> Self {
         let (within, late) = (Some(invoke.call), invoke.late);
-        Self { within, late, marks: invoke.marks.into(), ..Self::new(link, invoke.txn, invoke.age) }
+        let (marks, traceparent) =
+            (invoke.marks.into(), invoke.traceparent.as_deref().map(Into::into));
+        Self { within, late, marks, traceparent, ..Self::new(link, invoke.txn, invoke.age) }
     }
 
     /// A voter waits for no lock, so its age does not matter.
     pub(crate) fn for_voter(link: Link, prepare: &Prepare) -> Self {
         Self { late: true, keeps_locks: prepare.keep_locks(), ..Self::new(link, prepare.txn, 0) }
+    }
+
+    /// For a handler in a traced transaction: the W3C `traceparent` of its call, as the parent of
+    /// its own spans.
+    pub fn traceparent(&self) -> Option<&str> {
+        self.traceparent.as_deref()
     }
 
     /// The transaction.

@@ -28,6 +28,10 @@ impl Request {
     pub fn bound(&mut self) -> Result<(), Refused> {
         const NAME: &str = "a server's name";
         match self {
+            Self::Begin(begin) => {
+                begin.label.iter_mut().for_each(|it| cut(it, NAME_BYTES_MAX));
+                begin.traceparent.iter_mut().for_each(|it| cut(it, NAME_BYTES_MAX));
+            }
             Self::Call(call) => {
                 check(call.tag, NAME, call.service.len(), NAME_BYTES_MAX)?;
                 check(call.tag, "a call", call.payload.len(), PAYLOAD_BYTES_MAX)?;
@@ -55,7 +59,6 @@ impl Request {
             Self::Deadlock(_) | Self::Inspect(_) => {}
             // These hold only numbers. They are listed so that a new request cannot be overlooked.
             Self::Hello(_)
-            | Self::Begin(_)
             | Self::Commit(_)
             | Self::Cancel(_)
             | Self::AskOutcome(_)

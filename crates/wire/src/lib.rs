@@ -13,6 +13,7 @@ mod marks;
 mod notice;
 mod time;
 mod token;
+mod traceparent;
 mod words;
 
 pub use bounds::{
@@ -22,6 +23,7 @@ pub use id::{ParseIdError, plain_name};
 pub use marks::Marks;
 pub use time::Time;
 pub use token::{Secret, Token};
+pub use traceparent::Traceparent;
 pub use txn::{
     Abort, CallResult, Outcome, Predecessor, Reason, Stamp, Style, TxnId, Vote, Wait,
     call_result::Answer,

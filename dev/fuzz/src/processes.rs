@@ -77,7 +77,7 @@ impl Process {
         match self {
             Self::Owner(Owner { txn, .. }) if may_begin && *txn == TxnId::default() => {
                 txn.birth = HOSTS;
-                vec![Begin { tag: 1, timeout_ms: 500, age: None, can_yield: None }.into()]
+                vec![Begin { tag: 1, timeout_ms: 500, ..Default::default() }.into()]
             }
             Self::Owner(Owner { txn, secret }) => Vec::from_iter(secret.take().map(|secret| {
                 Recall { txn: *txn, secret: secret.to_vec().into(), has_receipt: secret[0] > 30 }

@@ -21,7 +21,7 @@ const TICKS: u32 = 120;
 fn callers(cluster: &mut Cluster, count: usize) -> Vec<TxnId> {
     let owner = cluster.connect(0);
     let call = |_| {
-        let begin = Begin { tag: 1, timeout_ms: 60_000, age: None, can_yield: None };
+        let begin = Begin { tag: 1, timeout_ms: 60_000, ..Default::default() };
         let Notice::Begun(begun) = cluster.ask(owner, begin) else { panic!("it was refused") };
         let call = Call {
             tag: 2,

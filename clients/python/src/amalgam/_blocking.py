@@ -1,5 +1,6 @@
 """The blocking face. It has no logic of its own: an event loop in a thread does the work."""
 
+import copy
 import functools
 import sys
 import time
@@ -104,6 +105,14 @@ class Host:
     ) -> None:
         self._host = AsyncHost(socket, timeout=timeout, patience=patience)
 
+    def with_label(self, label: str | None) -> Self:
+        """See `AsyncHost.with_label`."""
+        return self._around(self._host.with_label(label))
+
+    def with_traceparent(self, traceparent: str | None) -> Self:
+        """See `AsyncHost.with_traceparent`."""
+        return self._around(self._host.with_traceparent(traceparent))
+
     # `AsyncHost.transaction` says why `can_yield` is off, and what it gains. See journal/clogs.md.
     def transaction(
         self, *, age: int | None = None, can_yield: bool = False
@@ -160,6 +169,11 @@ class Host:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _around(self, host: AsyncHost) -> Self:
+        twin = copy.copy(self)
+        twin._host = host
+        return twin
 
     @contextmanager
     def _block(self, request: Opening) -> Iterator[Transaction]:

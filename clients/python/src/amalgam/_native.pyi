@@ -43,13 +43,13 @@ class Store(_Machine):
         self, data: bytes
     ) -> list[
         bytes
-        | tuple[tuple[int, int, int], int, int, bool, int, bytes]
+        | tuple[tuple[int, int, int], int, int, bool, int, bytes, str | None]
         | tuple[tuple[int, int, int]]
     ]:
         """Takes bytes from the daemon, and returns what is left to do, in order.
 
-        That is a frame for the link; or a call's transaction, age, number, lateness, marks and
-        request; or a transaction alone, whose handlers must stop.
+        That is a frame for the link; or a call's transaction, age, number, lateness, marks,
+        request and traceparent; or a transaction alone, whose handlers must stop.
         """
 
     def reply(self, txn: TxnId, call: int, result: bytes) -> None:

@@ -1,6 +1,7 @@
 """The owner's side: beginning transactions, ending them, and asking what became of them."""
 
 import asyncio
+import copy
 import functools
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
@@ -83,10 +84,30 @@ class AsyncHost:
         self.socket = socket_path(socket)
         self.timeout = timeout
         self.patience = patience
+        self._label: str | None = None
+        self._traceparent: str | None = None
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy for another process has the settings, and makes connections of its own."""
         return {**vars(self), "_connections": {}}
+
+    def with_label(self, label: str | None) -> Self:
+        """A host on the same connections, whose transactions have this label.
+
+        `amalgam txn`, `amalgam slow` and traces show its first 128 bytes.
+        """
+        twin = self._twin()
+        twin._label = label
+        return twin
+
+    def with_traceparent(self, traceparent: str | None) -> Self:
+        """A host on the same connections, whose transactions continue this W3C trace.
+
+        The daemons make and export the spans. They ignore a malformed or unsampled header.
+        """
+        twin = self._twin()
+        twin._traceparent = traceparent
+        return twin
 
     # In a simulated fleet at its limit, under an earlier form of the rule, `can_yield` took p99
     # from 1,052 to 112 ms. It is off because an owner that does not retry would lose work that only
@@ -180,6 +201,11 @@ class AsyncHost:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    def _twin(self) -> Self:
+        twin = copy.copy(self)
+        twin._connections = self._connections
+        return twin
+
     async def _link(self) -> Link:
         connection = self._connection()
         async with connection.connecting:
@@ -197,7 +223,13 @@ class AsyncHost:
         return self._connections[loop]
 
     def _begin(self, age: int | None, can_yield: bool) -> local.Begin:
-        return local.Begin(timeout_ms=round(self.timeout * 1000), age=age, can_yield=can_yield)
+        return local.Begin(
+            timeout_ms=round(self.timeout * 1000),
+            age=age,
+            can_yield=can_yield,
+            label=self._label,
+            traceparent=self._traceparent,
+        )
 
     @asynccontextmanager
     async def _block(self, request: Opening) -> AsyncIterator[AsyncTransaction]:

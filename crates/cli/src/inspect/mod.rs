@@ -7,6 +7,7 @@ pub mod abort;
 mod daemons;
 mod groups;
 pub mod log;
+mod machines;
 pub mod outcome;
 pub mod slow;
 pub mod status;

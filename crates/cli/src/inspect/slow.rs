@@ -41,7 +41,7 @@ pub fn run(args: Args) -> Result<bool> {
 
 fn table(rows: &[&Slow]) -> Result<String> {
     let mut out =
-        String::from("TRANSACTION\tAGO\tTOOK\tBEFORE\tOWNER\tCALLS\tVOTES\tEND\tPID\tIT\n");
+        String::from("TRANSACTION\tAGO\tTOOK\tBEFORE\tOWNER\tCALLS\tVOTES\tEND\tPID\tIT\tLABEL\n");
     for it in rows {
         let times = [
             it.ago_ms,
@@ -54,7 +54,8 @@ fn table(rows: &[&Slow]) -> Result<String> {
         ];
         let pid = it.owner.map_or("-".into(), |owner| owner.pid.to_string());
         let outcome = if it.abort.is_some() { "aborted" } else { "committed" };
-        writeln!(out, "{}\t{}\t{pid}\t{outcome}", it.txn, times.map(text::time).join("\t"))?;
+        let (times, label) = (times.map(text::time).join("\t"), text::name(it.label()));
+        writeln!(out, "{}\t{times}\t{pid}\t{outcome}\t{label}", it.txn)?;
     }
     Ok(out)
 }

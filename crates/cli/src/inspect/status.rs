@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::{
     groups::{Group, groups, has_hung_disk},
+    machines,
     survey::{Reach, Survey},
     txns,
 };
@@ -21,6 +22,8 @@ const ROWS_MAX: usize = 20;
 /// Each transaction is in doubt for a moment. Those that stay so are shown, and then are trouble.
 const DOUBT_SHOWN_MS: u64 = 500;
 const DOUBT_LATE_MS: u64 = 5000;
+const COLUMNS: [&str; 8] =
+    ["HOST", "STATE", "SERVERS", "BRANCHES", "WAITS", "LEADER", "GUARDIANS (LAG)", "ADDRESS"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,7 +84,9 @@ pub fn run(args: Args) -> Result<bool> {
     if args.json {
         text::print_json(&status)?;
     } else {
-        text::print(&status.tables(&survey, if args.all { usize::MAX } else { ROWS_MAX })?)?;
+        let (rows_max, width) =
+            (if args.all { usize::MAX } else { ROWS_MAX }, text::output_width());
+        text::print_within(&status.tables(&survey, rows_max, width)?, width)?;
     }
     Ok(is_well)
 }
@@ -101,9 +106,9 @@ impl<'a> Status<'a> {
         Self { seen_from: survey.through, hosts, groups, in_doubt }
     }
 
-    fn tables(&self, survey: &Survey, rows_max: usize) -> Result<String> {
+    fn tables(&self, survey: &Survey, rows_max: usize, width: usize) -> Result<String> {
         let mut out = self.headline(survey)?;
-        self.hosts_table(rows_max, &mut out)?;
+        self.hosts_table(rows_max, width, &mut out)?;
         self.closed_servers_table(rows_max, &mut out)?;
         self.groups_table(rows_max, &mut out)?;
         if !self.in_doubt.is_empty() {
@@ -148,34 +153,33 @@ impl<'a> Status<'a> {
         let (all, doubts) = (sum(|it| it.transactions), sum(|it| it.in_doubt));
         let waits = sum(|it| it.waits);
         writeln!(out, "Work:\t{all} branches, {doubts} in doubt, {waits} waits for locks")?;
+        out += &machines::versions(survey);
+        out += &machines::vm_generations(survey);
         out.extend(survey.doubt_of_itself().map(|doubt| doubt + "\n"));
         Ok(out)
     }
 
     /// A large fleet shows only its troubled hosts.
-    fn hosts_table(&self, rows_max: usize, out: &mut String) -> Result<()> {
+    fn hosts_table(&self, rows_max: usize, width: usize, out: &mut String) -> Result<()> {
         let mut hosts: Vec<_> = self.hosts.iter().collect();
         hosts.sort_by_key(|host| (host.state, Reverse(host.notes.len())));
         let troubled = hosts.iter().filter(|host| !host.notes.is_empty()).count();
         let shown = if hosts.len() <= rows_max { hosts.len() } else { troubled.min(rows_max) };
         if shown > 0 {
-            let columns = "HOST\tADDRESS\tSTATE\tLEADER\tGUARDIANS (LAG)\tSERVERS\tBRANCHES\tWAITS";
-            writeln!(out, "\n{columns}\tNOTE")?;
+            let rows = hosts[..shown].iter().map(|host| self.row(host));
+            let mut rows =
+                Vec::from_iter([COLUMNS.map(String::from).into()].into_iter().chain(rows));
+            let table = |rows: &[Vec<String>]| {
+                String::from_iter(rows.iter().map(|it| it.join("\t") + "\n"))
+            };
+            // A narrow terminal does without the last columns.
+            while rows[0].len() > 2 && !text::fits(&table(&rows), width)? {
+                rows.iter_mut().for_each(|row| _ = row.pop());
+            }
+            write!(out, "\n{}{}", table(&rows), if troubled > 0 { "\n" } else { "" })?;
         }
-        for Host { host, address, state, notes, summary, .. } in &hosts[..shown] {
-            let group = self.group(*host);
-            let leader = group.and_then(|it| it.leader).map_or("-".into(), |it| it.to_string());
-            let guardians = group.iter().flat_map(|group| group.members.iter().skip(1));
-            let guardians = text::list(guardians.map(|member| match member.lag {
-                Some(lag) => format!("{} ({lag})", member.host),
-                None => member.host.to_string(),
-            }));
-            let figures = summary.map_or("-\t-\t-".into(), |it| {
-                format!("{}\t{}\t{}", it.servers.len(), it.transactions, it.waits)
-            });
-            let (address, state) = (address.as_deref().unwrap_or("-"), format!("{state:?}"));
-            let (state, notes) = (state.to_lowercase(), notes.join("; "));
-            writeln!(out, "{host}\t{address}\t{state}\t{leader}\t{guardians}\t{figures}\t{notes}")?;
+        for Host { host, notes, .. } in hosts[..shown].iter().filter(|it| !it.notes.is_empty()) {
+            writeln!(out, "Host {host}:\t{}", notes.join("; "))?;
         }
         if troubled > shown {
             let rest = text::hosts(hosts[shown..troubled].iter().map(|host| host.host));
@@ -185,6 +189,27 @@ impl<'a> Status<'a> {
             writeln!(out, "--all shows every host.")?;
         }
         Ok(())
+    }
+
+    /// A cell for each of [`COLUMNS`].
+    fn row(&self, Host { host, address, state, summary, .. }: &Host) -> Vec<String> {
+        let group = self.group(*host);
+        let guardians = group.iter().flat_map(|group| group.members.iter().skip(1));
+        let guardians = text::list(guardians.map(|member| match member.lag {
+            Some(lag @ 1..) => format!("{} ({lag})", member.host),
+            _ => member.host.to_string(),
+        }));
+        let cells = [
+            Some(host.to_string()),
+            Some(format!("{state:?}").to_lowercase()),
+            summary.map(|it| it.servers.len().to_string()),
+            summary.map(|it| it.transactions.to_string()),
+            summary.map(|it| it.waits.to_string()),
+            group.and_then(|it| it.leader).map(|it| it.to_string()),
+            Some(guardians),
+            address.clone(),
+        ];
+        cells.map(|cell| cell.unwrap_or("-".into())).into()
     }
 
     fn closed_servers_table(&self, rows_max: usize, out: &mut String) -> Result<()> {

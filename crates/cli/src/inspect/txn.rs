@@ -118,6 +118,9 @@ impl Link {
         let owner = owner.map(|it| format!(", owned by process {} of user {}", it.pid, it.uid));
         let owner = owner.unwrap_or_default();
         writeln!(out, "{txn}, born on host {} {} ago{owner}", txn.birth, text::time(self.age_ms))?;
+        if let Some(label) = self.branches.get(&txn.birth).and_then(|root| root.label.as_ref()) {
+            writeln!(out, "Its label is {label:?}.")?;
+        }
         writeln!(out, "  HOST\tPHASE\tFOR\tVOTE\tSERVERS")?;
         let mut drawn = Vec::new();
         // Then those whose superior is out of sight, or was forgotten in a restart.

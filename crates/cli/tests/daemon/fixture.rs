@@ -128,8 +128,7 @@ impl Txn {
         match probe.ask(Begin {
             tag: 1,
             timeout_ms: LIMIT.as_millis() as u32,
-            age: None,
-            can_yield: None,
+            ..Default::default()
         })? {
             Notice::Begun(begun) => Ok(Self { probe, id: begun.txn }),
             Notice::Finished(finished) => Err(finished.abort.unwrap().into()),

@@ -239,6 +239,8 @@ fn a_daemon_stops_once_the_hypervisor_shows_another_generation() {
     let cluster = Fixture::plain(4);
     cluster.during(Fault::Kill, &[0], || show_generation(&cluster, 0, 7));
     cluster.deposit(0, &[0]);
+    let (_, status) = amalgam(cluster.directory(), &["status", "--dir", "."]);
+    assert_says(status, "a VM generation shows on host");
     show_generation(&cluster, 0, 8);
     assert!(cluster.begin(0).is_err(), "it has answered");
     assert_says(cluster.wait_for_exit(), "has been set back or cloned");

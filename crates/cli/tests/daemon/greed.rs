@@ -63,7 +63,7 @@ fn beside(cluster: &Fixture, mut abuse: impl FnMut() + Send) {
 fn a_hoard_of_transactions() {
     let cluster = Fixture::plain(1);
     let mut hoarder = cluster.probe(0);
-    let begin = |tag| Begin { tag, timeout_ms: u32::MAX, age: None, can_yield: None };
+    let begin = |tag| Begin { tag, timeout_ms: u32::MAX, ..Default::default() };
     hoarder.send_bytes(&frames((1..=10_000).map(begin))).unwrap();
     let refusals = (0..10_000).filter_map(|_| match hoarder.receive().unwrap() {
         Notice::Finished(finished) => finished.abort,
@@ -83,7 +83,7 @@ fn a_backlog_does_not_use_up_the_limit_of_its_connection() {
     });
     cluster.set_policy("[limits.connection]\ntransactions = 3");
     let mut owner = cluster.probe(0);
-    let begin = |tag| Begin { tag, timeout_ms: 600_000, age: None, can_yield: None };
+    let begin = |tag| Begin { tag, timeout_ms: 600_000, ..Default::default() };
     let Notice::Begun(first) = owner.ask(begin(1)).unwrap() else { panic!("it was refused") };
     owner.send_bytes(&frames([begin(2), begin(3)])).unwrap();
     let refused = eventually(|| match owner.ask(begin(4))? {
@@ -100,8 +100,8 @@ fn a_checkpoint_counts_as_two_transactions() {
     let cluster = Fixture::plain(1);
     cluster.set_policy("[limits.connection]\ntransactions = 2");
     let mut owner = cluster.probe(0);
-    let begin = Begin { tag: 1, timeout_ms: 600_000, age: None, can_yield: None };
-    let [first, second] = [(); 2].map(|()| match owner.ask(begin).unwrap() {
+    let begin = Begin { tag: 1, timeout_ms: 600_000, ..Default::default() };
+    let [first, second] = [(); 2].map(|()| match owner.ask(begin.clone()).unwrap() {
         Notice::Begun(begun) => Checkpoint { tag: 2, txn: begun.txn, timeout_ms: 600_000 },
         other => panic!("{other:?}"),
     });
@@ -116,8 +116,7 @@ fn a_stuck_owner_that_asked_for_all_the_time_in_the_world() {
     let cluster = Fixture::plain(1);
     cluster.set_policy("[limits]\ntransaction_s = 1");
     let mut probe = cluster.probe(0);
-    let begun =
-        probe.ask(Begin { tag: 1, timeout_ms: u32::MAX, age: None, can_yield: None }).unwrap();
+    let begun = probe.ask(Begin { tag: 1, timeout_ms: u32::MAX, ..Default::default() }).unwrap();
     let Notice::Begun(Begun { txn: id, .. }) = begun else { panic!("{begun:?}") };
     cluster.set_policy("");
     let mut stuck = Txn { probe, id };

@@ -15,6 +15,7 @@ mod floods;
 mod gate;
 mod greed;
 mod last_resort;
+mod monitors;
 mod old_logs;
 mod oversize;
 mod package;

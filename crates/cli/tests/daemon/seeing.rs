@@ -226,3 +226,29 @@ fn an_idle_holder_is_traced_to_its_process_and_aborted_and_a_commit_is_not() {
     assert_eq!((&waiter["owner"]["pid"], &waiter["called_hosts"]), (&json!(pid), &json!([1])));
     assert_eq!(operator.json("slow --last 0"), json!([]));
 }
+
+#[test]
+fn status_names_each_hosts_release_and_fits_the_terminal() {
+    let cluster = Fixture::plain(4);
+    let _dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
+    let release = format!(
+        "{} (protocol {}) on hosts 0, 1",
+        env!("CARGO_PKG_VERSION"),
+        amalgam_wire::PEER_VERSION
+    );
+    let parts = [&release, "VM generation shows on hosts 0, 1", "Host 3:", "and are shut out."];
+    let (_, unwrapped) = Operator(&cluster, 0).sees("status", &parts);
+    assert!(unwrapped.lines().any(|line| line.len() > 120), "{unwrapped}");
+    for width in [40, 80, 120] {
+        // `script` gives the command a terminal.
+        let command = format!("stty cols {width} rows 24 && \"$AMALGAM\" status --dir host-0");
+        let mut script = Command::new("script");
+        script.args(["-qc", &command, "/dev/null"]).env("AMALGAM", BINARY).env_remove("COLUMNS");
+        let shown = script.current_dir(cluster.directory()).output().unwrap().stdout;
+        let shown = String::from_utf8(shown).unwrap();
+        println!("{shown}");
+        assert!(shown.lines().all(|line| line.len() <= width));
+        let words = Vec::from_iter(shown.split_whitespace()).join(" ");
+        parts.iter().for_each(|part| assert_says(&words, part));
+    }
+}

@@ -15,8 +15,8 @@ impl Host {
             false => host < cx.config.placement.hosts() && cx.peers.is_down(cx.now, host),
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
-        let request = admitted.request;
-        if let Some(txn) = txns.begin(cx, request.session, request.begin, request.since) {
+        let request = &admitted.request;
+        if let Some(txn) = txns.begin(cx, request.session, &request.begin, request.since) {
             admission.handle_begun(cx.now, txn, &admitted);
             cx.marks.set(txn, request.marks(cx.now));
         }

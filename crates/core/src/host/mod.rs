@@ -108,6 +108,7 @@ impl Host {
                 news: Default::default(),
                 strain: Default::default(),
                 marks: Default::default(),
+                observer: Default::default(),
                 loopback: Default::default(),
                 config,
             },

@@ -114,6 +114,16 @@ impl Host {
         self.inspector.note_process(session, amalgam_wire::inspect::Process { pid, uid });
     }
 
+    /// Says which VM generation the machine shows, for an operator to see.
+    pub fn note_vm_generation(&mut self, generation: Option<u64>) {
+        self.inspector.vm_generation = generation;
+    }
+
+    /// Takes the spans that have ended since the last call.
+    pub fn take_spans(&mut self) -> Vec<crate::Span> {
+        self.cx.observer.take_spans()
+    }
+
     /// The replicas that this host keeps.
     pub fn replicas(&self) -> &Replicas {
         &self.cx.replicas

@@ -99,7 +99,7 @@ impl Admission {
         config: &Config,
         out: &mut Outbox,
     ) {
-        let pause = self.retries.take(now, config.host, begin);
+        let pause = self.retries.take(now, config.host, &begin);
         if begin.age.is_none() {
             self.brake.note_first_try(now);
         }

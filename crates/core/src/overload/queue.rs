@@ -22,7 +22,6 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const LOOKS_MAX: usize = 256;
 
 /// An owner's request to begin.
-#[derive(Clone, Copy)]
 pub(crate) struct Request {
     pub session: SessionId,
     pub begin: Begin,

@@ -94,7 +94,7 @@ impl Retries {
     }
 
     /// The pause of a try that asks to begin on host `here`.
-    pub fn take(&mut self, now: Time, here: HostId, begin: Begin) -> Pause {
+    pub fn take(&mut self, now: Time, here: HostId, begin: &Begin) -> Pause {
         let Some(age) = begin.age else { return Pause::default() };
         if age == NEVER_BEGUN {
             return Pause { until: self.again(now), lost_host: Some(here) };

@@ -328,6 +328,7 @@ impl Manager {
         }
         let (orphan, broken_link) = (branch.take_orphan(), branch.take_broken_link());
         if branch.end().is_some() {
+            branch.observe_end(cx);
             self.retire(txn);
         }
         if let Some(previous) = broken_link {

@@ -31,7 +31,7 @@ impl Manager {
         &mut self,
         cx: &mut Context,
         session: SessionId,
-        begin: Begin,
+        begin: &Begin,
         since: Time,
     ) -> Option<TxnId> {
         if let Err(abort) = self.admit(cx, Intake::All, false) {
@@ -44,7 +44,9 @@ impl Manager {
             .filter(|&age| age != NEVER_BEGUN)
             .unwrap_or_else(|| self.table.next_age(since));
         let deadline = since + Duration::from_millis(begin.timeout_ms.into());
-        self.table.insert(Branch::root(cx.now, txn, age, session, deadline));
+        let mut root = Branch::root(cx.now, txn, age, session, deadline);
+        root.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
+        self.table.insert(root);
         cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });
         Some(txn)
     }

@@ -395,7 +395,7 @@ fn too_much_work_is_refused_at_begin() {
     let mut stage = Stage::with(4, |config| config.transactions_max = 1);
     let owner = stage.owner(0);
     let txn = stage.begin(owner);
-    stage.ask(owner, local::Begin { tag: 2, timeout_ms: 1000, age: None, can_yield: None });
+    stage.ask(owner, local::Begin { tag: 2, timeout_ms: 1000, ..Default::default() });
     stage.pass_ms(550);
     assert_eq!(stage.finished(owner), Err(Reason::Overload));
     stage.ask(owner, local::Cancel { txn });
@@ -408,7 +408,7 @@ fn a_crowd_at_a_full_host_begins_in_turn_and_only_its_excess_is_refused() {
     let owner = stage.owner(0);
     let mut txn = stage.begin(owner);
     (0..=256).for_each(|tag| {
-        stage.ask(owner, local::Begin { tag, timeout_ms: 1000, age: None, can_yield: None })
+        stage.ask(owner, local::Begin { tag, timeout_ms: 1000, ..Default::default() })
     });
     assert_eq!(stage.finished(owner), Err(Reason::Overload));
     for tag in 0..256 {

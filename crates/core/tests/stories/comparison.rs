@@ -54,7 +54,7 @@ fn assert_refuses(stage: &mut Stage, host: HostId) {
     assert!(status.standing.contains("the log of host 0 lacks commits"), "{}", status.standing);
     assert!(!status.open);
     let owner = stage.owner(host);
-    stage.ask(owner, local::Begin { tag: 1, timeout_ms: 1000, age: None, can_yield: None });
+    stage.ask(owner, local::Begin { tag: 1, timeout_ms: 1000, ..Default::default() });
     assert_eq!(stage.finished(owner), Err(Reason::Failure));
 }
 

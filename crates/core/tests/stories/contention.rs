@@ -20,14 +20,17 @@ type Party = (Process, TxnId);
 
 fn begin(stage: &mut Stage, host: u32, can_yield: bool) -> Party {
     let owner = stage.owner(host);
-    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: Some(can_yield) });
+    stage.ask(
+        owner,
+        Begin { tag: 1, timeout_ms: 10_000, can_yield: Some(can_yield), ..Default::default() },
+    );
     (owner, hears!(stage, owner, Begun).txn)
 }
 
 /// The age that the server is shown of a try that is born on this host, whose clock leads by so much.
 fn shown_age(stage: &mut Stage, host: u32, lead_s: i64, age: Option<u64>, server: Process) -> Time {
     let owner = stage.owner(host);
-    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age, can_yield: None });
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age, ..Default::default() });
     stage.pass_ms(1000);
     let txn = hears!(stage, owner, Begun).txn;
     stage.lose(|_, _, message| matches!(message, Message::Call(_)));
@@ -247,7 +250,7 @@ fn stuck_blockers_delay_no_begin() {
         let (stuck, owner) = (blockers(&mut stage, 50, can_yield), stage.owner(0));
         thrash(&mut stage, &stuck);
         for tag in 0..50 {
-            stage.ask(owner, Begin { tag, timeout_ms: 400, age: None, can_yield: None });
+            stage.ask(owner, Begin { tag, timeout_ms: 400, ..Default::default() });
             hears!(stage, owner, Begun);
         }
     }
@@ -556,7 +559,7 @@ impl Bystander {
             for _ in 0..2 {
                 let (tag, timeout_ms) = (self.asked_at.len() as u64, 10_000);
                 self.asked_at.push(stage.now);
-                stage.ask(self.owner, Begin { tag, timeout_ms, age: None, can_yield: None });
+                stage.ask(self.owner, Begin { tag, timeout_ms, ..Default::default() });
             }
             while let Some((_, txn)) = self.under_way.pop_front_if(|it| it.0 <= stage.now) {
                 stage.commit(self.owner, txn);
@@ -591,7 +594,10 @@ fn nor_does_one_client_whose_own_work_waits_for_locks() {
 fn wait_briefly(stage: &mut Stage, [owner, server]: [Process; 2], txns: usize) {
     let mut lock = Lock { server, claims: 0 };
     for _ in 0..txns {
-        stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: Some(true) });
+        stage.ask(
+            owner,
+            Begin { tag: 1, timeout_ms: 10_000, can_yield: Some(true), ..Default::default() },
+        );
         while let Some(notice) = stage.next(owner) {
             if let Notice::Begun(it) = notice {
                 stage.send_call(owner, None, it.txn, server);
@@ -653,7 +659,7 @@ fn hog_the_host(stage: &mut Stage, mut meanwhile: impl FnMut(&mut Stage)) {
         pair.iter().for_each(|&party| lock.block(stage, holder.1, party));
         for step in 0..8 {
             for tag in 0..10 {
-                stage.ask(crowd, Begin { tag, timeout_ms: 10_000, age: None, can_yield: None });
+                stage.ask(crowd, Begin { tag, timeout_ms: 10_000, ..Default::default() });
             }
             [&lock, &last].into_iter().for_each(|lock| lock.confirm(stage));
             meanwhile(stage);
@@ -689,7 +695,7 @@ fn the_thrashing_of_one_user_neither_holds_nor_marks_the_work_of_another() {
     hog_the_host(&mut stage, |stage| {
         wait_briefly(stage, other, 10);
         for can_yield in [Some(true), None] {
-            stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield });
+            stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, can_yield, ..Default::default() });
             let txn = hears!(stage, owner, Begun).txn;
             stage.send_call(owner, None, txn, server);
             assert!(Marks::CAN_YIELD.contains(hears!(stage, server, Invoke).marks.into()));

@@ -117,7 +117,7 @@ fn while_waiting_on(hosts: u32) -> (Stage, Process, Process) {
     let patient = stage.owner(0);
     for host in 1..=hosts {
         let busy = stage.server(host, "store");
-        let begin = local::Begin { tag: 1, timeout_ms: 60_000, age: None, can_yield: None };
+        let begin = local::Begin { tag: 1, timeout_ms: 60_000, ..Default::default() };
         stage.ask(patient, begin);
         stage.pass_ms(3);
         let txn = hears!(stage, patient, Begun).txn;

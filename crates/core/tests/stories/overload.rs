@@ -18,8 +18,7 @@ use crate::stage::{Process, Stage, hears};
 const CROWD: u64 = 100;
 
 fn crowd_in(stage: &mut Stage, owner: Process, timeout_ms: u32) {
-    (0..CROWD)
-        .for_each(|tag| stage.ask(owner, Begin { tag, timeout_ms, age: None, can_yield: None }));
+    (0..CROWD).for_each(|tag| stage.ask(owner, Begin { tag, timeout_ms, ..Default::default() }));
 }
 
 /// The tags of those that have begun since the last look, and how many were refused.
@@ -55,9 +54,9 @@ fn work(
     delay: Delay,
 ) {
     for _ in 0..rounds {
-        let begin = Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None };
+        let begin = Begin { tag: 1, timeout_ms: 10_000, ..Default::default() };
         let mut txns = Vec::new();
-        (0..at_once).for_each(|_| stage.ask(owner, begin));
+        (0..at_once).for_each(|_| stage.ask(owner, begin.clone()));
         while let Some(Notice::Begun(begun)) = stage.next(owner) {
             txns.push(begun.txn);
         }
@@ -195,7 +194,7 @@ fn the_newest_passes_a_backlog_and_yet_the_backlog_does_not_starve() {
     stage.pass_ms(200);
     let mut backlog = Vec::new();
     for tag in 0..100 {
-        stage.ask(newcomer, Begin { tag, timeout_ms: 10_000, age: None, can_yield: None });
+        stage.ask(newcomer, Begin { tag, timeout_ms: 10_000, ..Default::default() });
         stage.ask(running.0, Cancel { txn: running.1 });
         running = match stage.next(owner) {
             Some(Notice::Begun(begun)) => {
@@ -219,7 +218,7 @@ fn a_backlog_that_fills_the_queue_makes_way_for_a_newcomer() {
     let mut stage = Stage::with(4, |config| config.transactions_max = 1);
     let owner = stage.owner(0);
     stage.begin(owner);
-    let begin = |tag| Begin { tag, timeout_ms: 10_000, age: None, can_yield: None };
+    let begin = |tag| Begin { tag, timeout_ms: 10_000, ..Default::default() };
     (0..256).for_each(|tag| stage.ask(owner, begin(tag)));
     stage.pass_ms(200);
     stage.ask(owner, begin(256));
@@ -240,7 +239,7 @@ fn retry_after(stage: &mut Stage, abort: Abort, age_ms: u64) -> Process {
         assert!(!stage.ended(server));
         stage.ask(owner, Cancel { txn: begun.txn });
         let (tag, age) = (begun.tag, Some(begun.age));
-        stage.ask(owner, Begin { tag, timeout_ms: 10_000, age, can_yield: None });
+        stage.ask(owner, Begin { tag, timeout_ms: 10_000, age, ..Default::default() });
     }
     owner
 }
@@ -298,7 +297,7 @@ fn refuse_for(stage: &mut Stage, [owner, server]: [Process; 2], ms: u64, timeout
                 _ => continue,
             };
             let age = ages.get(&tag).copied().or(Some(1 + tag));
-            stage.ask(owner, Begin { tag, timeout_ms, age, can_yield: None });
+            stage.ask(owner, Begin { tag, timeout_ms, age, ..Default::default() });
         }
     }
     begun
@@ -311,7 +310,7 @@ fn a_backlog_that_keeps_failing_gets_only_its_turns_and_leaves_budget_to_fresh_r
     stage.pass_ms(2000);
     // Most of them wait until they are refused, and that must not make them new.
     for tag in 0..CROWD {
-        stage.ask(owner, Begin { tag, timeout_ms: 1000, age: Some(1 + tag), can_yield: None });
+        stage.ask(owner, Begin { tag, timeout_ms: 1000, age: Some(1 + tag), ..Default::default() });
     }
     let begun = refuse_for(&mut stage, [owner, server], 3000, 1000);
     assert!((30..=70).contains(&begun), "{begun} began");
@@ -343,7 +342,7 @@ fn retries_that_fail_for_a_lost_host_hold_up_no_others() {
     stage.lose(|_, to, _| to == 5);
     stage.input(0, Input::LinkLost(5));
     // Their daemon was down at their first try, so it cannot know whom they will call.
-    let retry = Begin { tag: 1, timeout_ms: 10_000, age: Some(NEVER_BEGUN), can_yield: None };
+    let retry = Begin { tag: 1, timeout_ms: 10_000, age: Some(NEVER_BEGUN), ..Default::default() };
     let fail_for = |stage: &mut Stage, ms| {
         for _ in 0..ms {
             stage.pass_ms(1);
@@ -356,7 +355,7 @@ fn retries_that_fail_for_a_lost_host_hold_up_no_others() {
             }
         }
     };
-    (0..CROWD).for_each(|_| stage.ask(doomed, retry));
+    (0..CROWD).for_each(|_| stage.ask(doomed, retry.clone()));
     fail_for(&mut stage, 250);
     let other = stage.owner(0);
     stage.ask(other, retry);
@@ -368,7 +367,7 @@ fn retries_that_fail_for_a_lost_host_hold_up_no_others() {
 fn far_behind(turn_ms: u64) -> (Stage, Process, Process) {
     let mut stage = Stage::new(8);
     let (owner, server) = (stage.owner(0), stage.server(4, "s"));
-    stage.ask(owner, Begin { tag: 1, timeout_ms: 100_000, age: None, can_yield: None });
+    stage.ask(owner, Begin { tag: 1, timeout_ms: 100_000, ..Default::default() });
     let txn = hears!(stage, owner, Begun).txn;
     stage.send_call(owner, None, txn, server);
     hears!(stage, server, Invoke);
@@ -425,7 +424,7 @@ fn newcomers_keep_nobody_from_beginning_for_five_seconds() {
     let mut stage = Stage::with(4, |config| config.transactions_max = 1);
     let (owner, newcomer) = (stage.owner(0), stage.owner(0));
     let mut running = (newcomer, stage.begin(newcomer));
-    let begin = |tag| Begin { tag, timeout_ms: 60_000, age: None, can_yield: None };
+    let begin = |tag| Begin { tag, timeout_ms: 60_000, ..Default::default() };
     let mut waiting = 150;
     (0..waiting).for_each(|tag| stage.ask(owner, begin(tag)));
     stage.pass_ms(200);
@@ -449,7 +448,7 @@ fn nobody_passes_one_who_has_waited_for_five_seconds_however_long_the_backlog() 
     let mut stage = Stage::with(4, |config| config.transactions_max = 1);
     let (owner, newcomer) = (stage.owner(0), stage.owner(0));
     let mut txn = stage.begin(owner);
-    let begin = |tag| Begin { tag, timeout_ms: 60_000, age: None, can_yield: None };
+    let begin = |tag| Begin { tag, timeout_ms: 60_000, ..Default::default() };
     (0..200).for_each(|tag| stage.ask(owner, begin(tag)));
     stage.pass_ms(5000);
     stage.ask(newcomer, begin(0));
@@ -468,7 +467,7 @@ fn commits_over(stage: &mut Stage, [owner, server]: [Process; 2], ms: u64, one_w
     stage.lose(|from, to, _| from == 0 || to == 0);
     for tag in 0..ms / 5 {
         if tag % 10 == 0 {
-            stage.ask(owner, Begin { tag, timeout_ms: 2000, age: None, can_yield: None });
+            stage.ask(owner, Begin { tag, timeout_ms: 2000, ..Default::default() });
         }
         under_way.push_back(std::mem::take(&mut stage.lost));
         stage.pass_ms(5);

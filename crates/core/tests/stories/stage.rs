@@ -540,7 +540,7 @@ impl Stage {
     }
 
     pub fn begin(&mut self, owner: Process) -> TxnId {
-        self.ask(owner, local::Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None });
+        self.ask(owner, local::Begin { tag: 1, timeout_ms: 10_000, ..Default::default() });
         hears!(self, owner, Begun).txn
     }
 

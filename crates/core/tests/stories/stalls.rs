@@ -56,7 +56,7 @@ fn the_work_of_a_host_whose_guardians_stall_together_is_only_late() {
     stage.commit(owner, txn);
     stage.pass_ms(600);
     let other = stage.owner(0);
-    stage.ask(other, local::Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None });
+    stage.ask(other, local::Begin { tag: 1, timeout_ms: 10_000, ..Default::default() });
     stage.deliver_lost();
     stage.pass_ms(10);
     hears!(stage, other, Begun);
@@ -100,7 +100,7 @@ fn new_work_waits_for_a_deposed_host_to_lead_again() {
     }
     assert_eq!(stage.counter(0, "depositions"), 1);
 
-    stage.ask(owner, local::Begin { tag: 1, timeout_ms: 10_000, age: None, can_yield: None });
+    stage.ask(owner, local::Begin { tag: 1, timeout_ms: 10_000, ..Default::default() });
     let txn = stage.begin(other);
     stage.send_call(other, None, txn, local_store);
     stage.pass_ms(30);

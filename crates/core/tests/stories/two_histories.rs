@@ -64,7 +64,7 @@ impl Play {
         stage.transact(owner, &[near, deep]);
         stage.pass_ms(5000);
         stage.lose(|_, _, _| true);
-        stage.ask(owner, local::Begin { tag: 1, timeout_ms: 2000, age: None, can_yield: None });
+        stage.ask(owner, local::Begin { tag: 1, timeout_ms: 2000, ..Default::default() });
         let actor = |(process, callee)| {
             let (inbox, txn, numbers) = Default::default();
             Actor { process, inbox, callee, txn, lsn: 1, numbers }

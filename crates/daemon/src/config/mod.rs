@@ -28,6 +28,8 @@ use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
 use toml::Spanned;
 
+use crate::telemetry::traces::Collector;
+
 /// All that one host's daemon is told.
 #[derive(Debug)]
 pub struct HostConfig {
@@ -42,6 +44,7 @@ pub struct HostConfig {
     pub socket: PathBuf,
     pub(crate) listen: SocketAddr,
     pub(crate) metrics: Option<SocketAddr>,
+    pub(crate) traces: Option<Collector>,
     pub(crate) vmclock: Option<PathBuf>,
     pub(crate) tls: TlsFiles,
     pub(crate) settings: Settings,
@@ -63,6 +66,10 @@ struct ConfigFile {
     /// with no authentication, and many daemons may share a machine. Turn it on wherever alerts are
     /// wanted, at an address that only the monitor reaches. See `journal/seeing.md`.
     metrics: Option<SocketAddr>,
+    /// The URL to which the spans of traced transactions are posted. They show where one transaction's
+    /// time went on each host. It is off because it needs a collector. Turn it on wherever owners pass a
+    /// `traceparent`. See `journal/tracing.md`.
+    traces: Option<Collector>,
     /// Makes the daemon refuse to start without the hypervisor's count of generations, so that this
     /// guard against a revert cannot lapse unnoticed. There is no gain to measure. It is off
     /// because most machines lack the device, and one that is there is read anyway. Turn it on
@@ -113,6 +120,7 @@ impl HostConfig {
             socket: base.join(file.socket),
             listen: file.listen.unwrap_or_else(|| cluster.hosts[host as usize].address.to_bind()),
             metrics: file.metrics,
+            traces: file.traces,
             vmclock: file.vmclock.map(|it| base.join(it)),
             tls: TlsFiles {
                 authority,

@@ -18,7 +18,7 @@ fn request_and_notice(rng: &mut SmallRng) -> (Request, Notice) {
     let (tag, age) = (rng.random_range(0..12), rng.random_range(0..4));
     let txn = TxnId { birth: 0, term: 1, sequence: rng.random_range(0..4) };
     let requests: [Request; 13] = [
-        Begin { tag, timeout_ms: 9, age: Some(age), can_yield: None }.into(),
+        Begin { tag, timeout_ms: 9, age: Some(age), ..Default::default() }.into(),
         Call { tag, txn, payload: "call".into(), ..Call::default() }.into(),
         Commit { tag, txn }.into(),
         Cancel { txn }.into(),

@@ -42,7 +42,7 @@ fn ask(guard: &mut Guard, client: &mut Client, request: impl Into<Request>) -> O
 /// Plays the core's part, and gives the transaction and the age that the core was asked for.
 fn begin(guard: &mut Guard, client: &mut Client, id: u64, age: Option<u64>) -> Option<Begun> {
     let Request::Begin(begin) =
-        ask(guard, client, Begin { tag: 1, timeout_ms: 1, age, can_yield: None })?
+        ask(guard, client, Begin { tag: 1, timeout_ms: 1, age, ..Default::default() })?
     else {
         unreachable!()
     };

@@ -1,8 +1,11 @@
 //! A host's report, as Prometheus metrics.
 
-use std::{fmt, time::SystemTime};
+use std::{collections::BTreeMap, fmt, time::SystemTime};
 
-use amalgam_wire::inspect::{Figures, Histogram, Replica, Report, Stream};
+use amalgam_wire::{
+    Reason,
+    inspect::{Figures, Histogram, Replica, Report, ServiceFigures, Stream},
+};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text},
@@ -10,7 +13,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::logs;
+use super::{logs, traces};
 
 /// Counters whose names will stay: ours, the metric's, and its help. The others are `events`.
 const COUNTERS: [(&str, &str, &str); 8] = [
@@ -27,8 +30,10 @@ const COUNTERS: [(&str, &str, &str); 8] = [
     ("takeovers", "takeovers", "Times that this host closed the term of a host that it guards"),
     ("deadlocks", "deadlocks", "Cycles of waits whose victim was born here"),
 ];
-const REASONS: [&str; 7] =
-    ["conflict", "deadlock", "failure", "overload", "requested", "timeout", "vetoed"];
+const REASONS: [Reason; 7] = {
+    use Reason::*;
+    [Conflict, Deadlock, Failure, Overload, Requested, Timeout, Vetoed]
+};
 
 /// In the text format that every Prometheus reads. The library writes OpenMetrics, which differs in
 /// that it describes a counter under its name without `_total`.
@@ -76,6 +81,8 @@ impl Collector for Scrape {
             ("longest_lock_wait_seconds", "Of those that wait now", seconds(host.longest_wait_ms)),
             ("log_size_bytes", "The segments in use", host.log_bytes as f64),
             ("log_live_bytes", "What the log would take without garbage", host.live_bytes as f64),
+            ("protocol_known", "The latest version of the protocol that this daemon knows", host.protocol().into()),
+            ("protocol_active", "The version that it writes and sends", host.active_protocol().into()),
             ("certificate_expiry_timestamp_seconds", "When this host's certificate ends", expiry),
         ];
         for (name, help, value) in gauges {
@@ -98,6 +105,8 @@ impl Collector for Scrape {
             "Lines over their ration or unwritten",
             logs::lines_dropped(),
         )?;
+        let help = "Spans that the collector has not taken";
+        page.counter("spans_dropped", help, traces::spans_dropped())?;
         figures.iter().try_for_each(|figures| page.figures(figures))
     }
 }
@@ -146,7 +155,31 @@ impl Page<'_> {
         self.gauges("server_checkpoint_bytes", help, each(|it| it.kept_bytes))
     }
 
-    fn figures(&mut self, Figures { counters, commits, fsyncs }: &Figures) -> fmt::Result {
+    fn services(&mut self, services: &BTreeMap<String, ServiceFigures>) -> fmt::Result {
+        let help =
+            "From a call's arrival to its reply or abort, with waits for locks and nested calls";
+        let mut family =
+            self.begin("service_call_duration_seconds", help, MetricType::Histogram)?;
+        for (name, service) in services {
+            encode_histogram(family.encode_family(&[("server", name.as_str())])?, &service.calls)?;
+        }
+        let help = "Transactions that called the service and then aborted";
+        let mut family = self.begin("service_aborts", help, MetricType::Counter)?;
+        for (name, service) in services {
+            for reason in REASONS {
+                let count = service.aborts.get(&reason.into()).unwrap_or(&0);
+                let labels = [("server", name.as_str()), ("reason", reason.word())];
+                family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn figures(
+        &mut self,
+        Figures { counters, commits, fsyncs, services }: &Figures,
+    ) -> fmt::Result {
+        self.services(services)?;
         let help = "From the first try's begin to the commit, of transactions born here";
         self.histogram("commit_duration_seconds", help, commits)?;
         self.histogram("fsync_duration_seconds", "How long this disk takes", fsyncs)?;
@@ -157,7 +190,7 @@ impl Page<'_> {
         }
         // A series that appears only with the first abort would hide that one from `rate`.
         for reason in REASONS {
-            rest.entry(format!("aborts_{reason}")).or_default();
+            rest.entry(format!("aborts_{}", reason.word())).or_default();
         }
         for (name, prefix, label, help) in [
             ("aborts", "aborts_", "reason", "Transactions born here that aborted"),
@@ -201,19 +234,22 @@ impl Page<'_> {
             .try_for_each(|(labels, it)| family.encode_family(&labels)?.encode_gauge(&it))
     }
 
-    /// Keeps the limits 1, 2.5 and 5 of each decade: every one is a series for each host.
     fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {
-        let (mut buckets, mut counted) = (Vec::new(), 0);
-        for (bucket, limit_us) in Histogram::LIMITS_US.into_iter().enumerate() {
-            if [0, 4, 7].contains(&(bucket % 10)) {
-                let within: u64 = histogram.buckets.iter().take(bucket + 1).sum();
-                buckets.push((limit_us as f64 / 1e6, within - counted));
-                counted = within;
-            }
-        }
-        buckets.push((f64::INFINITY, histogram.count() - counted));
-        let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.count());
-        let mut encoder = self.begin(name, help, MetricType::Histogram)?;
-        encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+        encode_histogram(self.begin(name, help, MetricType::Histogram)?, histogram)
     }
+}
+
+/// Keeps the limits 1, 2.5 and 5 of each decade: every one is a series for each host.
+fn encode_histogram(mut encoder: MetricEncoder, histogram: &Histogram) -> fmt::Result {
+    let (mut buckets, mut counted) = (Vec::new(), 0);
+    for (bucket, limit_us) in Histogram::LIMITS_US.into_iter().enumerate() {
+        if [0, 4, 7].contains(&(bucket % 10)) {
+            let within: u64 = histogram.buckets.iter().take(bucket + 1).sum();
+            buckets.push((limit_us as f64 / 1e6, within - counted));
+            counted = within;
+        }
+    }
+    buckets.push((f64::INFINITY, histogram.count() - counted));
+    let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.count());
+    encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
 }

@@ -13,7 +13,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, HostId, NEVER_BEGUN, Outcome, Reason, TxnId,
-    local::{AskOutcome, AskStatus, Notice, Status, Welcome},
+    local::{AskOutcome, AskStatus, Begin, Notice, Status, Welcome},
 };
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -49,6 +49,8 @@ pub struct Host {
     timeout: Duration,
     patience: Duration,
     can_yield: bool,
+    label: Option<Arc<str>>,
+    traceparent: Option<Arc<str>>,
 }
 
 struct Connection {
@@ -76,6 +78,8 @@ impl Host {
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
             can_yield: false,
+            label: None,
+            traceparent: None,
         })
     }
 
@@ -102,6 +106,18 @@ impl Host {
     /// the last. See `journal/clogs.md`.
     pub fn with_yielding(&self, can_yield: bool) -> Self {
         Self { can_yield, ..self.clone() }
+    }
+
+    /// A clone whose transactions have this label, which `amalgam txn`, `amalgam slow` and traces
+    /// show. The daemon keeps its first 128 bytes.
+    pub fn with_label(&self, label: impl AsRef<str>) -> Self {
+        Self { label: Some(label.as_ref().into()), ..self.clone() }
+    }
+
+    /// A clone whose transactions continue the trace of this W3C `traceparent` header. The daemons
+    /// make and export the spans. They ignore a header that is malformed or not sampled.
+    pub fn with_traceparent(&self, traceparent: impl AsRef<str>) -> Self {
+        Self { traceparent: Some(traceparent.as_ref().into()), ..self.clone() }
     }
 
     /// This host's place in the cluster.
@@ -199,9 +215,15 @@ impl Host {
     async fn begin_now(&self, age: Option<u64>) -> Result<Transaction> {
         let timeout_ms = self.timeout_ms();
         let deadline = Deadline::after(timeout_ms);
-        let begin = async {
-            Transaction::begin(self.link().await?, timeout_ms, deadline, age, self.can_yield).await
+        let request = Begin {
+            tag: 0,
+            timeout_ms,
+            age,
+            can_yield: self.can_yield.then_some(true),
+            label: self.label.as_deref().map(Into::into),
+            traceparent: self.traceparent.as_deref().map(Into::into),
         };
+        let begin = async { Transaction::begin(self.link().await?, request, deadline).await };
         deadline.bound(begin).await.map_err(Error::before_commit)
     }
 

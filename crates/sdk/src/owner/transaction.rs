@@ -26,15 +26,9 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(super) async fn begin(
-        link: Link,
-        timeout_ms: u32,
-        deadline: Deadline,
-        age: Option<u64>,
-        can_yield: bool,
-    ) -> Result<Self> {
-        let can_yield = can_yield.then_some(true);
-        match link.ask(|tag| Begin { tag, timeout_ms, age, can_yield }).await? {
+    pub(super) async fn begin(link: Link, begin: Begin, deadline: Deadline) -> Result<Self> {
+        let timeout_ms = begin.timeout_ms;
+        match link.ask(|tag| Begin { tag, ..begin }).await? {
             Notice::Begun(begun) => Ok(Self::new(link, begun, timeout_ms, deadline)),
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),

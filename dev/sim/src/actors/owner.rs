@@ -137,7 +137,13 @@ impl Owner {
         };
         let tag = self.next_tag();
         let can_yield = can_yield(self.insistent, tag).then_some(true);
-        cx.send(Begin { tag, timeout_ms: script.timeout.as_millis() as u32, age, can_yield });
+        cx.send(Begin {
+            tag,
+            timeout_ms: script.timeout.as_millis() as u32,
+            age,
+            can_yield,
+            ..Default::default()
+        });
         self.current = Some(Current::new(script, tag, cx.now));
         let begun = cx.truth.begun();
         if !self.insistent && !begun.is_empty() && cx.dice.chance(cx.workload.questions) {

@@ -128,7 +128,13 @@ impl Owner {
             self.retries_asking += usize::from(age.is_some());
             self.last_try += 1;
             self.tries.insert(self.last_try, Try { index, walk: None, committing_since: None });
-            cx.send(Begin { tag: Walk::tag(self.last_try, 0), timeout_ms, age, can_yield });
+            cx.send(Begin {
+                tag: Walk::tag(self.last_try, 0),
+                timeout_ms,
+                age,
+                can_yield,
+                ..Default::default()
+            });
         }
         if let Some(&Reverse((at, _))) = place.due.peek()
             && self.alarm.is_none_or(|alarm| alarm <= cx.now || at < alarm)

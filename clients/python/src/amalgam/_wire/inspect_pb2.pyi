@@ -113,7 +113,7 @@ class Report(_message.Message):
     def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ...) -> None: ...
 
 class Slow(_message.Message):
-    __slots__ = ("txn", "ago_ms", "total_ms", "before_ms", "owner_ms", "calls_ms", "votes_ms", "end_ms", "called_hosts", "abort", "owner")
+    __slots__ = ("txn", "ago_ms", "total_ms", "before_ms", "owner_ms", "calls_ms", "votes_ms", "end_ms", "called_hosts", "abort", "owner", "label")
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGO_MS_FIELD_NUMBER: _ClassVar[int]
     TOTAL_MS_FIELD_NUMBER: _ClassVar[int]
@@ -125,6 +125,7 @@ class Slow(_message.Message):
     CALLED_HOSTS_FIELD_NUMBER: _ClassVar[int]
     ABORT_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
+    LABEL_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     ago_ms: int
     total_ms: int
@@ -136,7 +137,8 @@ class Slow(_message.Message):
     called_hosts: _containers.RepeatedScalarFieldContainer[int]
     abort: str
     owner: Process
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., ago_ms: _Optional[int] = ..., total_ms: _Optional[int] = ..., before_ms: _Optional[int] = ..., owner_ms: _Optional[int] = ..., calls_ms: _Optional[int] = ..., votes_ms: _Optional[int] = ..., end_ms: _Optional[int] = ..., called_hosts: _Optional[_Iterable[int]] = ..., abort: _Optional[str] = ..., owner: _Optional[_Union[Process, _Mapping]] = ...) -> None: ...
+    label: str
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., ago_ms: _Optional[int] = ..., total_ms: _Optional[int] = ..., before_ms: _Optional[int] = ..., owner_ms: _Optional[int] = ..., calls_ms: _Optional[int] = ..., votes_ms: _Optional[int] = ..., end_ms: _Optional[int] = ..., called_hosts: _Optional[_Iterable[int]] = ..., abort: _Optional[str] = ..., owner: _Optional[_Union[Process, _Mapping]] = ..., label: _Optional[str] = ...) -> None: ...
 
 class Process(_message.Message):
     __slots__ = ("pid", "uid")
@@ -147,7 +149,7 @@ class Process(_message.Message):
     def __init__(self, pid: _Optional[int] = ..., uid: _Optional[int] = ...) -> None: ...
 
 class Summary(_message.Message):
-    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host")
+    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host", "release", "protocol", "active_protocol", "vm_generation")
     OPEN_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
@@ -169,6 +171,10 @@ class Summary(_message.Message):
     DISK_WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     COPIES_ASIDE_FIELD_NUMBER: _ClassVar[int]
     KNOWS_UNSETTLED_HOST_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
+    PROTOCOL_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_PROTOCOL_FIELD_NUMBER: _ClassVar[int]
+    VM_GENERATION_FIELD_NUMBER: _ClassVar[int]
     open: bool
     standing: str
     draining: bool
@@ -190,7 +196,11 @@ class Summary(_message.Message):
     disk_wait_ms: int
     copies_aside: _containers.RepeatedCompositeFieldContainer[CopyAside]
     knows_unsettled_host: bool
-    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ..., knows_unsettled_host: _Optional[bool] = ...) -> None: ...
+    release: str
+    protocol: int
+    active_protocol: int
+    vm_generation: int
+    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ..., knows_unsettled_host: _Optional[bool] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., active_protocol: _Optional[int] = ..., vm_generation: _Optional[int] = ...) -> None: ...
 
 class CopyAside(_message.Message):
     __slots__ = ("group", "name", "last", "bytes", "excess")
@@ -257,7 +267,7 @@ class Follower(_message.Message):
     def __init__(self, host: _Optional[int] = ..., lag: _Optional[int] = ..., silent: _Optional[bool] = ...) -> None: ...
 
 class Figures(_message.Message):
-    __slots__ = ("counters", "commits", "fsyncs")
+    __slots__ = ("counters", "commits", "fsyncs", "services")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -265,13 +275,37 @@ class Figures(_message.Message):
         key: str
         value: int
         def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    class ServicesEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: ServiceFigures
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[ServiceFigures, _Mapping]] = ...) -> None: ...
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     COMMITS_FIELD_NUMBER: _ClassVar[int]
     FSYNCS_FIELD_NUMBER: _ClassVar[int]
+    SERVICES_FIELD_NUMBER: _ClassVar[int]
     counters: _containers.ScalarMap[str, int]
     commits: Histogram
     fsyncs: Histogram
-    def __init__(self, counters: _Optional[_Mapping[str, int]] = ..., commits: _Optional[_Union[Histogram, _Mapping]] = ..., fsyncs: _Optional[_Union[Histogram, _Mapping]] = ...) -> None: ...
+    services: _containers.MessageMap[str, ServiceFigures]
+    def __init__(self, counters: _Optional[_Mapping[str, int]] = ..., commits: _Optional[_Union[Histogram, _Mapping]] = ..., fsyncs: _Optional[_Union[Histogram, _Mapping]] = ..., services: _Optional[_Mapping[str, ServiceFigures]] = ...) -> None: ...
+
+class ServiceFigures(_message.Message):
+    __slots__ = ("calls", "aborts")
+    class AbortsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    ABORTS_FIELD_NUMBER: _ClassVar[int]
+    calls: Histogram
+    aborts: _containers.ScalarMap[int, int]
+    def __init__(self, calls: _Optional[_Union[Histogram, _Mapping]] = ..., aborts: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class Histogram(_message.Message):
     __slots__ = ("buckets", "sum_us")
@@ -282,7 +316,7 @@ class Histogram(_message.Message):
     def __init__(self, buckets: _Optional[_Iterable[int]] = ..., sum_us: _Optional[int] = ...) -> None: ...
 
 class Branch(_message.Message):
-    __slots__ = ("txn", "superior", "recovered", "phase", "age_ms", "still_ms", "timeout_ms", "vote", "members", "subordinates", "called_servers", "called_hosts", "proving", "unanswered", "birth_group", "tokens", "owner")
+    __slots__ = ("txn", "superior", "recovered", "phase", "age_ms", "still_ms", "timeout_ms", "vote", "members", "subordinates", "called_servers", "called_hosts", "proving", "unanswered", "birth_group", "tokens", "owner", "label")
     TXN_FIELD_NUMBER: _ClassVar[int]
     SUPERIOR_FIELD_NUMBER: _ClassVar[int]
     RECOVERED_FIELD_NUMBER: _ClassVar[int]
@@ -300,6 +334,7 @@ class Branch(_message.Message):
     BIRTH_GROUP_FIELD_NUMBER: _ClassVar[int]
     TOKENS_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
+    LABEL_FIELD_NUMBER: _ClassVar[int]
     txn: _txn_pb2.TxnId
     superior: int
     recovered: bool
@@ -317,7 +352,8 @@ class Branch(_message.Message):
     birth_group: _containers.RepeatedScalarFieldContainer[int]
     tokens: int
     owner: Process
-    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ..., recovered: _Optional[bool] = ..., phase: _Optional[_Union[Phase, str]] = ..., age_ms: _Optional[int] = ..., still_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., subordinates: _Optional[_Iterable[_Union[Subordinate, _Mapping]]] = ..., called_servers: _Optional[_Iterable[str]] = ..., called_hosts: _Optional[_Iterable[int]] = ..., proving: _Optional[bool] = ..., unanswered: _Optional[bool] = ..., birth_group: _Optional[_Iterable[int]] = ..., tokens: _Optional[int] = ..., owner: _Optional[_Union[Process, _Mapping]] = ...) -> None: ...
+    label: str
+    def __init__(self, txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., superior: _Optional[int] = ..., recovered: _Optional[bool] = ..., phase: _Optional[_Union[Phase, str]] = ..., age_ms: _Optional[int] = ..., still_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., vote: _Optional[_Union[_txn_pb2.Vote, str]] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., subordinates: _Optional[_Iterable[_Union[Subordinate, _Mapping]]] = ..., called_servers: _Optional[_Iterable[str]] = ..., called_hosts: _Optional[_Iterable[int]] = ..., proving: _Optional[bool] = ..., unanswered: _Optional[bool] = ..., birth_group: _Optional[_Iterable[int]] = ..., tokens: _Optional[int] = ..., owner: _Optional[_Union[Process, _Mapping]] = ..., label: _Optional[str] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("server", "polling", "wrote")

@@ -154,16 +154,20 @@ class Refused(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("tag", "timeout_ms", "age", "can_yield")
+    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "label", "traceparent")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     CAN_YIELD_FIELD_NUMBER: _ClassVar[int]
+    LABEL_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     timeout_ms: int
     age: int
     can_yield: bool
-    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ...) -> None: ...
+    label: str
+    traceparent: str
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Begun(_message.Message):
     __slots__ = ("tag", "txn", "age", "timeout_ms")
@@ -366,7 +370,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -377,6 +381,7 @@ class Invoke(_message.Message):
     TAG_FIELD_NUMBER: _ClassVar[int]
     MARKS_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -387,7 +392,8 @@ class Invoke(_message.Message):
     tag: int
     marks: int
     is_last: bool
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ...) -> None: ...
+    traceparent: str
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")

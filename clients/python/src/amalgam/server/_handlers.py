@@ -99,7 +99,9 @@ class Handlers(abc.ABC):
 
     def _call_of(self, invoke: local.Invoke) -> Call:
         txn = id_from_wire(invoke.txn)
-        return Call(self._link, txn, invoke.age, invoke.call, invoke.late, invoke.marks)
+        call = Call(self._link, txn, invoke.age, invoke.call, invoke.late, invoke.marks)
+        call.traceparent = invoke.traceparent or None
+        return call
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._link.loop.create_task(work)

@@ -93,8 +93,9 @@ class _Session(Handlers):
                 elif len(event) == 1:
                     self._stop_calls(TxnId(*event[0]), once=True)
                 else:
-                    txn, age, number, is_late, marks, request = event
+                    txn, age, number, is_late, marks, request, traceparent = event
                     call = Call(self._link, TxnId(*txn), age, number, is_late, marks)
+                    call.traceparent = traceparent
                     self._start(call, number, partial(self._handle, request))
         except Exception as error:
             return self._link.close(error)

@@ -267,7 +267,7 @@ impl Branch {
             {
                 self.calls.push(call);
             } else {
-                shared.calls.remove(&call.stamp.sequence);
+                self.end_call(cx, shared, &call, Some(abort));
             }
         }
     }
@@ -296,7 +296,7 @@ impl Branch {
             }
             std::mem::take(&mut self.calls)
                 .into_iter()
-                .for_each(|it| _ = shared.calls.remove(&it.stamp.sequence));
+                .for_each(|it| self.end_call(cx, shared, &it, Some(&abort)));
         }
         self.return_cancelled_calls(cx, shared, &abort);
         if self.is_root() {
@@ -459,7 +459,7 @@ impl Branch {
         self.is_late = was_late;
         std::mem::take(&mut self.calls)
             .into_iter()
-            .for_each(|it| _ = shared.calls.remove(&it.stamp.sequence));
+            .for_each(|it| self.end_call(cx, shared, &it, Some(abort)));
         for (_, caller) in callers {
             let is_local = caller.session().is_some();
             caller.abort(cx, if is_local { abort.clone() } else { self.unproved_form(abort) });

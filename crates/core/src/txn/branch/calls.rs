@@ -144,6 +144,7 @@ impl Branch {
             confirms,
             marks: cx.marks.of(self.txn),
             is_chained: self.chain.is_chained.then_some(true),
+            trace: self.observed.trace(),
         };
         let digest = self.accounts.make(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
@@ -246,6 +247,7 @@ impl Branch {
             is_last: payload.is_none().then_some(true),
             payload: payload.unwrap_or_default(),
             caution: None,
+            traceparent: self.traceparent(cx.config.host, call),
         };
         cx.servers.invoke(server, invoke, &mut cx.out);
     }
@@ -387,13 +389,13 @@ impl Branch {
     /// Ends a call, if it is outstanding and is the one that was meant.
     pub(super) fn untrack(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         shared: &mut Shared,
         sequence: u64,
         is_it: impl Fn(&Call) -> bool,
     ) -> Option<Call> {
         let call = self.calls.take(sequence, is_it)?;
-        shared.calls.remove(&sequence);
+        self.end_call(cx, shared, &call, None);
         self.moved_at = cx.now;
         Some(call)
     }

@@ -23,6 +23,7 @@ mod abort;
 mod calls;
 mod chain;
 mod commit;
+mod observed;
 mod returns;
 mod timing;
 mod tokens;
@@ -38,7 +39,10 @@ use amalgam_wire::{
 };
 
 pub(super) use self::calls::Target;
-use self::{abort::Stop, chain::Chain, returns::Unproved, timing::Timing, watch::Inquiry};
+use self::{
+    abort::Stop, chain::Chain, observed::Observed, returns::Unproved, timing::Timing,
+    watch::Inquiry,
+};
 use super::{
     accounts::Accounts, ballots::Ballots, call::Calls, held::Invocation, owner::Owner,
     participants::Participants, records::Records,
@@ -98,6 +102,7 @@ pub(super) struct Branch {
     inquiry: Inquiry,
     chain: Chain,
     timing: Timing,
+    observed: Observed,
 }
 
 enum Role {
@@ -161,6 +166,7 @@ impl Branch {
         let mut branch =
             Self::new(now, call.txn, stamp, call.age, Role::Subordinate { superior }, deadline);
         branch.chain.is_chained = call.is_chained();
+        branch.observed = Observed::joining(superior, call);
         branch
     }
 
@@ -209,6 +215,7 @@ impl Branch {
             inquiry: Inquiry::default(),
             chain: Chain::default(),
             timing: Timing::new(now),
+            observed: Observed::default(),
         }
     }
 
@@ -429,6 +436,7 @@ impl Branch {
             tokens: self.calls.tokens() as u32,
             proving: self.is_proving(),
             owner: None,
+            label: self.observed.label(),
             unanswered: self.inquiry.is_unanswered,
             birth_group: [&[birth], cx.replicas.guardians(birth)].concat(),
         }

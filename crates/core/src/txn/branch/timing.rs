@@ -30,6 +30,12 @@ impl Timing {
     pub fn new(now: Time) -> Self {
         Self { awaited: Awaited::Owner, since: now, spent_us: [0; 4] }
     }
+
+    /// When the owner asked to commit, or the transaction failed.
+    pub fn work_ended_at(&self) -> Time {
+        let [_, _, votes_us, end_us] = self.spent_us;
+        Time(self.since.0.saturating_sub(votes_us + end_us))
+    }
 }
 
 impl Branch {
@@ -60,6 +66,7 @@ impl Branch {
             end_ms,
             called_hosts: self.callees_so_far().collect(),
             abort: self.end().flatten().map(ToString::to_string),
+            label: self.observed.label(),
             ..Slow::default()
         })
     }
