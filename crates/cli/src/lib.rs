@@ -1,6 +1,7 @@
 //! The `amalgam` command: the daemon, and what an operator runs. Each command lives in a module of
 //! its own, in a folder for what it is used for. Those in [`lab`] are run by `amalgam-lab`.
 
+mod gateway;
 mod help;
 mod inspect;
 pub mod lab;
@@ -66,6 +67,8 @@ enum Command {
     Daemon(daemon::Args),
     /// Let services in any language join transactions with their PostgreSQL drivers
     Postgres(postgres::Args),
+    /// Let programs in any language own transactions and serve calls, over HTTP and JSON
+    Gateway(gateway::Args),
     /// Print the completions for a shell
     Completions(help::Completions),
     /// Deliver the events that a store has published, to a command or to NATS
@@ -116,6 +119,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Rescue(args) => rescue::run(args),
         Command::Daemon(args) => daemon::run(args),
         Command::Postgres(args) => postgres::run(args),
+        Command::Gateway(args) => gateway::run(args),
         Command::Relay(args) => relay::run(args),
         Command::Reload(args) => admin::reload(args),
         Command::Retire(args) => admin::retire(args),

@@ -115,7 +115,7 @@ impl Args {
     }
 }
 
-fn read_password(path: &Path) -> Result<String> {
+pub fn read_password(path: &Path) -> Result<String> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let password = text.trim_start_matches('\u{feff}').trim();

@@ -37,14 +37,7 @@ impl Listener {
 
     /// Without a password, only this process's user and root get in. A dead process's socket is replaced.
     pub async fn unix(path: &Path, password: Option<&str>) -> io::Result<Self> {
-        let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
-        let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
-        if is_socket && UnixStream::connect(path).await.is_err_and(is_refused) {
-            fs::remove_file(path)?;
-        }
-        let socket = UnixListener::bind(path)?;
-        fs::set_permissions(path, fs::Permissions::from_mode(0o666))?;
-        tracing::info!("listening on {}", path.display());
+        let socket = bind_unix(path).await?;
         let (password, user) = (password.map(Into::into), fs::metadata(path)?.uid());
         Ok(Self(Kind::Unix { socket, password, user }))
     }
@@ -67,4 +60,17 @@ impl Listener {
             }
         }
     }
+}
+
+/// Listens on a Unix socket that every user can reach. A dead process's socket is replaced.
+pub async fn bind_unix(path: &Path) -> io::Result<UnixListener> {
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|it| it.file_type().is_socket());
+    let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+    if is_socket && UnixStream::connect(path).await.is_err_and(is_refused) {
+        fs::remove_file(path)?;
+    }
+    let socket = UnixListener::bind(path)?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o666))?;
+    tracing::info!("listening on {}", path.display());
+    Ok(socket)
 }

@@ -37,7 +37,7 @@ use tokio::{
     task::JoinSet,
 };
 
-pub use self::listener::Listener;
+pub use self::listener::{Listener, bind_unix};
 use self::{client::Client, listener::Pass, protocol::Conversation};
 use crate::{
     Database, Door, Postgres,

@@ -1,6 +1,7 @@
 //! `amalgam postgres`, in place of the first bank's service.
 
 mod drivers;
+mod gateway;
 mod leftovers;
 mod sessions;
 

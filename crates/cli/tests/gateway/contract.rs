@@ -1,0 +1,133 @@
+//! The OpenAPI file is true, and each of its operations works.
+
+use amalgam::store::Topic;
+use serde_json::{Value, json};
+
+use crate::client::{Handle, OPENAPI, cells, start, summary};
+
+#[tokio::test]
+async fn every_operation_of_the_openapi_file_works() {
+    let (fleet, gateway) = start(&["--store", "berths"]).await;
+    let served = gateway.get("/openapi.json").await;
+    let copy = concat!(env!("CARGO_TARGET_TMPDIR"), "/openapi.json");
+    std::fs::write(copy, format!("{served:#}\n")).unwrap();
+    assert!(served == *OPENAPI, "the API has changed: copy {copy} to docs/");
+
+    let txn =
+        gateway.begin(json!({"timeout_ms": 60_000, "idle_ms": 60_000, "can_yield": true})).await;
+    let call =
+        txn.ok("call", json!({"host": 0, "service": "berths", "request": {"base64": "/wA="}}));
+    let handle = async {
+        let call = gateway.next_call("berths").await;
+        assert_eq!(call.opened["request"], json!({"base64": "/wA="}));
+        assert_eq!(call.opened["id"], txn.opened["id"]);
+        use_store(&call).await;
+        assert_eq!(call.ok("reply", json!({"reply": "done"})).await, json!({}));
+    };
+    assert_eq!(tokio::join!(call, handle).0, json!({"reply": "done"}));
+
+    let token = &txn.ok("issue-token", json!({})).await["token"];
+    let joined =
+        gateway.handle(&gateway.ok("/v1/join", json!({"token": token, "service": "berths"})).await);
+    assert_eq!(joined.ok("get", json!({"key": "a/1"})).await["value"], "xyz");
+    let digest = &joined.ok("reply", json!({"reply": "xyz"})).await["digest"];
+    txn.ok("recall-token", json!({"token": token, "received": true, "digest": digest})).await;
+
+    txn.ok("confirm", json!({})).await;
+    txn.ok("keep-alive", json!({})).await;
+    let outcome = format!("/v1/outcomes/{}", txn.opened["id"].as_str().unwrap());
+    assert_eq!(gateway.get(&outcome).await["outcome"], "undecided");
+    let heir = gateway.handle(&txn.ok("checkpoint", json!({})).await);
+    assert_eq!(gateway.get(&outcome).await["outcome"], "committed");
+    let token = heir.ok("hand-over", json!({})).await;
+    gateway.handle(&gateway.ok("/v1/take-over", token).await).commit().await;
+
+    let topic = &Topic { host: 0, store: "berths".into(), name: "booked".into() };
+    let events = fleet.hosts[1].transact(|txn| async move { topic.fetch(&txn).await }).await;
+    assert_eq!(events.unwrap().len(), 1);
+
+    let txn = gateway.begin(json!({"age": 0})).await;
+    txn.ok("call", cells("put k aborted")).await;
+    txn.ok("abort", json!({})).await;
+    let replies =
+        gateway.ok("/v1/transact", json!({"calls": [cells("get k"), cells("put k 1 get k")]}));
+    assert_eq!(replies.await, json!({"replies": ["", "1"]}));
+
+    let paths = OPENAPI["paths"].as_object().unwrap().keys().cloned().collect();
+    assert_eq!(gateway.succeeded.take(), paths);
+}
+
+async fn use_store(call: &Handle<'_>) {
+    let entry = |key, value| json!({"key": key, "value": value});
+    let page = |entries: &[Value], more| json!({"entries": entries, "more": more});
+    let large = "x".repeat((1 << 20) + 1);
+    for (operation, body, answer) in [
+        ("get", json!({"key": "a/1", "for_update": true}), json!({"value": null})),
+        ("put", entry("a/1", "x"), json!({})),
+        ("append", entry("a/1", "yz"), json!({})),
+        ("get-slice", json!({"key": "a/1", "offset": 1, "length": 9}), json!({"value": "yz"})),
+        ("get-slice", json!({"key": "a/1", "offset": u64::MAX, "length": 9}), json!({"value": ""})),
+        ("add", json!({"key": "a/2", "delta": 2, "max": 2}), json!({"added": true})),
+        ("add", json!({"key": "a/2", "delta": 1, "max": 2}), json!({"added": false})),
+        ("put", entry("b", &large), json!({})),
+        (
+            "scan",
+            json!({"prefix": "a/", "after": "", "limit": 1}),
+            page(&[entry("a/1", "xyz")], true),
+        ),
+        ("scan", json!({"prefix": "a/", "after": "a/1"}), page(&[entry("a/2", "2")], false)),
+        ("scan", json!({"prefix": "a/", "after": "z"}), page(&[], false)),
+        ("scan", json!({"after": "a/2"}), page(&[json!({"key": "b", "value": null})], true)),
+        ("delete", json!({"key": "b"}), json!({})),
+        ("get", json!({"key": "b"}), json!({"value": null})),
+        ("publish", json!({"topic": "booked", "event": "a/1"}), json!({})),
+    ] {
+        assert_eq!(call.ok(operation, body).await, answer, "{operation}");
+    }
+}
+
+#[tokio::test]
+async fn transact_commits_all_calls_or_none_and_only_once() {
+    let (fleet, gateway) = start(&[]).await;
+    let rejected = json!({"calls": [cells("put k lost"), cells("reject")]});
+    assert_eq!(summary(&gateway.post("/v1/transact", rejected).await), "422 rejected");
+
+    let once = json!({"key": "order 7", "host": 1, "store": "cells"});
+    let order = json!({"calls": [cells("get k"), cells("put k 1")], "once": once});
+    for _ in 0..2 {
+        assert_eq!(gateway.ok("/v1/transact", order.clone()).await["replies"], json!(["", ""]));
+    }
+    let other = json!({"calls": [cells("put k 2")], "once": once});
+    assert_eq!(summary(&gateway.post("/v1/transact", other).await), "422 rejected");
+    assert_eq!(fleet.call(1, "cells", "get k").await, "1");
+}
+
+#[tokio::test]
+async fn stateless_service_calls_others_and_has_no_keys() {
+    let (fleet, gateway) = start(&["--stateless", "desk"]).await;
+    let none = gateway.ok("/v1/services/desk/next-call", json!({"wait_ms": 1})).await;
+    assert_eq!(none, json!({"call": null}));
+    let handle = async {
+        let call = gateway.next_call("desk").await;
+        assert_eq!(call.fails("get", json!({"key": "k"})).await, "400 refused");
+        assert_eq!(call.fails("commit", json!({})).await, "400 refused");
+        call.ok("call", cells("put k 1")).await;
+        call.ok("reply", json!({"reply": "done"})).await;
+    };
+    assert_eq!(tokio::join!(fleet.call(0, "desk", ""), handle).0, "done");
+    assert_eq!(fleet.call(1, "cells", "get k").await, "1");
+}
+
+#[tokio::test]
+async fn deadlock_victim_is_shown_the_cycle() {
+    let (_fleet, gateway) = start(&[]).await;
+    let (older, younger) = (gateway.begin(json!({})).await, gateway.begin(json!({})).await);
+    older.ok("call", cells("put a 1")).await;
+    younger.ok("call", cells("put b 1")).await;
+    let (_, answer) =
+        tokio::join!(older.ok("call", cells("put b 1")), younger.post("call", cells("put a 1")));
+    assert_eq!(summary(&answer), "409 aborted deadlock");
+    assert_eq!(answer.1["retry"], true);
+    let wait = |txn: &Handle, key| json!({"waiter": txn.opened["id"], "host": 1, "service": "cells", "key": key});
+    assert_eq!(answer.1["cycle"], json!([wait(&younger, "a"), wait(&older, "b")]));
+}

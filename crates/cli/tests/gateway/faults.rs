@@ -1,0 +1,170 @@
+//! Clients that vanish, and gateways and daemons that are killed.
+
+use std::{pin::pin, time::Duration};
+
+use amalgam::Reason;
+use amalgam_lab::faults::Fault;
+use serde_json::json;
+use tokio::{
+    io::AsyncWriteExt,
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    client::{Gateway, cells, start},
+    fleet::{Fleet, amalgam, eventually},
+    process::PASSWORD,
+};
+
+/// No test reaches it.
+const HOUR_MS: u32 = 3_600_000;
+
+async fn wait_until_somebody_waits_for(fleet: &Fleet, key: &str) {
+    eventually(async || {
+        let waits = amalgam(&["waits", "--socket"]).arg(fleet.cluster.socket(0)).output().await;
+        String::from_utf8_lossy(&waits.unwrap().stdout).contains(key)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn silent_owner_is_aborted_but_not_one_that_waits_or_keeps_alive() {
+    let (fleet, gateway) = start(&["--idle-ms", "1500"]).await;
+    let holder = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+    holder.ok("call", cells("put k lost")).await;
+    let waiter = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+    let mut read = pin!(waiter.ok("call", cells("get k")));
+    for _ in 0..20 {
+        assert!(timeout(Duration::from_millis(100), &mut read).await.is_err());
+        holder.ok("keep-alive", json!({})).await;
+    }
+    assert_eq!(read.await["reply"], "");
+    waiter.commit().await;
+    assert_eq!(holder.fails("commit", json!({})).await, "409 aborted timeout");
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn hanging_up_during_a_call_aborts_the_transaction() {
+    let (fleet, gateway) = start(&["--idle-ms", "3600000"]).await;
+    let holder = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+    holder.ok("call", cells("put contested 1")).await;
+    let txn = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+    txn.ok("call", cells("put k lost")).await;
+
+    let mut stream = TcpStream::connect(&gateway.process.address).await.unwrap();
+    let (path, body) = (&txn.path, cells("put contested 2").to_string());
+    let head = format!("Authorization: Bearer {PASSWORD}\r\nContent-Length: {}", body.len());
+    let request = format!("POST {path}/call HTTP/1.1\r\n{head}\r\n\r\n{body}");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    wait_until_somebody_waits_for(&fleet, "contested").await;
+    drop(stream);
+
+    assert_eq!(fleet.call(1, "cells", "get k").await, "");
+    assert_eq!(txn.fails("commit", json!({})).await, "409 aborted failure");
+}
+
+#[tokio::test]
+async fn call_aborts_if_its_handler_vanishes_or_nobody_takes_it() {
+    let (fleet, gateway) = start(&["--store", "berths", "--idle-ms", "1500"]).await;
+    let host = fleet.hosts[1].with_timeout(Duration::from_hours(1));
+    let call =
+        async || host.begin().await.unwrap().call(0, "berths", "old").await.unwrap_err().reason();
+    let vanish = async {
+        let call = gateway.next_call("berths").await;
+        call.ok("put", json!({"key": "k", "value": "lost"})).await;
+        call
+    };
+    let (first, second, third, late) = tokio::join!(call(), call(), call(), vanish);
+    assert_eq!([first, second, third], [Some(Reason::Timeout); 3]);
+    assert_eq!(late.fails("reply", json!({"reply": ""})).await, "409 aborted timeout");
+    assert_eq!(swap(&fleet, &gateway, "berths", "new").await, json!(null));
+}
+
+/// Commits a new value for "k" in one of the gateway's stores, and returns the old one.
+async fn swap(fleet: &Fleet, gateway: &Gateway, store: &str, value: &str) -> serde_json::Value {
+    let handle = async {
+        let call = gateway.next_call(store).await;
+        assert_eq!(call.opened["request"], "swap");
+        let old = call.ok("get", json!({"key": "k"})).await["value"].take();
+        call.ok("put", json!({"key": "k", "value": value})).await;
+        call.ok("reply", json!({"reply": ""})).await;
+        old
+    };
+    tokio::join!(fleet.call(0, store, "swap"), handle).1
+}
+
+#[tokio::test]
+async fn reply_before_a_pending_write_vetoes_the_transaction() {
+    let (fleet, gateway) = start(&["--store", "berths", "--idle-ms", "3600000"]).await;
+    let host = fleet.hosts[1].with_timeout(Duration::from_hours(1));
+    let (holder, txn) = (host.begin().await.unwrap(), host.begin().await.unwrap());
+    let entry = json!({"key": "contested", "value": "1"});
+    tokio::spawn(async move { holder.call(0, "berths", "").await });
+    gateway.next_call("berths").await.ok("put", entry.clone()).await;
+    let handle = async {
+        let call = gateway.next_call("berths").await;
+        let reply = async {
+            wait_until_somebody_waits_for(&fleet, "contested").await;
+            call.fails("reply", json!({"reply": ""})).await
+        };
+        let (put, reply) = tokio::join!(call.fails("put", entry), reply);
+        assert_eq!([put, reply], ["409 aborted vetoed"; 2]);
+    };
+    let (returned, ()) = tokio::join!(txn.call(0, "berths", ""), handle);
+    assert_eq!(returned.unwrap_err().reason(), Some(Reason::Vetoed));
+}
+
+#[tokio::test]
+async fn restarted_gateway_has_its_data_and_answers_a_repeated_commit_truly() {
+    let args = ["--store", "berths", "--volatile-store", "notes"];
+    let (fleet, gateway) = start(&args).await;
+    swap(&fleet, &gateway, "berths", "kept").await;
+    swap(&fleet, &gateway, "notes", "lost").await;
+    assert_eq!(swap(&fleet, &gateway, "notes", "lost").await, "lost");
+    let (committed, open) = (gateway.begin(json!({})).await, gateway.begin(json!({})).await);
+    committed.ok("call", cells("put k 1")).await;
+    committed.commit().await;
+    committed.commit().await;
+    open.ok("call", cells("put k 2")).await;
+    let (committed, open) = (committed.opened, open.opened);
+    drop(gateway);
+
+    let gateway = Gateway::start(&fleet, 0, &args).await;
+    let (committed, open) = (gateway.handle(&committed), gateway.handle(&open));
+    committed.commit().await;
+    assert_eq!(committed.fails("abort", json!({})).await, "400 refused");
+    assert_eq!(committed.fails("call", cells("put k 3")).await, "400 refused");
+    assert_eq!(open.fails("commit", json!({})).await, "409 aborted failure");
+    open.ok("abort", json!({})).await;
+    assert_eq!(fleet.call(1, "cells", "get k").await, "1");
+    assert_eq!(swap(&fleet, &gateway, "berths", "").await, "kept");
+    assert_eq!(swap(&fleet, &gateway, "notes", "").await, json!(null));
+}
+
+#[tokio::test]
+async fn commit_tells_the_truth_when_the_daemon_is_killed_under_it() {
+    let (fleet, gateway) = start(&["--idle-ms", "60000"]).await;
+    let mut txns = Vec::new();
+    for key in 0..40 {
+        let txn = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+        txn.ok("call", cells(&format!("put {key} 1"))).await;
+        txns.push((key, txn));
+    }
+    let commits = txns.iter().map(async |(key, txn)| {
+        sleep(Duration::from_millis(*key)).await;
+        if *key == 20 {
+            fleet.bounce(Fault::Kill, &[0]);
+        }
+        let value = loop {
+            match txn.post("commit", json!({})).await {
+                (200, _) => break "1",
+                (409, _) => break "",
+                (_, problem) => assert_eq!(problem["id"], txn.opened["id"], "{problem}"),
+            }
+        };
+        assert_eq!(fleet.call(1, "cells", &format!("get {key}")).await, value);
+    });
+    futures::future::join_all(commits).await;
+}

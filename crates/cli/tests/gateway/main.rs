@@ -1,0 +1,14 @@
+//! `amalgam gateway`, against real daemons. The conformance suite has the cases that it shares with the SDKs.
+
+mod client;
+mod contract;
+mod examples;
+mod faults;
+#[path = "../sdk/fleet.rs"]
+#[expect(dead_code, reason = "the SDK's tests use the rest")]
+mod fleet;
+mod process;
+mod refusals;
+mod tokens;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

@@ -1,0 +1,138 @@
+//! What owners and handlers alike may do within a transaction.
+
+use std::sync::Arc;
+
+use amalgam::{Caller, Error, Result};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{Handle, InPath, Response, Routes};
+use crate::{
+    json::{Data, Empty, Json},
+    sessions::{IssuedToken, Session},
+};
+
+pub fn routes() -> Routes {
+    Routes::default()
+        .routes(routes!(call))
+        .routes(routes!(confirm))
+        .routes(routes!(keep_alive))
+        .routes(routes!(issue_token))
+        .routes(routes!(recall_token))
+}
+
+#[derive(Clone, Deserialize, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Call {
+    /// Leave it out for a name from `amalgam service add`. The daemon then finds the host.
+    host: Option<u32>,
+    service: String,
+    /// 1 MiB at most.
+    request: Data,
+}
+
+impl Call {
+    pub async fn make(self, txn: &Caller) -> Result<Data> {
+        let request = self.request.decode()?;
+        let reply = match self.host {
+            Some(host) => txn.call(host, &self.service, request).await,
+            None => txn.call_service(&self.service, request).await,
+        };
+        reply.map(Data::from)
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+struct Returned {
+    reply: Data,
+}
+
+/// Call a service, which thereby joins the transaction.
+///
+/// Calls may run in parallel. If a response is lost, abort: sending the call again would do its work twice.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/call", params(InPath),
+    request_body = Call, responses((status = OK, body = Returned)))]
+async fn call(handle: Handle, Json(call): Json<Call>) -> Response<Returned> {
+    handle.attend(async |session| Ok(Returned { reply: call.make(&session.caller).await? })).await
+}
+
+/// Make sure that what the transaction has read still stands.
+///
+/// Use it before you act on a reply in a way that no abort undoes.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/confirm", params(InPath),
+    responses((status = OK, body = Empty)))]
+async fn confirm(handle: Handle, _: Json<Empty>) -> Response<Empty> {
+    handle.attend(async |session| session.caller.confirm().await.map(|()| Empty {})).await
+}
+
+/// Restart the idle timer. The transaction's deadline stays.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/keep-alive", params(InPath),
+    responses((status = OK, body = Empty)))]
+async fn keep_alive(handle: Handle, _: Json<Empty>) -> Response<Empty> {
+    handle.attend(async |_| Ok(Empty {})).await
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Token {
+    /// It is good once. Keep it secret.
+    pub token: String,
+}
+
+/// Get a token for one request over your own transport, or for `amalgam postgres`.
+///
+/// Build that request first, and recall the token when the request has ended.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/issue-token", params(InPath),
+    responses((status = OK, body = Token)))]
+async fn issue_token(handle: Handle, _: Json<Empty>) -> Response<Token> {
+    let issue = async |session: Arc<Session>| {
+        let ((issue, issued), (receipt, received)) = (oneshot::channel(), oneshot::channel());
+        let txn = session.caller.clone();
+        let recalled = tokio::spawn(async move {
+            let send = |token| async move {
+                _ = issue.send(token);
+                received.await.ok()
+            };
+            let digest = |it: &Option<String>| it.clone().unwrap_or_default();
+            txn.carry_with_digest(send, |it, _| it.is_some(), digest).await.map(drop)
+        });
+        match issued.await {
+            Ok(token) => {
+                session.keep_token(token.clone(), IssuedToken { receipt, recalled });
+                Ok(Token { token })
+            }
+            Err(unsent) => recalled.await.map_err(Error::veto)?.and(Err(Error::veto(unsent))),
+        }
+    };
+    handle.attend(issue).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Recall {
+    token: String,
+    /// Whether you got the callee's own response. Over HTTP, its `amalgam-receipt` header then equals the token.
+    received: bool,
+    /// The response's `amalgam-digest` header, if it had one.
+    digest: Option<String>,
+}
+
+/// End a token's request. Use the response only after this succeeds.
+///
+/// If the token was redeemed and its response was not received, the transaction aborts.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/recall-token", params(InPath),
+    request_body = Recall, responses((status = OK, body = Empty)))]
+async fn recall_token(handle: Handle, Json(it): Json<Recall>) -> Response<Empty> {
+    let recall = async |session: Arc<Session>| {
+        let IssuedToken { receipt, recalled } = session
+            .take_token(&it.token)
+            .ok_or_else(|| Error::Refused("this handle has no such token".into()))?;
+        match it.received {
+            true => _ = receipt.send(it.digest.unwrap_or_default()),
+            false => drop(receipt),
+        }
+        recalled.await.map_err(Error::veto)?.map(|()| Empty {})
+    };
+    handle.attend(recall).await
+}

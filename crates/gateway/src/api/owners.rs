@@ -1,0 +1,273 @@
+//! Beginning and ending transactions.
+
+use std::{num::NonZeroU32, time::Duration};
+
+use amalgam::{Abort, Caller, Error, Host, Reason, Result, Transaction, TxnId};
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::{
+    Handle, InPath, Response, Routes, Segment, Shared,
+    calls::{Call, Token},
+};
+use crate::{
+    Gateway,
+    json::{Data, Empty, Json},
+    sessions::{Role, is_handlers},
+};
+
+const IDLE_MS_MAX: u32 = 3_600_000;
+const CALLS_MAX: usize = 64;
+
+pub fn routes() -> Routes {
+    Routes::default()
+        .routes(routes!(begin))
+        .routes(routes!(commit))
+        .routes(routes!(abort))
+        .routes(routes!(checkpoint))
+        .routes(routes!(hand_over))
+        .routes(routes!(take_over))
+        .routes(routes!(outcome))
+        .routes(routes!(transact))
+}
+
+impl Gateway {
+    fn host_with(&self, timeout_ms: Option<NonZeroU32>) -> Host {
+        match timeout_ms {
+            Some(ms) => self.host.with_timeout(Duration::from_millis(ms.get().into())),
+            None => self.host.clone(),
+        }
+    }
+
+    fn idle(&self, idle_ms: Option<u32>) -> Result<Duration> {
+        match idle_ms {
+            None => Ok(self.sessions.default_idle),
+            Some(ms @ 1..=IDLE_MS_MAX) => Ok(Duration::from_millis(ms.into())),
+            Some(_) => Err(Error::Refused(format!("idle_ms must be from 1 to {IDLE_MS_MAX}"))),
+        }
+    }
+
+    fn own(&self, txn: Transaction, idle: Duration) -> Response<Begun> {
+        let (caller, id, age) = (Caller::clone(&txn), txn.id().to_string(), txn.age());
+        let session = self.sessions.open(Role::Owner(txn), caller, None, idle)?;
+        Ok(Json(Begun { handle: session.handle.clone(), id, age }))
+    }
+}
+
+impl Handle {
+    fn ensure_owner(&self) -> Result<()> {
+        match is_handlers(&self.text) {
+            true => Err(Error::Refused("only an owner may do that; a handler replies".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Ends the handle and returns its transaction, unless it had ended before.
+    fn take(&self) -> Result<Option<Transaction>> {
+        self.ensure_owner()?;
+        match self.gateway.sessions.close(&self.text) {
+            Some(Role::Owner(txn)) => Ok(Some(txn)),
+            _ => Ok(None),
+        }
+    }
+
+    async fn take_open(&self) -> Result<Transaction> {
+        match self.take()? {
+            Some(txn) => Ok(txn),
+            None => Err(self.why_ended().await),
+        }
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Begin {
+    /// The transaction is aborted this long after it begins. The default is 10,000.
+    #[schema(value_type = Option<u32>, minimum = 1)]
+    timeout_ms: Option<NonZeroU32>,
+    /// It is also aborted if its owner has no request under way for this long. The default is the gateway's `--idle-ms`.
+    #[schema(minimum = 1, maximum = 3600000)]
+    idle_ms: Option<u32>,
+    /// For a retry: the `age` of the first try, or 0 if none has begun.
+    age: Option<u64>,
+    /// Set it while you have tries to spare. A long queue may then turn this try away.
+    #[serde(default)]
+    can_yield: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Begun {
+    /// Names the transaction in later requests. Keep it secret.
+    handle: String,
+    /// The transaction's public id.
+    id: String,
+    /// Pass it to a retry, which then does not lose every deadlock.
+    age: u64,
+}
+
+/// Begin a transaction.
+#[utoipa::path(post, path = "/v1/transactions",
+    request_body = Begin, responses((status = OK, body = Begun)))]
+async fn begin(State(gateway): Shared, Json(it): Json<Begin>) -> Response<Begun> {
+    let idle = gateway.idle(it.idle_ms)?;
+    let host = gateway.host_with(it.timeout_ms).with_yielding(it.can_yield);
+    gateway.own(host.begin_aged(it.age).await?, idle)
+}
+
+/// Commit, once all calls have returned.
+///
+/// It is safe to send this again if the response is lost, even to a gateway that has restarted.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/commit", params(InPath),
+    responses((status = OK, body = Empty)))]
+async fn commit(handle: Handle, _: Json<Empty>) -> Response<Empty> {
+    match handle.take()? {
+        Some(txn) => match txn.commit().await {
+            Err(Error::Unknown(_)) => handle.ending().await?,
+            known => known?,
+        },
+        None => handle.ending().await?,
+    }
+    Ok(Json(Empty {}))
+}
+
+/// Abort.
+///
+/// It succeeds if the transaction had already aborted, and is refused if it has committed.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/abort", params(InPath),
+    responses((status = OK, body = Empty)))]
+async fn abort(handle: Handle, _: Json<Empty>) -> Response<Empty> {
+    handle.ensure_owner()?;
+    let sessions = &handle.gateway.sessions;
+    let abort = Abort::new(Reason::Requested, "its owner aborted it");
+    if !sessions.find(&handle.text).is_some_and(|session| sessions.abort(&session, abort)) {
+        let error = handle.why_ended().await;
+        if error.reason().is_none() {
+            return Err(error.into());
+        }
+    }
+    Ok(Json(Empty {}))
+}
+
+/// Commit the work so far, and go on with its locks under a new handle.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/checkpoint", params(InPath),
+    responses((status = OK, body = Begun)))]
+async fn checkpoint(handle: Handle, _: Json<Empty>) -> Response<Begun> {
+    let idle = handle.session().await?.idle;
+    let txn = handle.take_open().await?;
+    let id = txn.id();
+    let heir = txn.checkpoint().await?;
+    // The work has committed, so a lack of room for the new handle must not be reported as an abort.
+    handle.gateway.own(heir, idle).map_err(|_| Error::Unknown(id).into())
+}
+
+/// Give the transaction up, for a token with which another process of this host takes it over.
+#[utoipa::path(post, path = "/v1/transactions/{handle}/hand-over", params(InPath),
+    responses((status = OK, body = Token)))]
+async fn hand_over(handle: Handle, _: Json<Empty>) -> Response<Token> {
+    Ok(Json(Token { token: handle.take_open().await?.hand_over().await? }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct TakeOver {
+    token: String,
+    /// As when a transaction begins.
+    #[schema(minimum = 1, maximum = 3600000)]
+    idle_ms: Option<u32>,
+}
+
+/// Become the owner of a transaction that was handed over on this host.
+#[utoipa::path(post, path = "/v1/take-over",
+    request_body = TakeOver, responses((status = OK, body = Begun)))]
+async fn take_over(State(gateway): Shared, Json(it): Json<TakeOver>) -> Response<Begun> {
+    let idle = gateway.idle(it.idle_ms)?;
+    gateway.own(gateway.host.take_over(&it.token).await?, idle)
+}
+
+#[derive(Serialize, ToSchema)]
+struct Known {
+    outcome: Outcome,
+}
+
+/// `aborted` also stands for a transaction that changed nothing. `forgotten` ended too long ago to tell.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    Undecided,
+    Committed,
+    Aborted,
+    Forgotten,
+}
+
+/// Ask what is known now of a transaction that was born on any host.
+#[utoipa::path(get, path = "/v1/outcomes/{id}", params(("id" = String, Path)),
+    responses((status = OK, body = Known)))]
+async fn outcome(State(gateway): Shared, Segment(id): Segment) -> Response<Known> {
+    let id = id.parse::<TxnId>().map_err(|error| Error::Refused(error.to_string()))?;
+    let outcome = match gateway.host.outcome(id).await? {
+        amalgam::Outcome::Undecided => Outcome::Undecided,
+        amalgam::Outcome::Committed => Outcome::Committed,
+        amalgam::Outcome::Aborted => Outcome::Aborted,
+        amalgam::Outcome::Forgotten => Outcome::Forgotten,
+    };
+    Ok(Json(Known { outcome }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Transact {
+    #[schema(max_items = 64)]
+    calls: Vec<Call>,
+    /// For each try. The default is 10,000.
+    #[schema(value_type = Option<u32>, minimum = 1)]
+    timeout_ms: Option<NonZeroU32>,
+    once: Option<Once>,
+}
+
+/// Makes the request safe to send again: for 24 hours, a repeat gets the saved replies and does nothing.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Once {
+    /// Your name for the request, of 1 to 1,024 bytes.
+    key: String,
+    host: u32,
+    /// A recoverable store on `host`, which keeps up to 256 KiB of replies.
+    store: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Replies {
+    replies: Vec<Data>,
+}
+
+/// Make some calls in order, and commit them as one transaction.
+///
+/// The gateway retries for 15 seconds. If a call is rejected, nothing is committed.
+#[utoipa::path(post, path = "/v1/transact",
+    request_body = Transact, responses((status = OK, body = Replies)))]
+async fn transact(State(gateway): Shared, Json(it): Json<Transact>) -> Response<Replies> {
+    if it.calls.len() > CALLS_MAX {
+        return Err(Error::Refused(format!("one request may have {CALLS_MAX} calls")).into());
+    }
+    let (host, calls) = (gateway.host_with(it.timeout_ms), &it.calls);
+    let work = |txn: Caller| async move {
+        let mut replies = Vec::new();
+        for call in calls {
+            replies.push(call.clone().make(&txn).await?);
+        }
+        Ok(replies)
+    };
+    let Some(once) = it.once else {
+        return Ok(Json(Replies { replies: host.transact(work).await? }));
+    };
+    let once = amalgam::Once::new(once.key, (once.host, &once.store)).with_request(encode(calls));
+    let saving = |txn| async move { Ok(encode(&work(txn).await?).into()) };
+    let saved = host.transact_once(&once, saving).await?;
+    Ok(Json(Replies { replies: serde_json::from_slice(&saved).map_err(Error::rejected)? }))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it has only strings and numbers")
+}

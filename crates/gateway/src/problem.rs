@@ -1,0 +1,135 @@
+//! The SDK's errors as JSON, in both directions.
+
+use amalgam::{Abort, Error, HostId};
+use axum::{
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::json::{Data, Json};
+
+/// An error response.
+pub struct Failure(StatusCode, Problem);
+
+/// Why a request failed.
+#[derive(Serialize, ToSchema)]
+pub struct Problem {
+    error: Kind,
+    /// For people.
+    message: String,
+    /// True if the transaction has aborted, and running all of it again may succeed.
+    retry: bool,
+    /// Only with `aborted`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<Reason>,
+    /// Only with a deadlock: the cycle of waits, starting at this transaction.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    cycle: Vec<Wait>,
+    /// Only with `unknown`: the transaction whose outcome to ask for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
+}
+
+/// - `aborted`: the transaction leaves no trace.
+/// - `rejected`: a server turned this request down, and the transaction may go on.
+/// - `refused`: the request was wrong, and did nothing.
+/// - `unknown`: the transaction may have committed.
+/// - `unavailable`: the daemon is away, or the gateway has too many connections.
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    Aborted,
+    Rejected,
+    Refused,
+    Unknown,
+    Unavailable,
+}
+
+/// One step of a cycle: `waiter` waited at this place for the waiter of the next step.
+#[derive(Serialize, ToSchema)]
+struct Wait {
+    waiter: String,
+    #[schema(value_type = u32)]
+    host: HostId,
+    service: String,
+    key: Data,
+}
+
+macro_rules! reasons {
+    ($($name:ident),*) => {
+        /// Why a transaction was aborted.
+        #[derive(Clone, Copy, Deserialize, Hash, Serialize, ToSchema)]
+        #[serde(rename_all = "lowercase")]
+        pub enum Reason { $($name),* }
+
+        impl From<amalgam::Reason> for Reason {
+            fn from(reason: amalgam::Reason) -> Self {
+                match reason { $(amalgam::Reason::$name => Self::$name),* }
+            }
+        }
+
+        impl From<Reason> for amalgam::Reason {
+            fn from(reason: Reason) -> Self {
+                match reason { $(Reason::$name => Self::$name),* }
+            }
+        }
+    };
+}
+
+reasons!(Failure, Deadlock, Timeout, Requested, Vetoed, Overload, Conflict);
+
+impl Failure {
+    pub fn refused(status: StatusCode, message: impl Into<String>) -> Self {
+        Self::new(status, Kind::Refused, message.into())
+    }
+
+    pub fn unavailable(message: String) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, Kind::Unavailable, message)
+    }
+
+    fn new(status: StatusCode, error: Kind, message: String) -> Self {
+        let (retry, reason, cycle, id) = Default::default();
+        Self(status, Problem { error, message, retry, reason, cycle, id })
+    }
+
+    fn aborted(abort: Abort, retry: bool) -> Self {
+        let reason = Some(abort.reason().into());
+        let cycle = abort.cycle.into_iter().map(|wait| Wait {
+            waiter: wait.waiter.to_string(),
+            host: wait.host,
+            service: wait.server,
+            key: wait.key.into(),
+        });
+        let Self(status, problem) = Self::new(StatusCode::CONFLICT, Kind::Aborted, abort.detail);
+        Self(status, Problem { retry, reason, cycle: cycle.collect(), ..problem })
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let retry = error.is_transient();
+        match error {
+            Error::Aborted(abort) => Self::aborted(abort, retry),
+            Error::Rejected(why) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, Kind::Rejected, why)
+            }
+            Error::Refused(why) => Self::refused(StatusCode::BAD_REQUEST, why),
+            Error::Unknown(id) => {
+                let Self(status, problem) =
+                    Self::new(StatusCode::GATEWAY_TIMEOUT, Kind::Unknown, error.to_string());
+                Self(status, Problem { id: Some(id.to_string()), ..problem })
+            }
+            Error::Disconnected(_) | Error::Unrecoverable(_) => {
+                Self::unavailable(error.to_string())
+            }
+        }
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.0, Json(self.1)).into_response()
+    }
+}

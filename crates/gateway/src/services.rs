@@ -1,0 +1,151 @@
+//! The services that the gateway holds for its clients. Each call to one waits until a client takes it.
+
+use std::{convert::Infallible, path::Path, sync::Arc};
+
+use amalgam::{
+    Bytes, Caller, Door, Error, Result, Style,
+    server::{Server, Visit},
+    store::{Access, Durability},
+};
+use tokio::sync::{Mutex, mpsc, oneshot};
+
+use crate::sessions::{Role, Session, Sessions};
+
+/// What the gateway keeps for a service.
+#[derive(Clone, Copy)]
+pub enum ServiceKind {
+    /// Nothing. Its handlers only call others.
+    Stateless,
+    /// A key-value store.
+    Store(Durability),
+}
+
+enum Entrance {
+    Nameless(Door<Caller>),
+    Stateless(Door<Visit<Stateless>>),
+    Store(Door<Access>, Durability),
+}
+
+/// A handler's session, and its request.
+type Call = (Arc<Session>, Bytes);
+
+pub struct Service {
+    entrance: Entrance,
+    sessions: Arc<Sessions>,
+    /// It holds one call. The others wait to be sent, and so leave the queue when they are aborted.
+    calls: mpsc::Sender<Call>,
+    untaken: Mutex<mpsc::Receiver<Call>>,
+}
+
+struct Stateless(Arc<Service>);
+
+impl Server for Stateless {
+    async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
+        self.0.handle(txn, None, request).await
+    }
+}
+
+impl Service {
+    pub fn new(name: &str, kind: ServiceKind, sessions: Arc<Sessions>) -> Self {
+        let entrance = match kind {
+            ServiceKind::Stateless if name.is_empty() => Entrance::Nameless(Door::new()),
+            ServiceKind::Stateless => Entrance::Stateless(Door::new()),
+            ServiceKind::Store(durability) => Entrance::Store(Door::new(), durability),
+        };
+        let (calls, untaken) = mpsc::channel(1);
+        Self { entrance, sessions, calls, untaken: Mutex::new(untaken) }
+    }
+
+    pub async fn serve(self: &Arc<Self>, socket: &Path, name: &str) -> Result<Infallible> {
+        match &self.entrance {
+            Entrance::Nameless(door) => door.serve(socket).await,
+            Entrance::Stateless(door) => {
+                let start = |_| async { Ok(Stateless(self.clone())) };
+                door.serve(socket, name, Style::Stateless, start).await
+            }
+            Entrance::Store(door, durability) => {
+                let handle = |txn: Access, it| self.handle(Caller::clone(&txn), Some(txn), it);
+                door.serve(socket, name, *durability, handle).await
+            }
+        }
+    }
+
+    /// Whether it is connected to the daemon and has recovered.
+    pub fn is_open(&self) -> bool {
+        match &self.entrance {
+            Entrance::Nameless(door) => door.is_open(),
+            Entrance::Stateless(door) => door.is_open(),
+            Entrance::Store(door, _) => door.is_open(),
+        }
+    }
+
+    /// Waits for the oldest call that is still wanted. Dropping the future loses none.
+    pub async fn next_call(&self) -> Call {
+        let mut untaken = self.untaken.lock().await;
+        loop {
+            let call = untaken.recv().await.expect("the service keeps a sender");
+            if self.sessions.find(&call.0.handle).is_some() {
+                return call;
+            }
+        }
+    }
+
+    /// Redeems a token, for a session like that of a call.
+    pub async fn join(self: Arc<Self>, token: String) -> Result<Arc<Session>> {
+        let (admit, admitted) = oneshot::channel();
+        let service = self.clone();
+        let work = move |txn, store| async move {
+            service.delegate(txn, store, true, |session| async { _ = admit.send(session) }).await
+        };
+        let entered = tokio::spawn(async move {
+            match &self.entrance {
+                Entrance::Nameless(door) => door.enter(&token, |txn| work(txn, None)).await,
+                Entrance::Stateless(door) => {
+                    door.enter(&token, |txn| work(Caller::clone(&txn), None)).await
+                }
+                Entrance::Store(door, _) => {
+                    door.enter(&token, |txn| work(Caller::clone(&txn), Some(txn))).await
+                }
+            }
+        });
+        match admitted.await {
+            Ok(session) => Ok(session),
+            Err(unsent) => entered.await.map_err(Error::veto)?.and(Err(Error::veto(unsent))),
+        }
+    }
+
+    async fn handle(&self, txn: Caller, store: Option<Access>, request: Bytes) -> Result<Bytes> {
+        self.delegate(txn, store, false, |session| async {
+            _ = self.calls.send((session, request)).await
+        })
+        .await
+    }
+
+    /// Opens a session, has `deliver` bring it to a client, and waits for that client's reply.
+    async fn delegate<F: Future<Output = ()>>(
+        &self,
+        txn: Caller,
+        store: Option<Access>,
+        has_joined: bool,
+        deliver: impl FnOnce(Arc<Session>) -> F,
+    ) -> Result<Bytes> {
+        let (reply, mut replied) = oneshot::channel();
+        let idle = self.sessions.default_idle;
+        let session = self.sessions.open(Role::Handler { reply, has_joined }, txn, store, idle)?;
+        let _closing = Closing(&self.sessions, &session.handle);
+        let reply = tokio::select! {
+            () = deliver(session.clone()) => replied.await,
+            untaken = &mut replied => untaken,
+        };
+        reply.map_err(Error::veto)?
+    }
+}
+
+/// Ends a handle when the SDK drops its handler, as it does when the transaction aborts.
+struct Closing<'a>(&'a Sessions, &'a str);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.close(self.1);
+    }
+}

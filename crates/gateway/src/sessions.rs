@@ -1,0 +1,201 @@
+//! The table of handles, and the rules that abort the transaction of a client that has vanished.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use amalgam::{Abort, Bytes, Caller, Error, Reason, Result, Transaction, TxnId, store::Access};
+use data_encoding::HEXLOWER;
+use tokio::{
+    sync::{oneshot, watch},
+    task::JoinHandle,
+    time::timeout,
+};
+
+const SESSIONS_MAX: usize = 16_384;
+/// So many of the gateway's own aborts are remembered, to tell a late client the true reason.
+const ABORTS_KEPT: usize = 1024;
+/// A handler's handle begins with this, and an owner's with its transaction's id.
+const HANDLER_PREFIX: &str = "call";
+
+/// What a client must end its part with.
+pub enum Role {
+    Owner(Transaction),
+    Handler {
+        reply: oneshot::Sender<Result<Bytes>>,
+        /// It came in with a token, so its response goes back by the client's own transport.
+        has_joined: bool,
+    },
+}
+
+/// One client's part in one transaction.
+pub struct Session {
+    pub handle: String,
+    pub caller: Caller,
+    pub store: Option<Access>,
+    pub idle: Duration,
+    activity: watch::Sender<Activity>,
+    tokens: Mutex<HashMap<String, IssuedToken>>,
+}
+
+#[derive(Default)]
+struct Activity {
+    requests: usize,
+    is_over: bool,
+}
+
+/// A token that the client has yet to recall. Dropping it recalls it without a receipt.
+pub struct IssuedToken {
+    /// Takes the response's digest, if the response had a receipt.
+    pub receipt: oneshot::Sender<String>,
+    pub recalled: JoinHandle<Result<()>>,
+}
+
+pub struct Sessions {
+    pub default_idle: Duration,
+    open: Mutex<HashMap<String, (Arc<Session>, Role)>>,
+    aborts: Mutex<VecDeque<(String, Abort)>>,
+}
+
+impl Sessions {
+    pub fn new(default_idle: Duration) -> Self {
+        Self { default_idle, open: Mutex::default(), aborts: Mutex::default() }
+    }
+
+    /// Makes a handle, which lasts until it is closed or its client is silent for `idle`.
+    pub fn open(
+        self: &Arc<Self>,
+        role: Role,
+        caller: Caller,
+        store: Option<Access>,
+        idle: Duration,
+    ) -> Result<Arc<Session>> {
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).map_err(Error::veto)?;
+        let handle = match role {
+            Role::Owner(_) => format!("{}_{}", caller.id(), HEXLOWER.encode(&secret)),
+            Role::Handler { .. } => format!("{HANDLER_PREFIX}_{}", HEXLOWER.encode(&secret)),
+        };
+        let (activity, tokens) = Default::default();
+        let session = Arc::new(Session { handle, caller, store, idle, activity, tokens });
+        let mut open = lock(&self.open);
+        if open.len() >= SESSIONS_MAX {
+            let why = format!("the gateway has {SESSIONS_MAX} open handles");
+            return Err(Abort::new(Reason::Overload, why).into());
+        }
+        open.insert(session.handle.clone(), (session.clone(), role));
+        tokio::spawn(self.clone().abort_when_idle(session.clone()));
+        Ok(session)
+    }
+
+    async fn abort_when_idle(self: Arc<Self>, session: Arc<Session>) {
+        let mut activity = session.activity.subscribe();
+        while activity.wait_for(|it| it.requests == 0).await.is_ok_and(|it| !it.is_over) {
+            if timeout(session.idle, activity.changed()).await.is_err() {
+                let who =
+                    if owned_txn(&session.handle).is_some() { "its owner" } else { "a server" };
+                let why = format!("{who} sent its gateway no request for {:?}", session.idle);
+                self.abort(&session, Abort::new(Reason::Timeout, why));
+            }
+        }
+    }
+
+    pub fn find(&self, handle: &str) -> Option<Arc<Session>> {
+        let session = lock(&self.open).get(handle)?.0.clone();
+        session.activity.send_modify(|_| {}); // Restarts the idle timer.
+        Some(session)
+    }
+
+    /// Ends a handle. Of all who try, only the first gets its role.
+    pub fn close(&self, handle: &str) -> Option<Role> {
+        let (session, role) = lock(&self.open).remove(handle)?;
+        session.activity.send_modify(|it| it.is_over = true);
+        lock(&session.tokens).clear();
+        Some(role)
+    }
+
+    /// Aborts the session's transaction. False if its client has already asked for another ending.
+    pub fn abort(&self, session: &Session, abort: Abort) -> bool {
+        let mut aborts = lock(&self.aborts);
+        match self.close(&session.handle) {
+            Some(Role::Owner(txn)) => txn.abort(),
+            Some(Role::Handler { reply, .. }) => _ = reply.send(Err(abort.clone().into())),
+            None => return false,
+        }
+        aborts.truncate(ABORTS_KEPT - 1);
+        aborts.push_front((session.handle.clone(), abort));
+        true
+    }
+
+    pub fn recent_abort(&self, handle: &str) -> Option<Abort> {
+        lock(&self.aborts).iter().find(|(it, _)| it == handle).map(|(_, abort)| abort.clone())
+    }
+
+    /// Runs a request, during which the client is not idle. If the client hangs up first, the
+    /// transaction aborts: the client cannot know what the request did, and might send it again.
+    pub async fn attend<T>(
+        &self,
+        session: &Session,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        session.activity.send_modify(|it| it.requests += 1);
+        let mut attending = Attending { sessions: self, session, is_answered: false };
+        let answer = request.await;
+        attending.is_answered = true;
+        if let Err(Error::Aborted(abort)) = &answer {
+            // The abort keeps its reason and its cycle, whatever the client does next.
+            session.caller.doom(abort.clone());
+        }
+        answer
+    }
+}
+
+struct Attending<'a> {
+    sessions: &'a Sessions,
+    session: &'a Session,
+    is_answered: bool,
+}
+
+impl Drop for Attending<'_> {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            let abort = Abort::new(Reason::Failure, "a gateway's client hung up during a request");
+            // This also stops a commit that is already waiting for the request.
+            self.session.caller.doom(abort.clone());
+            self.sessions.abort(self.session, abort);
+        }
+        self.session.activity.send_modify(|it| it.requests -= 1);
+    }
+}
+
+impl Session {
+    pub fn has_requests(&self) -> bool {
+        self.activity.borrow().requests > 0
+    }
+
+    pub fn keep_token(&self, token: String, issued: IssuedToken) {
+        let mut tokens = lock(&self.tokens);
+        if !self.activity.borrow().is_over {
+            tokens.insert(token, issued);
+        }
+    }
+
+    pub fn take_token(&self, token: &str) -> Option<IssuedToken> {
+        lock(&self.tokens).remove(token)
+    }
+}
+
+/// The transaction that an owner's handle names, even if an earlier run of the gateway made it.
+pub fn owned_txn(handle: &str) -> Option<TxnId> {
+    handle.split_once('_')?.0.parse().ok()
+}
+
+pub fn is_handlers(handle: &str) -> bool {
+    handle.split_once('_').is_some_and(|(prefix, _)| prefix == HANDLER_PREFIX)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}

@@ -1,0 +1,208 @@
+package main
+
+// A client for `amalgam gateway`, with no dependencies. Copy it into your project.
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"math/rand"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+)
+
+const patience = 30 * time.Second
+
+// Fields is the body of a request.
+type Fields map[string]any
+
+// Data is any bytes, in the form in which the gateway takes and gives them. Null becomes nil.
+type Data []byte
+
+// MarshalJSON writes text as a string, and other bytes as base64.
+func (d Data) MarshalJSON() ([]byte, error) {
+	if utf8.Valid(d) {
+		return json.Marshal(string(d))
+	}
+	return json.Marshal(Fields{"base64": []byte(d)})
+}
+
+// UnmarshalJSON reads either form.
+func (d *Data) UnmarshalJSON(encoded []byte) error {
+	if encoded[0] == '"' {
+		var text string
+		err := json.Unmarshal(encoded, &text)
+		*d = Data(text)
+		return err
+	}
+	var binary struct{ Base64 []byte }
+	err := json.Unmarshal(encoded, &binary)
+	*d = binary.Base64
+	return err
+}
+
+// Problem is the gateway's error. A handler returns one of kind "rejected" to turn its call down.
+type Problem struct {
+	Kind                string `json:"error"`
+	Message, Reason, ID string
+	Retry               bool
+}
+
+func (p *Problem) Error() string { return p.Kind + ": " + p.Message }
+
+// problem finds the Problem in an error. It is empty if there is none.
+func problem(err error) *Problem {
+	found := &Problem{}
+	errors.As(err, &found)
+	return found
+}
+
+// beforeCommit turns a lost response into a reason to abort and try again.
+func beforeCommit(err error) error {
+	if err == nil || problem(err).Kind != "" {
+		return err
+	}
+	return &Problem{Kind: "aborted", Reason: "failure", Retry: true, Message: err.Error()}
+}
+
+// Gateway says where the gateway is.
+type Gateway struct{ URL, Password string }
+
+var client = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}, Timeout: time.Minute}
+
+// post sends one request. Any error but a Problem means that the response was lost.
+func (g Gateway) post(path string, body Fields, answer any) error {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return &Problem{Kind: "refused", Message: err.Error()}
+	}
+	request, err := http.NewRequest(http.MethodPost, g.URL+"/v1/"+path, bytes.NewReader(encoded))
+	if err != nil {
+		return &Problem{Kind: "refused", Message: err.Error()}
+	}
+	request.Header.Set("Authorization", "Bearer "+g.Password)
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return json.NewDecoder(response.Body).Decode(&answer)
+	}
+	failure := &Problem{}
+	if err := json.NewDecoder(response.Body).Decode(failure); err != nil {
+		return err
+	}
+	return failure
+}
+
+// Txn is an owner's or a handler's part in a transaction.
+type Txn struct {
+	Handle, ID string
+	Age        uint64
+	gateway    Gateway
+	abort      atomic.Pointer[Problem]
+}
+
+// Send sends an operation, such as "get" or "put". After a lost response all others fail.
+func (t *Txn) Send(operation string, body Fields, answer any) error {
+	if abort := t.abort.Load(); abort != nil {
+		return abort
+	}
+	err := beforeCommit(t.post(operation, body, answer))
+	if p := problem(err); p.Kind == "aborted" {
+		t.abort.Store(p)
+	}
+	return err
+}
+
+// Call calls a service, which thereby joins the transaction.
+func (t *Txn) Call(host int, service string, request Data) (Data, error) {
+	var returned struct{ Reply Data }
+	err := t.Send("call", Fields{"host": host, "service": service, "request": request}, &returned)
+	return returned.Reply, err
+}
+
+func (t *Txn) post(operation string, body Fields, answer any) error {
+	return t.gateway.post("transactions/"+t.Handle+"/"+operation, body, answer)
+}
+
+// Transact runs work in a transaction and commits it. It may run several times, and one run at most takes effect.
+func (g Gateway) Transact(work func(*Txn) error) error {
+	begin := Fields{}
+	for end := time.Now().Add(patience); ; time.Sleep(time.Duration(rand.Intn(50)) * time.Millisecond) {
+		txn := &Txn{gateway: g}
+		err := beforeCommit(g.post("transactions", begin, txn))
+		if err == nil || begin["age"] == nil {
+			begin["age"] = txn.Age
+		}
+		if err == nil {
+			err = txn.finish(work(txn))
+		}
+		if !problem(err).Retry || time.Now().After(end) {
+			return err
+		}
+	}
+}
+
+// finish commits, or aborts if the work has failed.
+func (t *Txn) finish(err error) error {
+	if abort := t.abort.Load(); abort != nil {
+		err = abort
+	}
+	if err != nil {
+		// An error such as "out of stock" counts only if what the work has read still stands.
+		if doubt := t.Send("confirm", Fields{}, nil); problem(doubt).Retry {
+			err = doubt
+		}
+		_ = t.post("abort", Fields{}, nil) // Otherwise the idle timer aborts it.
+		return err
+	}
+	// Unlike a call, a commit may be sent again until its outcome is known.
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if err := t.post("commit", Fields{}, nil); err == nil || problem(err).Kind == "aborted" {
+			return err
+		}
+	}
+	return &Problem{Kind: "unknown", Message: t.ID + " may have committed", ID: t.ID}
+}
+
+// Serve handles the calls to one of the gateway's services, through restarts of the gateway.
+func (g Gateway) Serve(service string, handler func(*Txn, Data) (Data, error)) error {
+	for {
+		var next struct {
+			Call *struct {
+				Txn
+				Request Data
+			}
+		}
+		err := g.post("services/"+url.PathEscape(service)+"/next-call", Fields{}, &next)
+		switch call := next.Call; {
+		case problem(err).Kind == "refused":
+			return err
+		case err != nil:
+			time.Sleep(100 * time.Millisecond)
+		case call != nil:
+			call.gateway = g
+			go func() { call.answer(handler(&call.Txn, call.Request)) }()
+		}
+	}
+}
+
+func (t *Txn) answer(reply Data, err error) {
+	if err == nil {
+		err = t.Send("reply", Fields{"reply": reply}, nil)
+	} else if p := problem(err); p.Kind == "rejected" {
+		err = t.Send("reply", Fields{"reject": p.Message}, nil)
+	}
+	if err != nil {
+		abort := Fields{"reason": "vetoed", "message": err.Error()}
+		if reason := problem(err).Reason; reason != "" {
+			abort["reason"] = reason
+		}
+		_ = t.post("reply", Fields{"abort": abort}, nil) // This fails if the call is over already.
+	}
+}

@@ -1,0 +1,173 @@
+// A client for `amalgam gateway`, with no dependencies. Copy it into your project.
+import { setTimeout as sleep } from "node:timers/promises";
+
+const GATEWAY = process.env.AMALGAM_GATEWAY ?? "http://127.0.0.1:7480";
+const PASSWORD = process.env.AMALGAM_GATEWAY_PASSWORD ?? "";
+const PATIENCE_MS = 30_000;
+
+/** @typedef {string | {base64: string}} Data */
+
+/** The gateway's error. A handler throws one with `error: "rejected"` to turn its call down. */
+export class Problem extends Error {
+  /** @param {{error: string, message: string, retry?: boolean, reason?: string, id?: string}} body */
+  constructor({ error, message, retry = false, reason, id }) {
+    super(message);
+    this.error = error;
+    this.retry = retry;
+    this.reason = reason;
+    this.id = id;
+  }
+}
+
+/**
+ * Sends one request. Any error but a Problem means that the response was lost.
+ * @param {string} path
+ * @param {object} [body] Without it, the request is a GET.
+ * @returns {Promise<any>}
+ */
+export async function request(path, body) {
+  const response = await fetch(`${GATEWAY}/v1/${path}`, {
+    method: body ? "POST" : "GET",
+    headers: { authorization: `Bearer ${PASSWORD}` },
+    body: JSON.stringify(body),
+  });
+  const answer = /** @type {any} */ (await response.json());
+  if (!response.ok) throw new Problem(answer);
+  return answer;
+}
+
+/**
+ * Before a commit, a lost response is a reason to abort and try again.
+ * @param {unknown} error
+ * @returns {Problem}
+ */
+function asProblem(error) {
+  if (error instanceof Problem) return error;
+  const message = `no response from ${GATEWAY}: ${error}`;
+  return new Problem({ error: "aborted", reason: "failure", retry: true, message });
+}
+
+/** An owner's or a handler's part in a transaction. */
+export class Txn {
+  /** @type {Problem | undefined} */
+  #abort;
+
+  /** @param {{handle: string, id: string}} opened */
+  constructor({ handle, id }) {
+    this.path = `transactions/${handle}`;
+    this.id = id;
+  }
+
+  /**
+   * Sends an operation, such as "call", "get" or "put". After a lost response all others fail.
+   * @param {string} operation
+   * @param {object} body
+   * @returns {Promise<any>}
+   */
+  async send(operation, body = {}) {
+    if (this.#abort) throw this.#abort;
+    return request(`${this.path}/${operation}`, body).catch((error) => {
+      const problem = asProblem(error);
+      if (problem.error === "aborted") this.#abort = problem;
+      throw problem;
+    });
+  }
+
+  /**
+   * Commits. Unlike a call, a commit may be sent again until its outcome is known.
+   * @returns {Promise<void>}
+   */
+  async commit() {
+    if (this.#abort) throw this.#abort;
+    for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(100)) {
+      try {
+        return void (await request(`${this.path}/commit`, {}));
+      } catch (error) {
+        if (error instanceof Problem && error.error === "aborted") throw error;
+      }
+    }
+    throw new Problem({ error: "unknown", message: `${this.id} may have committed`, id: this.id });
+  }
+}
+
+/**
+ * Runs `work` in a transaction and commits it. It may run several times, and one run at most takes effect.
+ * @template T
+ * @param {(txn: Txn) => Promise<T>} work
+ * @returns {Promise<T>}
+ */
+export async function transact(work) {
+  const end = Date.now() + PATIENCE_MS;
+  /** @type {number | undefined} */
+  let age;
+  for (let pause = 2; ; pause = Math.min(2 * pause, 200)) {
+    try {
+      const begun = await request("transactions", { age }).catch((error) => {
+        throw asProblem(error);
+      });
+      age = begun.age;
+      return await attempt(new Txn(begun), work);
+    } catch (error) {
+      if (!(error instanceof Problem && error.retry && Date.now() < end)) throw error;
+      age ??= 0;
+      await sleep(pause * Math.random());
+    }
+  }
+}
+
+/**
+ * @template T
+ * @param {Txn} txn
+ * @param {(txn: Txn) => Promise<T>} work
+ * @returns {Promise<T>}
+ */
+async function attempt(txn, work) {
+  let result;
+  try {
+    result = await work(txn);
+  } catch (error) {
+    // An error such as "out of stock" counts only if what the work has read still stands.
+    const doubt = await txn.send("confirm").catch(asProblem);
+    await request(`${txn.path}/abort`, {}).catch(() => {}); // Otherwise the idle timer aborts it.
+    throw doubt.retry ? doubt : error;
+  }
+  await txn.commit();
+  return result;
+}
+
+/**
+ * Handles the calls to one of the gateway's services, through restarts of the gateway.
+ * @param {string} service
+ * @param {(txn: Txn, request: Data) => Promise<Data>} handler
+ * @returns {Promise<never>}
+ */
+export async function serve(service, handler) {
+  for (;;) {
+    try {
+      const { call } = await request(`services/${encodeURIComponent(service)}/next-call`, {});
+      if (call) void answer(new Txn(call), (txn) => handler(txn, call.request));
+    } catch (error) {
+      if (error instanceof Problem && error.error === "refused") throw error;
+      await sleep(100);
+    }
+  }
+}
+
+/**
+ * @param {Txn} txn
+ * @param {(txn: Txn) => Promise<Data>} handle
+ * @returns {Promise<void>}
+ */
+async function answer(txn, handle) {
+  try {
+    const ending = await handle(txn).then(
+      (reply) => ({ reply }),
+      (error) => (error?.error === "rejected" ? { reject: error.message } : Promise.reject(error)),
+    );
+    await txn.send("reply", ending);
+  } catch (error) {
+    const reason = (error instanceof Problem && error.reason) || "vetoed";
+    // This fails if the call is over already.
+    await request(`${txn.path}/reply`, { abort: { reason, message: `${error}` } }).catch(() => {});
+  }
+}
