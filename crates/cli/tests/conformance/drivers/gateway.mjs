@@ -1,0 +1,89 @@
+// The driver for `amalgam gateway`, on the client of the Node example.
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Problem, request, serve } from "../../../../../examples/node/gateway.mjs";
+
+const bytes = (data) =>
+  typeof data === "string" ? Buffer.from(data) : Buffer.from(data.base64, "base64");
+
+// It does not use Txn, so that each answer is the gateway's own.
+let handle;
+const send = (operation, body = {}) => request(`transactions/${handle}/${operation}`, body);
+
+async function end(operation) {
+  const answer = await send(operation);
+  handle = answer.handle;
+  return answer.token;
+}
+
+async function obey(command, ...words) {
+  switch (command) {
+    case "begin": {
+      if (handle) await end("abort");
+      const begun = await request("transactions", { timeout_ms: Number(words[0]) });
+      handle = begun.handle;
+      return begun.id;
+    }
+    case "call": {
+      const payload = { base64: Buffer.from(words[2], "hex").toString("base64") };
+      const call = { host: Number(words[0]), service: words[1], request: payload };
+      return bytes((await send("call", call)).reply).toString("hex");
+    }
+    case "resolve":
+      for (; ; await sleep(10)) {
+        const { outcome } = await request(`outcomes/${words[0]}`);
+        if (outcome !== "undecided") return outcome;
+      }
+    case "take-over":
+      return void ({ handle } = await request("take-over", { token: words[0] }));
+    case "confirm":
+      return void (await send(command));
+    default:
+      return end(command);
+  }
+}
+
+async function step(txn, verb, key, value, ...rest) {
+  switch (verb) {
+    case "put":
+    case "append":
+    case "delete":
+      await txn.send(verb, { key, value });
+      return "";
+    case "get":
+      return (await txn.send("get", { key })).value ?? "none";
+    case "add":
+      return `${(await txn.send("add", { key, delta: Number(value), min: 0 })).added}`;
+    case "scan": {
+      const { entries } = await txn.send("scan", { prefix: key });
+      return entries.map((it) => `${it.key}=${it.value},`).join("");
+    }
+    case "call": {
+      const call = { host: Number(key), service: value, request: rest.join(" ") };
+      return (await txn.send("call", call)).reply;
+    }
+    case "reject":
+      throw new Problem({ error: "rejected", message: "no" });
+    default:
+      throw new Error("the handler was told to fail");
+  }
+}
+
+if (process.argv[2] === "store") {
+  await serve(process.argv[3], async (txn, payload) => {
+    const text = bytes(payload).toString();
+    if (text.startsWith("=")) return payload;
+    let result;
+    for (const each of text.split("; ")) result = await step(txn, ...each.split(" "));
+    return result;
+  });
+}
+for await (const line of createInterface({ input: process.stdin })) {
+  try {
+    console.log(`ok ${(await obey(...line.split(" "))) ?? ""}`);
+  } catch (it) {
+    if (!(it instanceof Problem)) throw it;
+    console.log(`${it.error} ${it.error === "rejected" ? it.message : (it.reason ?? "")}`);
+  }
+}

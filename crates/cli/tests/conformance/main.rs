@@ -1,0 +1,56 @@
+//! One suite of cases for every SDK. `README.md` says what an SDK's driver must do.
+
+mod cases;
+#[path = "../sdk/fleet.rs"]
+#[expect(dead_code, reason = "the SDK's tests use the rest")]
+mod fleet;
+#[path = "../gateway/process.rs"]
+mod gateway;
+#[path = "drivers/rust.rs"]
+mod rust;
+mod suite;
+
+use tokio::process::Command;
+
+use self::{
+    gateway::GatewayProcess,
+    suite::{Driver, Part, Suite},
+};
+
+const DRIVERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance/drivers");
+const ALL_PARTS: &[Part] = &[Part::LongWork, Part::Store];
+
+/// `command` starts the driver for a host. It runs in `drivers/`.
+async fn conforms(parts: &[Part], command: impl Fn(u32) -> Command) {
+    Suite::run(&suite::cluster().await, parts, Driver::Program(&command)).await;
+}
+
+#[tokio::test]
+async fn rust_conforms() {
+    Suite::run(&suite::cluster().await, ALL_PARTS, Driver::Rust).await;
+}
+
+#[tokio::test]
+async fn python_conforms() {
+    let python = orders::install().unwrap();
+    conforms(ALL_PARTS, |_| {
+        let mut command = Command::new(&python);
+        command.arg("driver.py");
+        command
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn gateway_conforms() {
+    let (fleet, mut gateways) = (suite::cluster().await, Vec::new());
+    for host in fleet.cluster.hosts() {
+        gateways.push(GatewayProcess::start(&fleet, host, &["--store", suite::STORE]).await);
+    }
+    let command = |host: u32| {
+        let mut command = gateways[host as usize].client("node");
+        command.arg("gateway.mjs");
+        command
+    };
+    Suite::run(&fleet, ALL_PARTS, Driver::Program(&command)).await;
+}
