@@ -64,7 +64,7 @@ Idle daemons on four cores of a very crowded machine, with their disks in memory
 | 96 | 2.2 s, 27 sockets each | 2.0 s, 14 | 6.2 s, 97 | 8.7 s, 94 |
 | 400 | 10 s | 10 s | 385 open after 40 s | 395 |
 
-So a first start is cured, and [a start after a reboot is not](bugs/rebooted-fleet-links-all-hosts.md).
+So a first start is cured, and a start after a reboot [was later](wide-starts.md).
 
 A panel is weaker in one case. A reopening is stored by most of the fleet, and that need not include most of a panel. So a census may miss it if the operator wrongly says that the silent members are off,
 a survivor is then restored, and four more hosts of the panel are cut off with them. To demand the panel would refuse about two reopenings in five after the loss of two failure domains in five.

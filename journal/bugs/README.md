@@ -414,7 +414,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A ward that had been set back could copy the false branch at the gate, and never open](ward-copied-the-false-branch.md) | fixed |
 |  | [With six replicas, a reboot beside two dead hosts stalls the group](reboot-beside-two-dead-hosts.md) | **open** |
 |  | [With six replicas, a rollback beside a reboot can stall the group](reboot-between-two-branches.md) | **open** |
-|  | [After a whole fleet has rebooted, each host links to every other before it opens](rebooted-fleet-links-all-hosts.md) | **open** |
+|  | [After a whole fleet has rebooted, each host links to every other before it opens](rebooted-fleet-links-all-hosts.md) | fixed |
 |  | [A group that reboots whole stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | **open** |
 |  | [A survivor that was wiped during an interrupted reopening stalled its group until the last resort](wiped-survivor-stalls-its-group.md) | fixed |
 |  | [`amalgam-install-host` left a dangling link in the place of the log](installed-log-dangled.md) | fixed |

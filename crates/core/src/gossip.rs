@@ -9,7 +9,7 @@ use std::time::Duration;
 use amalgam_wire::{HostId, peer::Digest};
 use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
-use crate::{State, Time, context::Context};
+use crate::{State, Time, context::Context, relays};
 
 const WAIT: Duration = Duration::from_secs(2);
 
@@ -43,16 +43,19 @@ impl Gossip {
         self.look_at <= now || self.at.is_some_and(|at| at <= now)
     }
 
-    pub fn flush(&mut self, cx: &mut Context, is_in_need: bool) {
+    /// Whole fleets are stalled while they start. In a wide one each question costs a new link, so only an unanswered
+    /// inquiry hurries it there.
+    pub fn flush(&mut self, cx: &mut Context, is_stalled: bool, is_unanswered: bool) {
+        let is_in_need = is_stalled || is_unanswered;
         self.look_at = cx.now + LOOK_EVERY;
         if self.at.take_if(|at| *at <= cx.now).is_some()
             && let Some(peer) = self.pick(cx, is_in_need)
         {
             cx.send(peer, Digest { rosters: cx.replicas.digest(), is_answer: false });
         }
-        let wait = match is_in_need {
+        let wait = match is_unanswered || is_stalled && !relays::are_used(&cx.config) {
             true => Some(WAIT_IN_NEED.max(ROUND_TRIPS_IN_NEED * cx.peers.answer_time())),
-            false => cx.replicas.knows_changes().then_some(WAIT),
+            false => (is_stalled || cx.replicas.knows_changes()).then_some(WAIT),
         };
         self.at = self.at.into_iter().chain(wait.map(|wait| cx.now + wait)).min();
     }

@@ -26,6 +26,7 @@ mod observer;
 mod outbox;
 mod overload;
 mod peers;
+pub mod relays;
 pub mod replica;
 mod room;
 mod servers;

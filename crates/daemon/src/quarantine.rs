@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam_core::{Input, Time, replica::Replicas};
+use amalgam_core::{Input, Time, relays, replica::Replicas};
 use amalgam_wire::{HostId, peer::Message};
 use rustc_hash::FxHashSet;
 
@@ -29,6 +29,10 @@ const RECENT: Duration = Duration::from_secs(1);
 
 /// The wait before it asks again, and more widely. It doubles twice.
 const RETRY: Duration = Duration::from_millis(200);
+
+/// The same at the start of a host in a wide fleet. Its own group is most likely still starting, and so are all others,
+/// which each new link would slow down further.
+const RETRY_AT_A_WIDE_START: Duration = Duration::from_secs(2);
 
 pub struct Quarantine {
     host: HostId,
@@ -55,6 +59,7 @@ struct Round {
     shown_by: BTreeSet<HostId>,
     /// How many those were when it last looked for a majority among them.
     counted: usize,
+    retry: Duration,
     retry_at: Time,
     retries: u32,
 }
@@ -96,7 +101,10 @@ impl Quarantine {
             mem::take(inputs).into_iter().for_each(|it| inputs.extend(self.screen(now, it)));
         }
         while !self.release(inputs) {
-            let round = self.round.get_or_insert_with(|| Round::new(self.host, now));
+            let is_wide_start =
+                self.is_current_until.is_none() && relays::is_wide(cluster.hosts.len() as u32);
+            let retry = if is_wide_start { RETRY_AT_A_WIDE_START } else { RETRY };
+            let round = self.round.get_or_insert_with(|| Round::new(self.host, now, retry));
             if round.has_majority(cluster, replicas) {
                 self.is_current_until = self.is_current_until.max(Some(round.began_at + RECENT));
                 self.round = None;
@@ -142,9 +150,9 @@ impl Quarantine {
 }
 
 impl Round {
-    fn new(host: HostId, now: Time) -> Self {
+    fn new(host: HostId, now: Time, retry: Duration) -> Self {
         let (asked, shown_by) = (BTreeSet::new(), [host].into());
-        Self { began_at: now, asked, shown_by, counted: 0, retry_at: now, retries: 0 }
+        Self { began_at: now, asked, shown_by, counted: 0, retry, retry_at: now, retries: 0 }
     }
 
     fn has_majority(&mut self, cluster: &Cluster, replicas: &Replicas) -> bool {
@@ -187,7 +195,7 @@ impl Round {
         }
         if is_due {
             wanted.extend(own);
-            self.retry_at = now + RETRY * (1 << self.retries.min(2));
+            self.retry_at = now + self.retry * (1 << self.retries.min(2));
             self.retries += 1;
         }
         wanted.retain(|it| !self.shown_by.contains(it) && self.asked.insert(*it));

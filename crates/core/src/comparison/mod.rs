@@ -17,20 +17,22 @@
 //! Accepting a loss, and the last resort, begin a new *generation* of the log. Watermarks of earlier
 //! generations are not checked.
 
+mod exchange;
 mod roll_call;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{
     HostId,
-    peer::{Comparing, Message, Watermarks},
+    peer::{Message, Watermarks},
     record::{Loss, LossesAccepted, Run, Watermark},
 };
 use rustc_hash::FxHashMap;
 
-use self::roll_call::RollCall;
+use self::{exchange::Exchange, roll_call::RollCall};
 use crate::{
     Config, Outbox, Time,
+    context::Context,
     ledger::Seen,
     replica::{Replicas, Standing, Ticket},
 };
@@ -50,8 +52,7 @@ pub(crate) struct Comparison {
     /// The force of the operator's acceptance, and the loss that it shows until then.
     accepting: Option<(Ticket, Loss)>,
     roll_call: RollCall,
-    /// The hosts whose roll calls it has yet to answer.
-    askers: BTreeSet<HostId>,
+    exchange: Exchange,
 }
 
 impl Comparison {
@@ -65,7 +66,7 @@ impl Comparison {
             losses: BTreeMap::new(),
             accepting: None,
             roll_call: RollCall::new(host),
-            askers: BTreeSet::new(),
+            exchange: Exchange::default(),
         }
     }
 
@@ -148,6 +149,7 @@ impl Comparison {
     /// Any message has come.
     pub fn note_message(&mut self, from: HostId, message: &Message) {
         self.roll_call.note_message(from, message);
+        self.exchange.note_heard(from);
     }
 
     pub fn handle_link_lost(&mut self, peer: HostId) {
@@ -155,31 +157,29 @@ impl Comparison {
         self.roll_call.handle_link_lost(peer);
     }
 
-    pub fn handle_watermarks(
-        &mut self,
-        from: HostId,
-        message: Watermarks,
-        config: &Config,
-        replicas: &mut Replicas,
-    ) {
-        let step = message.step();
-        for mark in message.marks.into_iter().filter(|it| it.host < config.placement.hosts()) {
-            if mark.host != self.host {
-                self.see(mark, replicas);
-            } else if self.lacks(&mark, replicas) {
-                self.suspected.insert(from, (mark, None));
+    pub fn handle_watermarks(cx: &mut Context, from: HostId, message: Watermarks) {
+        let Context { comparison: this, replicas, config, .. } = cx;
+        this.check(from, &message.marks, replicas);
+        for mark in message.marks {
+            if mark.host != this.host && mark.host < config.placement.hosts() {
+                this.see(mark, replicas);
             }
         }
         if let Some(lacking) = message.lacking.filter(|it| it.host == from)
-            && self.generation.is_some()
-            && self.seen.has_run_of(&lacking)
+            && this.generation.is_some()
+            && this.seen.has_run_of(&lacking)
         {
-            self.note_loss(Loss { lacking, witness: self.host }, replicas);
+            this.note_loss(Loss { lacking, witness: this.host }, replicas);
         }
-        match step {
-            Comparing::Unasked => {}
-            Comparing::Question => _ = self.askers.insert(from),
-            Comparing::Answer => self.roll_call.note_answer(from),
+        message.roll_call.into_iter().for_each(|step| exchange::handle_step(cx, from, step));
+    }
+
+    /// Looks whether this host's log has what a witness has seen of it.
+    fn check(&mut self, witness: HostId, marks: &[Watermark], replicas: &Replicas) {
+        if let Some(&mark) =
+            marks.iter().rfind(|it| it.host == self.host && self.lacks(it, replicas))
+        {
+            self.suspected.insert(witness, (mark, None));
         }
     }
 
@@ -226,7 +226,12 @@ impl Comparison {
         true
     }
 
-    pub fn flush(&mut self, now: Time, replicas: &mut Replicas, out: &mut Outbox) {
+    pub fn flush(cx: &mut Context) {
+        cx.comparison.prove_losses(&mut cx.replicas, &mut cx.out);
+        exchange::flush(cx);
+    }
+
+    fn prove_losses(&mut self, replicas: &mut Replicas, out: &mut Outbox) {
         if self.generation.is_none() {
             return;
         }
@@ -247,17 +252,10 @@ impl Comparison {
             self.note_loss(Loss { lacking, witness }, replicas);
             out.send(witness, Watermarks { lacking: Some(lacking), ..Watermarks::default() });
         }
-        let mut send = |to, step: Comparing| {
-            let marks = self.seen.of(to).to_vec();
-            out.send(to, Watermarks { marks, step: Some(step.into()), ..Watermarks::default() });
-        };
-        let answerable = self.askers.extract_if(.., |it| !self.suspected.contains_key(it));
-        answerable.for_each(|asker| send(asker, Comparing::Answer));
-        self.roll_call.take_due(now).into_iter().for_each(|to| send(to, Comparing::Question));
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.roll_call.wake_at()
+        self.roll_call.wake_at().into_iter().chain(self.exchange.wake_at()).min()
     }
 }
 

@@ -1,43 +1,55 @@
 //! A host whose whole group may have been restored compares its log with every other host's before it
 //! serves. That is so when most of its replicas have started without proof, as after a reboot.
 //!
-//! A dead host must not keep it closed, so it waits only a short time. It asks each silent host again
-//! when that shows a sign of life. It does not wait at all if the operator rules a restore out.
+//! Guardians [answer](super::exchange) for a host that is down. A dead group must not keep it closed either, so it waits
+//! only a short time. It asks each silent host again when that shows a sign of life. It does not wait at all if the
+//! operator rules a restore out.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use amalgam_wire::{HostId, peer::Message, replica::Body};
 
-use crate::{Config, State, Time, replica::Replicas};
+use crate::{Config, State, Time, relays, replica::Replicas};
 
 const WAIT: Duration = Duration::from_secs(2);
-const ASK_INTERVAL: Duration = Duration::from_millis(500);
+const ASK_INTERVAL: Duration = Duration::from_millis(150);
+const ASK_INTERVAL_RELAYED: Duration = Duration::from_millis(500);
 
 pub struct RollCall {
     host: HostId,
     /// The replicas of its own group that have started without proof. None once it has begun.
     unproven: Option<BTreeSet<HostId>>,
     is_vouched_for: bool,
-    /// The hosts that have not answered, and those of them that a question may be on its way to.
+    /// The hosts that have not answered themselves, and those of them that a question may be on its way to.
     silent: BTreeSet<HostId>,
     asked: BTreeSet<HostId>,
-    /// Those to ask in this turn.
-    due: BTreeSet<HostId>,
-    /// While it waits: when to ask all again, and when to give up.
-    waiting: Option<(Time, Time)>,
+    /// Silent hosts that have shown a sign of life in this turn.
+    returned: BTreeSet<HostId>,
+    rounds: Option<Rounds>,
+}
+
+/// The time in which a host asks all others, again and again.
+struct Rounds {
+    /// Those for which no guardian has answered either.
+    awaited: BTreeSet<HostId>,
+    since: Time,
+    interval: Duration,
+    ask_at: Time,
+    /// Otherwise it asks once, and opens meanwhile.
+    must_wait: bool,
 }
 
 impl RollCall {
     pub fn new(host: HostId) -> Self {
-        let (silent, asked, due) = Default::default();
+        let (silent, asked, returned) = Default::default();
         Self {
             host,
             unproven: Some([host].into()),
             is_vouched_for: false,
             silent,
             asked,
-            due,
-            waiting: None,
+            returned,
+            rounds: None,
         }
     }
 
@@ -59,7 +71,7 @@ impl RollCall {
             };
             unproven.extend((lacks_proof && message.group == self.host).then_some(from));
         } else if self.silent.contains(&from) && !self.asked.contains(&from) {
-            self.due.insert(from);
+            self.returned.insert(from);
         }
     }
 
@@ -77,16 +89,23 @@ impl RollCall {
         let is_peer =
             |&it: &HostId| it != self.host && config.placement.state(it) != Some(State::Removed);
         self.silent = (0..config.placement.hosts()).filter(is_peer).collect();
-        self.due.clone_from(&self.silent);
-        if !(self.silent.is_empty() || self.is_vouched_for || config.disks_are_never_restored) {
-            self.waiting = Some((now + ASK_INTERVAL, now + WAIT));
-        }
+        self.rounds = (!self.silent.is_empty()).then(|| Rounds {
+            awaited: self.silent.clone(),
+            since: now,
+            interval: if relays::are_used(config) { ASK_INTERVAL_RELAYED } else { ASK_INTERVAL },
+            ask_at: now,
+            must_wait: !(self.is_vouched_for || config.disks_are_never_restored),
+        });
     }
 
-    pub fn note_answer(&mut self, from: HostId) {
-        self.silent.remove(&from);
-        self.due.remove(&from);
-        self.waiting.take_if(|_| self.silent.is_empty());
+    pub fn note_answer(&mut self, host: HostId, is_by_guardian: bool) {
+        if is_by_guardian {
+            self.asked.remove(&host);
+        } else {
+            self.silent.remove(&host);
+            self.returned.remove(&host);
+        }
+        self.rounds.take_if(|it| it.awaited.remove(&host) && it.awaited.is_empty());
     }
 
     pub fn handle_link_lost(&mut self, peer: HostId) {
@@ -94,24 +113,32 @@ impl RollCall {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.waiting.is_some()
+        self.rounds.as_ref().is_some_and(|it| it.must_wait)
     }
 
-    /// The hosts to ask now.
-    pub fn take_due(&mut self, now: Time) -> BTreeSet<HostId> {
-        if self.waiting.take_if(|(_, until)| *until <= now).is_some() {
-            let silent = Vec::from_iter(self.silent.iter().take(16));
+    /// The hosts to ask now, if a round is due, and since when they have been awaited.
+    pub fn take_round(&mut self, now: Time) -> Option<(BTreeSet<HostId>, Time)> {
+        let rounds = self.rounds.take_if(|it| it.ask_at <= now)?;
+        let Rounds { since, interval, .. } = rounds;
+        if now.since(since) >= WAIT {
+            let silent = Vec::from_iter(rounds.awaited.iter().take(16));
             tracing::warn!(?silent, "opens without having compared its log with these hosts'");
             self.asked.clear();
-        } else if let Some((ask_at, _)) = self.waiting.as_mut().filter(|it| it.0 <= now) {
-            *ask_at = now + ASK_INTERVAL;
-            self.due.clone_from(&self.silent);
+            return None;
         }
-        self.asked.extend(&self.due);
-        mem::take(&mut self.due)
+        let (hosts, ask_at) = (rounds.awaited.clone(), (now + interval).min(since + WAIT));
+        self.asked.extend(&hosts);
+        self.rounds = rounds.must_wait.then_some(Rounds { ask_at, ..rounds });
+        Some((hosts, since))
+    }
+
+    /// The hosts to ask now because they are back. There is a link to each.
+    pub fn take_returned(&mut self) -> BTreeSet<HostId> {
+        self.asked.extend(&self.returned);
+        mem::take(&mut self.returned)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.waiting.map(|(ask_at, until)| ask_at.min(until))
+        self.rounds.as_ref().map(|it| it.ask_at)
     }
 }

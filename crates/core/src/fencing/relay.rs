@@ -1,13 +1,4 @@
-//! How fences and their answers travel.
-//!
-//! After a site has lost power, every host fences at every other. In a large fleet that goes through *relays*, so
-//! that a host needs about 2√n links and not n. Picture the hosts in a square, by their ids. A fence goes along its
-//! sender's column to the birth host's row, and then along that row. Each hop sends what it has gathered in one
-//! message for each peer, and the answers come back the same way.
-//!
-//! A relay keeps no state. The sender repeats its fences, and takes another relay if they go unanswered.
-
-use std::{collections::BTreeMap, time::Duration};
+//! How fences and their answers travel: directly, or in a wide fleet through [relays].
 
 use amalgam_wire::{
     HostId,
@@ -16,27 +7,21 @@ use amalgam_wire::{
 use prost::Message;
 
 use crate::{
-    State, Time,
+    Time,
     context::Context,
-    peers::{Health, Urgency},
+    relays::{self, Batches},
 };
 
-/// A fleet of at most this size has no relays.
-const DIRECT_HOSTS_MAX: u32 = 48;
-const GATHERING_TIME: Duration = Duration::from_millis(50);
 const BATCH_BYTES: usize = 1 << 20;
-/// A relay may be up and still fail to reach a group. So a host of the next row takes its place this often.
-const RELAY_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Relay {
     /// For each peer, with the size of its answers.
-    batches: BTreeMap<HostId, (Fences, usize)>,
-    send_at: Option<Time>,
+    batches: Batches<(Fences, usize)>,
 }
 
 pub(super) fn is_used(cx: &Context) -> bool {
-    cx.config.placement.hosts() > DIRECT_HOSTS_MAX && !planted!("fences-go-direct")
+    relays::are_used(&cx.config)
 }
 
 impl Relay {
@@ -48,8 +33,8 @@ impl Relay {
         if fence.birth >= cx.config.placement.hosts() {
             // This host's map is old, and will be brought up to date.
         } else if is_used(cx) {
-            let relay = choose(cx, fence.birth, since);
-            self.batch_for(cx, relay).0.to_pass_on.push(fence);
+            let relay = relays::choose(cx, fence.birth, since);
+            self.batches.for_peer(cx.now, relay).0.to_pass_on.push(fence);
         } else {
             self.ask_group(cx, fence, is_repeat);
         }
@@ -61,7 +46,7 @@ impl Relay {
             fence.is_early.take_if(|_| cx.peers.is_down(cx.now, fence.birth));
             for host in cx.who_answers_for(fence.birth, widely || !fence.is_early()) {
                 match is_used(cx) {
-                    true => self.batch_for(cx, host).0.fences.push(fence),
+                    true => self.batches.for_peer(cx.now, host).0.fences.push(fence),
                     false => cx.send(host, fence),
                 }
             }
@@ -72,39 +57,19 @@ impl Relay {
         if !is_used(cx) {
             return cx.send(to, answer);
         }
-        let (batch, bytes) = self.batch_for(cx, to);
+        let (batch, bytes) = self.batches.for_peer(cx.now, to);
         *bytes += answer.encoded_len();
         batch.answers.push(answer);
         if *bytes >= BATCH_BYTES {
-            self.batches.remove(&to).into_iter().for_each(|(batch, _)| cx.send(to, batch));
+            self.batches.take(to).into_iter().for_each(|(batch, _)| cx.send(to, batch));
         }
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        if self.send_at.take_if(|at| *at <= cx.now).is_some() {
-            std::mem::take(&mut self.batches).into_iter().for_each(|(to, it)| cx.send(to, it.0));
-        }
+        self.batches.take_due(cx.now).into_iter().for_each(|(to, it)| cx.send(to, it.0));
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.send_at
+        self.batches.wake_at()
     }
-
-    fn batch_for(&mut self, cx: &Context, to: HostId) -> &mut (Fences, usize) {
-        self.send_at.get_or_insert(cx.now + GATHERING_TIME);
-        self.batches.entry(to).or_default()
-    }
-}
-
-/// The host in this one's column and that birth host's row, or the next that is up.
-fn choose(cx: &mut Context, birth: HostId, since: Time) -> HostId {
-    let (own, hosts) = (cx.config.host, cx.config.placement.hosts());
-    let (width, turns) = (hosts.isqrt(), cx.now.since(since).as_secs() / RELAY_TIME.as_secs());
-    let first =
-        birth - birth % width + own % width + (turns % u64::from(hosts)) as u32 * (width + 1);
-    let is_up = |&host: &HostId| {
-        cx.config.placement.state(host) != Some(State::Removed)
-            && cx.peers.watch(cx.now, host, since, Urgency::Pressing) != Health::Down
-    };
-    (first..first + hosts).map(|it| it % hosts).find(is_up).unwrap_or(own)
 }

@@ -250,7 +250,7 @@ impl Host {
             let is_stalled = replicas.standing() != Standing::Open
                 || !replicas.is_caught_up()
                 || replicas.own_ledger().has_gap();
-            self.gossip.flush(&mut self.cx, self.txns.is_unanswered(now) || is_stalled);
+            self.gossip.flush(&mut self.cx, is_stalled, self.txns.is_unanswered(now));
         }
         self.cx.strain.note_turn(now, self.txns.watch_at().or(self.admission.look_at()));
         self.cx.peers.note_strain(&self.cx.strain);

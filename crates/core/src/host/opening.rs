@@ -2,7 +2,7 @@
 //! So a log that lacks commits is not recovered from, and no server attaches to it.
 
 use super::Host;
-use crate::replica::Standing;
+use crate::{comparison::Comparison, replica::Standing};
 
 impl Host {
     pub(super) fn handle_opened(&mut self, term: u64) {
@@ -18,8 +18,7 @@ impl Host {
     }
 
     pub(super) fn compare(&mut self) {
-        let cx = &mut self.cx;
-        cx.comparison.flush(cx.now, &mut cx.replicas, &mut cx.out);
+        Comparison::flush(&mut self.cx);
         self.heed_comparison();
     }
 

@@ -9,8 +9,8 @@ use amalgam_wire::{
 
 use super::{Host, View, planted};
 use crate::{
-    Fatal, Output, Placement, SessionId, State, Time, backup::Backups, context::Violation,
-    gossip::Gossip, log::DiskReply, replica::Event, txn,
+    Fatal, Output, Placement, SessionId, State, Time, backup::Backups, comparison::Comparison,
+    context::Violation, gossip::Gossip, log::DiskReply, replica::Event, txn,
 };
 
 /// One thing that happened outside.
@@ -299,7 +299,7 @@ impl Host {
             Message::Ping(Ping { sent_us }) => cx.send(from, Pong { sent_us }),
             Message::Pong(pong) => admission.handle_pong(cx.now, from, pong),
             Message::Watermarks(marks) => {
-                cx.comparison.handle_watermarks(from, marks, &cx.config, &mut cx.replicas);
+                Comparison::handle_watermarks(cx, from, marks);
                 self.heed_comparison();
             }
             Message::Digest(digest) => Gossip::handle_digest(cx, from, digest),

@@ -220,6 +220,11 @@ impl Replicas {
         }
     }
 
+    /// Whether this host leads that group, with all that was committed before its term in its ledger.
+    pub fn leads(&self, group: HostId) -> bool {
+        self.groups.iter().any(|it| it.store.group == group && it.open_term().is_some())
+    }
+
     /// If this host leads a group in its ward's place, asks a majority afresh whether it still does.
     pub fn confirm_takeover(
         &mut self,

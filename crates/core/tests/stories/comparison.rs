@@ -1,9 +1,9 @@
 //! Hosts are restored from copies that were taken at different times. With a ring of twelve hosts, the
 //! logs of hosts 0, 4 and 8 share no disk.
 
-use std::ops::Range;
+use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
-use amalgam_core::log::MemoryStorage;
+use amalgam_core::{Input, Placement, log::MemoryStorage};
 use amalgam_wire::{HostId, Outcome, Reason, Vote, local, peer::Message};
 
 use crate::stage::Stage;
@@ -195,6 +195,81 @@ fn a_host_whose_group_has_rebooted_waits_two_seconds_for_a_silent_host_and_no_ot
     assert!(stage.status(0).open);
 }
 
+/// With and without relays. Groups of six open after a power loss although one member stays down.
+fn stages_of_six() -> [Stage; 2] {
+    [12, 49].map(|hosts| Stage::with(hosts, |config| config.placement = Placement::ring(hosts, 6)))
+}
+
+/// All lose power, and every dial of the host that stays down fails. One second passes.
+fn restore_without(stage: &mut Stage, disks: Vec<(HostId, MemoryStorage)>, dead: HostId) {
+    disks.into_iter().for_each(|(host, disk)| stage.put_disk(host, disk));
+    let hosts = 0..stage.config(0).placement.hosts();
+    hosts.clone().for_each(|host| stage.crash(host));
+    let living = hosts.filter(|&host| host != dead);
+    stage.lose_power(living.clone());
+    for _ in 0..4 {
+        stage.pass_ms(250);
+        living.clone().for_each(|host| stage.input(host, Input::LinkLost(dead)));
+    }
+}
+
+#[test]
+fn nobody_waits_two_seconds_for_a_dead_host_whose_guardians_answer() {
+    for mut stage in stages_of_six() {
+        commit(&mut stage, &[0, 6]);
+        restore_without(&mut stage, Vec::new(), 6);
+        let hosts = 0..stage.config(0).placement.hosts();
+        let closed = hosts.filter(|&host| host != 6 && !stage.status(host).open);
+        assert_eq!(Vec::from_iter(closed), []);
+    }
+}
+
+#[test]
+fn the_guardians_of_a_dead_witness_show_a_host_its_loss() {
+    for mut stage in stages_of_six() {
+        commit(&mut stage, &[0, 6]);
+        let early = back_up(&stage, 0..6);
+        commit(&mut stage, &[0, 6]);
+        restore_without(&mut stage, early, 6);
+        assert_refuses(&mut stage, 0);
+    }
+}
+
+#[test]
+fn a_witness_waits_for_a_host_that_lacks_a_commit_although_its_guardians_lead() {
+    for mut stage in stages_of_six() {
+        commit(&mut stage, &[0, 6]);
+        let early = back_up(&stage, 0..6);
+        commit(&mut stage, &[0, 6]);
+        restore_without(&mut stage, early, 0);
+        assert!(stage.status(6).standing.contains("comparing"));
+        stage.restart(0);
+        stage.pass_ms(900);
+        [0, 6].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+    }
+}
+
+#[test]
+fn a_rebooted_wide_fleet_finds_a_loss_without_linking_all_hosts() {
+    let mut stage = Stage::with(144, |config| config.placement = Placement::ring(144, 6));
+    commit(&mut stage, &[0, 77]);
+    let early = back_up(&stage, 0..6);
+    commit(&mut stage, &[0, 77]);
+    let links = Rc::new(RefCell::new(BTreeSet::new()));
+    let record = links.clone();
+    stage.lose(move |from, to, _| {
+        record.borrow_mut().insert((from.min(to), from.max(to)));
+        false
+    });
+    early.into_iter().for_each(|(host, disk)| stage.put_disk(host, disk));
+    stage.restart_all_at(stage.now);
+    stage.pass_ms(500);
+    assert_eq!(Vec::from_iter((0..144).filter(|&host| !stage.status(host).open)), [0, 77]);
+    [0, 77].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+    let links_of_each = 2 * links.borrow().len() / 144;
+    assert!(links_of_each <= 32, "{links_of_each}");
+}
+
 #[test]
 fn the_last_resort_needs_no_second_acceptance_of_its_loss() {
     let mut stage = Stage::new(12);
@@ -219,7 +294,7 @@ fn an_old_copy_does_not_take_its_successors_commits_for_lost() {
     stage.supplant(0, |stage| {
         stage.pass_ms(1000);
         commit(stage, &[4, 0]);
-        stage.input(4, amalgam_core::Input::LinkLost(0));
+        stage.input(4, Input::LinkLost(0));
         stage.pass_ms(1000);
     });
     stage.lose(|from, _, it| from != 4 && matches!(it, Message::Replica(_)));
