@@ -1,8 +1,8 @@
 //! Conveniences for the messages and records of the commit protocol.
 
 use crate::{
-    Lsn,
-    peer::{Message, NewsUpdate},
+    HostId, Lsn,
+    peer::{Fence, Message, NewsUpdate},
     record::{BallotName, Part, RecordName},
 };
 
@@ -19,9 +19,17 @@ impl Message {
             Self::Verdicts(it) => Some(&mut it.news),
             Self::ClaimAnswer(it) => Some(&mut it.news),
             Self::Fenced(it) => Some(&mut it.news),
+            Self::CopyOutline(it) => Some(&mut it.news),
             Self::Fences(it) if !it.answers.is_empty() => Some(&mut it.news),
             _ => None,
         }
+    }
+}
+
+impl Fence {
+    /// The host that waits for the answer.
+    pub fn collector(&self) -> HostId {
+        self.asker.unwrap_or(self.host)
     }
 }
 

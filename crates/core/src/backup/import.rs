@@ -6,13 +6,12 @@
 use amalgam_wire::{
     NAME_BYTES_MAX, PAYLOAD_BYTES_MAX,
     backup::{self, BackupReply},
-    record::{Data, Ended, Record, Restoring},
+    record::{Data, Restoring},
 };
 
 use crate::{
     context::Context,
     replica::{Standing, Ticket},
-    txn::Table,
 };
 
 /// It leaves so many segments of room to the other servers.
@@ -26,12 +25,7 @@ pub(super) struct Import {
 }
 
 impl Import {
-    pub fn write(
-        cx: &mut Context,
-        txns: &Table,
-        asker: u64,
-        order: backup::Import,
-    ) -> Result<Self, String> {
+    pub fn write(cx: &mut Context, asker: u64, order: backup::Import) -> Result<Self, String> {
         let backup::Import { restoring, records, mut is_last } = order;
         let server = restoring.server.clone();
         let mut next = match check(cx, &restoring, &records)? {
@@ -42,18 +36,12 @@ impl Import {
             }
         };
         for record in records {
-            let committed = record.txn.filter(|_| !record.void);
-            // The end below would be that of a live transaction too. The command asks again.
-            let is_open = |txn| cx.replicas.own_ledger().open().contains_key(&txn);
-            if record.lsn != next
-                || committed.is_some_and(|txn| is_open(txn) || txns.age(txn).is_some())
-            {
+            if record.lsn != next {
                 is_last = false;
                 break;
             }
-            let end = committed.map(|txn| Record::from(Ended { txn, committed: true }));
-            let data = Data { server: server.clone(), ..record };
-            cx.replicas.write_together([data.into()].into_iter().chain(end));
+            let is_committed = record.txn.map(|_| !record.void);
+            cx.replicas.write(Data { server: server.clone(), is_committed, ..record }.into());
             next = next.saturating_add(1);
         }
         if is_last {

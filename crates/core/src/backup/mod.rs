@@ -17,9 +17,9 @@ use amalgam_wire::{
     record::Data,
 };
 
-pub use self::ledgers::{Ledgers, Settlement};
+pub use self::ledgers::Ledgers;
 use self::{cut::Cut, import::Import};
-use crate::{SessionId, Time, context::Context, txn::Table};
+use crate::{SessionId, Time, context::Context};
 
 /// Set in the tokens of a backup's reads, and in no server's.
 const READ_BIT: u64 = 1 << 63;
@@ -39,19 +39,13 @@ pub(crate) struct Backups {
 }
 
 impl Backups {
-    pub fn handle_order(&mut self, cx: &mut Context, txns: &Table, asker: u64, order: BackupOrder) {
-        if let Some(answer) = self.carry_out(cx, txns, asker, order).transpose() {
+    pub fn handle_order(&mut self, cx: &mut Context, asker: u64, order: BackupOrder) {
+        if let Some(answer) = self.carry_out(cx, asker, order).transpose() {
             self.answers.push_back((asker, answer));
         }
     }
 
-    fn carry_out(
-        &mut self,
-        cx: &mut Context,
-        txns: &Table,
-        asker: u64,
-        order: BackupOrder,
-    ) -> Progress {
+    fn carry_out(&mut self, cx: &mut Context, asker: u64, order: BackupOrder) -> Progress {
         let cut = self.cut.as_mut().filter(|it| it.id == order.cut);
         let cut = cut.map(|it| it.renewed(cx.now)).ok_or("it has restarted, or given this cut up");
         match order.step.ok_or("that order needs a newer build")? {
@@ -76,7 +70,7 @@ impl Backups {
             }
             Step::Import(_) if self.import.is_some() => Ok(Some(BackupReply::default())),
             Step::Import(import) => {
-                self.import = Some(Import::write(cx, txns, asker, import)?);
+                self.import = Some(Import::write(cx, asker, import)?);
                 Ok(None)
             }
         }

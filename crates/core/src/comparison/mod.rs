@@ -269,6 +269,8 @@ fn spoken_for(message: &Message) -> BTreeSet<HostId> {
         Message::ClaimAnswer(it) => [it.claim.group].into(),
         Message::Fenced(it) => [it.fence.birth].into(),
         Message::Fences(it) => it.answers.iter().map(|answer| answer.fence.birth).collect(),
+        Message::CopyOutline(it) => [it.end.host].into(),
+        Message::CopyPage(it) => [it.read.end.host].into(),
         _ => BTreeSet::new(),
     }
 }

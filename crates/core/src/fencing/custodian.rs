@@ -36,8 +36,8 @@ const ASK_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(super) struct Custodian {
     has_opened: bool,
-    /// The latest fence of each host at each group that waits, who brought it, and for what it waits.
-    postponed: BTreeMap<(HostId, HostId), (HostId, Fence, Awaited)>,
+    /// By group, fenced host and asker: the latest fence that waits, who brought it, and for what it waits.
+    postponed: BTreeMap<[HostId; 3], (HostId, Fence, Awaited)>,
     /// The latest release that has been written for each host.
     released: FxHashMap<HostId, Stamp>,
     /// The transaction of each host's first part, at the last look, and the look that first found it.
@@ -81,16 +81,16 @@ impl Custodian {
         if cx.replicas.is_dissolved(birth) || is_logged(cx) {
             return answer(cx, relay, from, fence);
         }
-        if let Some(waiting) = self.postponed.get_mut(&(birth, host)).filter(|it| it.1 == fence) {
+        let key = [birth, host, fence.collector()];
+        if let Some(waiting) = self.postponed.get_mut(&key).filter(|it| it.1 == fence) {
             waiting.0 = from;
         } else if birth == cx.config.host && self.has_opened {
             if !planted!("fence-unheeded") {
                 cx.news.learn(&NewsRow { host, term, dead: Vec::new() }, &mut cx.replicas);
             }
-            self.postponed
-                .insert((birth, host), (from, fence, Awaited::Force(cx.replicas.force())));
+            self.postponed.insert(key, (from, fence, Awaited::Force(cx.replicas.force())));
         } else if let Some(takeover) = cx.replicas.confirm_takeover(cx.now, birth, &mut cx.out) {
-            self.postponed.insert((birth, host), (from, fence, Awaited::Takeover(takeover)));
+            self.postponed.insert(key, (from, fence, Awaited::Takeover(takeover)));
         } else if !is_early && cx.replicas.guardians(birth).contains(&cx.config.host) {
             // Either the birth host answers, or a guardian takes over. The asker may reach neither, and in a small
             // fleet has no other relay to try.

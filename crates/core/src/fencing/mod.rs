@@ -13,6 +13,7 @@
 //! So every vote of an earlier term has either been decided, and its redo collected, or never will count. That
 //! includes the votes of readers, and of an old copy of the host that is still running.
 
+mod collection;
 mod custodian;
 mod gap;
 mod relay;
@@ -20,10 +21,11 @@ mod restore;
 
 use amalgam_wire::{
     HostId, TxnId,
-    peer::{Ballot, Message, Settled},
+    peer::{Ballot, Fenced, Message, Settled},
 };
 
-use self::{custodian::Custodian, gap::Gap, relay::Relay};
+pub(crate) use self::{collection::Collection, relay::Relay};
+use self::{custodian::Custodian, gap::Gap};
 use crate::{Time, context::Context, txn::Manager};
 
 /// A host votes from memory only while no more than this waits for its own log. That bounds what others hold for it.
@@ -37,7 +39,9 @@ pub(crate) const EXCEPTIONS_MAX: usize = 64;
 pub(crate) struct Fencing {
     gap: Gap,
     custodian: Custodian,
-    relay: Relay,
+    pub relay: Relay,
+    /// The answers to this host's fences of other hosts, until the transfers take them.
+    pub collected: Vec<Fenced>,
 }
 
 impl Fencing {
@@ -49,14 +53,15 @@ impl Fencing {
 
     /// Takes any message that is about fences or parts.
     pub fn handle_message(&mut self, cx: &mut Context, from: HostId, message: Message) {
-        let Self { gap, custodian, relay } = self;
+        let Self { gap, custodian, relay, collected } = self;
         match message {
             Message::Fence(fence) => custodian.handle_fence(cx, relay, from, fence),
-            Message::Fenced(it) if it.fence.host == cx.config.host => {
-                gap.handle_fenced(cx, relay, it)
-            }
-            Message::Fenced(it) if it.fence.host < cx.config.placement.hosts() => {
-                relay.send_answer(cx, it.fence.host, it)
+            Message::Fenced(it) if it.fence.collector() == cx.config.host => match it.fence.asker {
+                None => gap.handle_fenced(cx, relay, it),
+                Some(_) => collected.push(it),
+            },
+            Message::Fenced(it) if it.fence.collector() < cx.config.placement.hosts() => {
+                relay.send_answer(cx, it.fence.collector(), it)
             }
             Message::Fences(batch) => {
                 batch.to_pass_on.into_iter().for_each(|it| relay.ask_group(cx, it, false));

@@ -15,7 +15,7 @@ use crate::{
 const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Relay {
+pub(crate) struct Relay {
     /// For each peer, with the size of its answers.
     batches: Batches<(Fences, usize)>,
 }

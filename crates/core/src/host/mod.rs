@@ -205,7 +205,7 @@ impl Host {
     /// One step of a backup or a restore. Its answer will have the number `asker`, which is below 2^63.
     pub fn handle_backup(&mut self, now: Time, asker: u64, order: BackupOrder) {
         self.cx.now = now;
-        self.backups.handle_order(&mut self.cx, self.txns.table(), asker, order);
+        self.backups.handle_order(&mut self.cx, asker, order);
     }
 
     /// Takes the oldest of those answers. A flush may bring more.

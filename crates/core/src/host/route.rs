@@ -283,6 +283,11 @@ impl Host {
             | Message::AskRole(_)
             | Message::RoleAnswer(_) => self.failover.handle_message(cx, from, message),
 
+            Message::AskOutline(_)
+            | Message::CopyOutline(_)
+            | Message::ReadCopy(_)
+            | Message::CopyPage(_) => {}
+
             Message::AskToStop(_) => self.stopping.handle_ask(from),
             Message::MayStop(_) => self.stopping.handle_answer(from),
 

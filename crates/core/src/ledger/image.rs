@@ -26,6 +26,8 @@ impl Ledger {
             terms: stream.terms.values().copied().collect(),
             coordinator_log: stream.coordinator_log.then_some(true),
             restoring: stream.restoring,
+            shift: Some(stream.shift).filter(|&it| it > 0),
+            follows: stream.follows,
             marks_cuts: stream.marks_cuts.then_some(true),
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
@@ -66,6 +68,7 @@ impl Ledger {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
             let (coordinator_log, marks_cuts) = (stream.coordinator_log(), stream.marks_cuts());
+            let (shift, follows) = (stream.shift(), stream.follows);
             let StreamImage { server, tail, next, bytes, kept_bytes, restoring, .. } = stream;
             let aborted = stream.aborted.into_iter().collect();
             let terms = stream.term_ends.into_iter().zip(stream.terms).collect();
@@ -81,6 +84,8 @@ impl Ledger {
                     coordinator_log,
                     restoring,
                     marks_cuts,
+                    shift,
+                    follows,
                 },
             )
         });

@@ -10,7 +10,9 @@ mod copies;
 mod decisions;
 mod held;
 mod image;
+mod imports;
 mod news;
+mod settlement;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,6 +31,7 @@ pub use self::{
     decisions::Decisions,
     held::Held,
     news::News,
+    settlement::Settlement,
     watermarks::{Seen, Watermarks},
 };
 
@@ -53,6 +56,10 @@ pub struct Stream {
     pub marks_cuts: bool,
     /// Only some of its records have come from this backup so far.
     pub restoring: Option<u64>,
+    /// The server knows each record by its LSN less this. It is 0 unless the records come from another host.
+    pub shift: u64,
+    /// They are the beginning of the copy that this stands for, and were all decided there.
+    pub follows: Option<u64>,
 }
 
 /// A transaction that has records here and no fate yet.
@@ -119,6 +126,8 @@ impl Ledger {
                 Record::Yielded(yielded) => self.copies.count_yield(&yielded.server),
                 Record::Adopted(adopted) => self.copies.adopt(adopted, term),
                 Record::Discarded(discarded) => self.copies.discard(&discarded.server),
+
+                Record::Importing(importing) => self.import(importing),
                 Record::Pledge(_) | Record::Ceiling(_) | Record::Cut(_) => {}
                 Record::Run(run) => self.watermarks.begin_run(run),
                 Record::Seen(mark) => self.watermarks.see(*mark),
@@ -278,6 +287,8 @@ impl Ledger {
     /// For a log that goes into a new cluster, whose operator has accepted all but these losses.
     pub fn reset_watermarks(&mut self, losses: impl Iterator<Item = Loss>) {
         self.watermarks = Watermarks::default();
+        // What a stream follows is named by a generation too.
+        self.streams.values_mut().for_each(|stream| stream.follows = None);
         losses.for_each(|loss| self.watermarks.note_loss(loss));
     }
 
@@ -303,7 +314,7 @@ impl Ledger {
         stream.bytes = stream.bytes.saturating_add(data.data.len() as u64);
         if data.void {
             stream.aborted.insert(data.lsn);
-        } else if let Some(txn) = data.txn {
+        } else if let Some(txn) = data.txn.filter(|_| !data.is_committed()) {
             let records = &mut self.open.entry(txn).or_default().records;
             records.entry(data.server.clone()).or_default().push_back(data.lsn);
         }

@@ -32,6 +32,8 @@ const SCAN_RECORDS_MAX: u32 = 4096;
 /// The stream of an attached server, with what it has written but the ledger has yet to see.
 struct Cursor {
     server: String,
+    /// See [`Stream::shift`]. All LSNs here are those of the log.
+    shift: u64,
     tail: Lsn,
     next: Lsn,
     bytes: u64,
@@ -227,9 +229,11 @@ impl Streams {
         let keeps_room = |it: &Quota| it.0 < limit.0 && cursor.checkpoint_bytes < it.0 / 16 * 7;
         let quota =
             disk.filter(|it| keeps_room(it) && !planted!("redo-fills-the-disk")).unwrap_or(limit);
-        if lsn != cursor.next {
-            return Err(Violation(format!("wrote record {lsn}, but {} is next", cursor.next)));
+        let expected = cursor.next - cursor.shift;
+        if lsn != expected {
+            return Err(Violation(format!("wrote record {lsn}, but {expected} is next")));
         }
+        let lsn = cursor.next;
         if cx.replicas.backlog_bytes() > BACKLOG_BYTES_MAX {
             return Err(Violation("wrote too much without waiting for a force".into()));
         }
@@ -254,7 +258,7 @@ impl Streams {
         cursor.bulk_bytes += if txn.is_none() { bytes } else { 0 };
         cursor.next = lsn.saturating_add(1);
         cursor.bytes = cursor.bytes.saturating_add(data.len() as u64);
-        let mut record = Data { server: cursor.server.clone(), lsn, txn, data, void: false };
+        let mut record = Data { server: cursor.server.clone(), lsn, txn, data, ..Data::default() };
         if let Some((txn, server)) = txn.zip(cx.servers.of(session)) {
             record.void = is_refused || !txns.note_record(cx, server, txn, &record);
             if is_refused {
@@ -315,7 +319,8 @@ impl Streams {
         }
         cursor.scans += 1;
         let limit = scan.limit.unwrap_or(u32::MAX).clamp(1, SCAN_RECORDS_MAX);
-        cx.replicas.read(token, &cursor.server, scan.from.max(cursor.tail), limit as usize);
+        let from = scan.from.saturating_add(cursor.shift).max(cursor.tail);
+        cx.replicas.read(token, &cursor.server, from, limit as usize);
         self.scans.insert(token, (session, scan));
         Ok(())
     }
@@ -327,9 +332,10 @@ impl Streams {
         lsn: Lsn,
     ) -> Result<(), Violation> {
         let cursor = self.cursor(session)?;
-        if lsn > cursor.next {
+        if lsn > cursor.next - cursor.shift {
             return Err(Violation(format!("moved its tail to {lsn}, past its last record")));
         }
+        let lsn = lsn + cursor.shift;
         // Records on their way to the ledger are kept too, unless the tail passes some of them.
         let in_ledger = |from| cx.replicas.stream_bytes(&cursor.server, from);
         let passes_them = stream(cx, &cursor.server).is_some_and(|stream| lsn > stream.next);
@@ -367,6 +373,7 @@ impl Streams {
                     cursor.in_doubt_from =
                         in_doubt.iter().map(|&(txn, first)| (txn, first.unwrap_or(next))).collect();
                     let in_doubt = in_doubt.into_iter().map(|(txn, _)| txn).collect();
+                    let (tail, next) = (tail - cursor.shift, next - cursor.shift);
                     self.cursors.insert(session, cursor);
                     cx.notify(session, Attached { tag, tail, next, in_doubt });
                 }
@@ -388,9 +395,10 @@ impl Streams {
             .filter(|record| scan.txn.is_none() || record.txn == scan.txn)
             .map(|Data { lsn, txn, data, .. }| {
                 let aborted = stream.aborted.contains(&lsn);
-                LogRecord { lsn, txn, data, aborted }
+                LogRecord { lsn: stream.shown(lsn), txn, data, aborted }
             })
             .collect();
+        let next = next.map(|it| stream.shown(it));
         cx.notify(session, Scanned { tag: scan.tag, records, next });
     }
 
@@ -412,11 +420,12 @@ impl Streams {
 
 impl Cursor {
     fn new(cx: &Context, server: &str, outgrown_bytes: u64) -> Self {
-        let &Stream { tail, next, bytes, kept_bytes, .. } =
+        let &Stream { tail, next, bytes, kept_bytes, shift, .. } =
             stream(cx, server).expect("attaching made the stream");
         let server = server.into();
         Self {
             server,
+            shift,
             tail,
             next,
             bytes,

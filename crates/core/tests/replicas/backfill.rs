@@ -226,7 +226,7 @@ fn a_holder_that_is_still_reading_its_log_is_no_reason_to_fill_a_gap_from_spares
     // These keep the cleaner from copying the later records beyond the restart point.
     for lsn in 0..60 {
         let data = vec![7; 1600].into();
-        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+        world.force_record(Data { server: "archive".into(), lsn, data, ..Data::default() });
     }
     world.cut_off(3);
     world.outrun_laggards();

@@ -272,7 +272,7 @@ fn records_that_the_last_resort_gave_up_do_not_pass_for_those_that_take_their_na
                 lsn,
                 txn: None,
                 data,
-                void: false,
+                ..Data::default()
             });
         }
         (0..500).for_each(|_| _ = world.force(0));
@@ -334,7 +334,7 @@ fn with_commits_on_three_disks(records: Lsn) -> World {
     world.kill(world.runs[3]);
     for lsn in 0..records {
         let data = vec![7].into();
-        world.force_record(Data { server: "notes".into(), lsn, txn: None, data, void: false });
+        world.force_record(Data { server: "notes".into(), lsn, data, ..Data::default() });
     }
     idle(&mut world, 500);
     (0..3).for_each(|host| world.kill(world.runs[host]));
@@ -385,7 +385,7 @@ fn a_lost_sector_with_the_latest_promises_of_three_hosts_stalls_nobody() {
 
 fn force_value(world: &mut World, lsn: Lsn) {
     let data = value(lsn).into();
-    world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+    world.force_record(Data { server: "archive".into(), lsn, data, ..Data::default() });
 }
 
 #[test]
@@ -615,7 +615,7 @@ fn churn(world: &mut World, segments: u64) {
         world.turn(world.runs[1], |process, _| {
             let lsn = process.replicas.ledger(1).unwrap().stream("litter").map_or(0, |it| it.next);
             let data = vec![7; SEGMENT_BYTES as usize / 5].into();
-            let record = Data { server: "litter".into(), lsn, txn: None, data, void: false };
+            let record = Data { server: "litter".into(), lsn, data, ..Data::default() };
             process.replicas.write(record.into());
             process.replicas.write(Tail { server: "litter".into(), lsn, kept_bytes: 0 }.into());
             process.ward.force(&mut process.replicas);

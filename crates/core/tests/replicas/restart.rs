@@ -17,7 +17,7 @@ fn with_archive(segments: u64) -> World {
     let mut world = open(0, 4);
     for lsn in 0..4 * segments {
         let data = vec![7; SEGMENT_BYTES as usize / 5].into();
-        world.force_record(Data { server: "archive".into(), lsn, txn: None, data, void: false });
+        world.force_record(Data { server: "archive".into(), lsn, data, ..Data::default() });
     }
     world.pass(ms(1000));
     world

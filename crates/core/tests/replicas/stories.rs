@@ -371,7 +371,7 @@ fn a_crash_straight_after_cleaning_finds_the_tail_that_allowed_it() {
         let mut world = open(0, 1);
         for lsn in 0..30 {
             let (server, data) = ("hoard".into(), vec![0; 1000].into());
-            world.force_record(Data { server, lsn, txn: None, data, void: false });
+            world.force_record(Data { server, lsn, data, ..Data::default() });
         }
         (0..churn).for_each(|_| _ = world.force(1));
         world.force_record(Tail { server: "hoard".into(), lsn: 30, kept_bytes: 0 });

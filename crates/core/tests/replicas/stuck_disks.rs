@@ -49,7 +49,7 @@ const RECORDS: u64 = 40;
 
 fn record(server: &str, lsn: u64) -> Data {
     let data = vec![7; SEGMENT_BYTES as usize / 10].into();
-    Data { server: server.into(), lsn, txn: None, data, void: false }
+    Data { server: server.into(), lsn, data, ..Data::default() }
 }
 
 // Known issue: journal/bugs/decision-waits-behind-a-servers-records.md

@@ -106,7 +106,7 @@ impl Ward {
         let (name, lsn) = (SERVERS[server].to_owned(), self.next[server]);
         self.next[server] += 1;
         let data = format!("{:len$}", format!("{}/{lsn}", self.run)).into();
-        let data = Data { server: name.clone(), lsn, txn: None, data, void: false };
+        let data = Data { server: name.clone(), lsn, data, ..Data::default() };
         self.unforced.push((server, data.clone()));
         replicas.write(data.into());
         if lsn > 0 && lsn % KEPT[server] == 0 {

@@ -88,8 +88,8 @@ fn restored_commits(stage: &mut Stage, cut: &Ledgers) -> [usize; 2] {
         assert_eq!(in_doubt, []);
         let commits = new.scan(store).into_iter().filter(|is_aborted| !is_aborted).count();
         let alone = cut.settle(host, STORE).unwrap();
-        let written = records[host as usize].len() + alone.collected.len();
-        assert_eq!(written - alone.aborted.len(), commits);
+        let logged = records[host as usize].iter().filter(|it| !alone.is_aborted(it)).count();
+        assert_eq!(logged + alone.collected.len(), commits);
         commits
     })
 }

@@ -185,7 +185,7 @@ fn position(stamp: Stamp) -> String {
 }
 
 fn data(record: &Data, data_max: usize) -> Value {
-    let Data { server, lsn, txn, data, void } = record;
+    let Data { server, lsn, txn, data, void, .. } = record;
     let shown = data[..data.len().min(data_max)].escape_ascii().to_string();
     let void = void.then_some(true);
     json!({ "server": server, "lsn": lsn, "txn": txn, "void": void, "bytes": data.len(), "value": shown })

@@ -11,7 +11,7 @@ fn entry(lsn: Lsn) -> Entry {
 
 fn entry_of(lsn: Lsn, byte: u8) -> Entry {
     let data = vec![byte; 1500].into();
-    let data = Data { server: "stock".into(), lsn, txn: None, data, void: false };
+    let data = Data { server: "stock".into(), lsn, data, ..Data::default() };
     let records = vec![RecordFrame { record: Some(data.into()) }];
     let batch = Batch { id: BatchId { run: 1, number: lsn + 1 }, records, ..Batch::default() };
     Entry { term: 1, batch: batch.encode_to_vec().into(), checksum: None }

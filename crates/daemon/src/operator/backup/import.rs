@@ -2,7 +2,6 @@
 
 use std::{thread, time::Instant};
 
-use amalgam_core::backup::Settlement;
 use amalgam_wire::{
     HostId, Lsn,
     backup::Import,
@@ -36,7 +35,7 @@ impl Fleet {
         (host, name): (HostId, &str),
     ) -> Result<()> {
         self.ensure_present(host)?;
-        let Settlement { aborted, collected } = (cut.ledgers.settle(old_host, old_name))
+        let settlement = (cut.ledgers.settle(old_host, old_name))
             .with_context(|| format!("this cut cannot supply {old_name:?} of host {old_host}"))?;
         let stream = &cut.ledgers.0[&old_host].streams()[old_name];
         // Nothing is written unless all of it is intact.
@@ -52,19 +51,21 @@ impl Fleet {
         let source = Some(certificate::fingerprint(origin.as_bytes()));
         let mut importer = Importer {
             target: Source::dial(self, host, 0)?,
-            restoring: Restoring { server: name.into(), first: stream.tail, source },
+            restoring: Restoring { server: name.into(), first: stream.shown(stream.tail), source },
             progress: Progress::new("restored", stream.bytes, &*self.narrate),
             deadline: self.deadline,
         };
-        let next = importer.order(&[], false)?;
-        let collected = Vec::from_iter(collected.into_iter().filter(|it| next <= it.lsn));
-        for records in cut.records(old_host, old_name, next).chain([Ok(collected)]) {
+        let next = importer.order(&[], false)?.saturating_add(stream.shift);
+        let shown = |it: Data| Data { lsn: stream.shown(it.lsn), ..it };
+        for records in cut.records(old_host, old_name, next) {
             let mut records = records?;
-            for record in records.iter_mut().filter(|it| aborted.contains(&it.lsn)) {
+            for record in records.iter_mut().filter(|it| settlement.is_aborted(it)) {
                 (record.void, record.data) = (true, Bytes::new());
             }
-            importer.send(&records)?;
+            importer.send(&Vec::from_iter(records.into_iter().map(shown)))?;
         }
+        let collected = settlement.collected.into_iter().filter(|it| next <= it.lsn);
+        importer.send(&Vec::from_iter(collected.map(shown)))?;
         importer.order(&[], true).map(drop)
     }
 }
@@ -87,10 +88,8 @@ impl Importer<'_> {
             let sent = &records[..fitting.count().max(1)];
             let taken = self.order(sent, false)?.checked_sub(first.lsn);
             let split = taken.and_then(|count| records.split_at_checked(count as usize));
-            let (taken, rest) = split.context("another command is restoring the same service")?;
-            if taken.is_empty() {
-                self.wait("a transaction of the backup has yet to end there")?;
-            }
+            let (taken, rest) = (split.filter(|(taken, _)| !taken.is_empty()))
+                .context("another command is restoring the same service")?;
             self.progress.add(taken.iter().map(|it| it.data.len() as u64).sum());
             records = rest;
         }

@@ -1,0 +1,28 @@
+//! Streams whose records come from another host's copy of a service.
+//!
+//! A server's records may refer to their own LSNs, so the server must find them under the same ones on its new host.
+//! But a log never uses an LSN twice, and a service may move back. So an import goes on from the end of the stream,
+//! and the stream's `shift` gives the LSNs by which the server knows those records.
+
+use amalgam_wire::{Lsn, record::Importing};
+
+use super::{Ledger, Stream};
+
+impl Stream {
+    /// The LSN by which the server knows this one of the log.
+    pub fn shown(&self, lsn: Lsn) -> Lsn {
+        lsn.saturating_sub(self.shift)
+    }
+}
+
+impl Ledger {
+    pub(super) fn import(
+        &mut self,
+        &Importing { ref server, shift, follows, kept_bytes }: &Importing,
+    ) {
+        let stream = self.streams.entry(server.clone()).or_default();
+        stream.next = stream.next.max(stream.tail);
+        (stream.shift, stream.follows, stream.kept_bytes) =
+            (shift.min(stream.tail), follows, kept_bytes);
+    }
+}
