@@ -125,6 +125,10 @@ impl Outbox {
             | Message::ClaimAnswer(_)
             | Message::AskRole(_)
             | Message::RoleAnswer(_) => "messages_failover",
+            Message::AskOutline(_)
+            | Message::CopyOutline(_)
+            | Message::ReadCopy(_)
+            | Message::CopyPage(_) => "messages_transfers",
             Message::Witnessed(_) | Message::Prove(_) => "messages_proofs",
             Message::News(_) | Message::AskNews(_) => "messages_news",
             Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",

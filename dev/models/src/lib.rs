@@ -12,6 +12,7 @@ mod completion;
 mod counting;
 mod deadlock;
 mod failover;
+mod following;
 mod gate;
 mod handover;
 mod one_force;

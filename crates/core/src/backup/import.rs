@@ -61,6 +61,7 @@ fn check(cx: &Context, restoring: &Restoring, records: &[Data]) -> Result<Option
     let Restoring { server, first, source } = restoring;
     let stream = cx.replicas.own_ledger().stream(server);
     let is_taken = cx.servers.named(server).is_some_and(|it| cx.servers[it].is_held())
+        || cx.config.placement.service_at(cx.config.host, server).is_some()
         || stream.is_some_and(|it| (it.restoring, it.tail) != (*source, *first));
     if !(1..=NAME_BYTES_MAX).contains(&server.len()) {
         Err(format!("a server's name has 1 to {NAME_BYTES_MAX} bytes"))

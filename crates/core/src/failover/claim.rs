@@ -13,7 +13,7 @@ use amalgam_wire::{
 };
 
 use super::{
-    Epoch, Origin, Want,
+    Epoch, Origin, Transfers, Want,
     policy::{self, Policy},
     service_of,
 };
@@ -375,14 +375,21 @@ impl Candidate {
         RoleAnswer { server: self.server.clone(), is_active, copy }
     }
 
-    pub fn state(&self, cx: &Context) -> Option<ServiceState> {
+    pub fn state(&self, cx: &Context, transfers: &Transfers) -> Option<ServiceState> {
         let standing = match &self.role {
             Role::Standby => "standing by".into(),
             Role::Asking(claim) => match Vec::from_iter(claim.awaited()) {
                 groups if groups.is_empty() => "taking over: looking for the newest copy".into(),
                 groups => format!("taking over: waiting for the groups of hosts {groups:?}"),
             },
-            Role::Importing(origin, _) => format!("taking over: copying from host {}", origin.host),
+            Role::Importing(origin, _) => match transfers.awaited(&self.server) {
+                groups if groups.is_empty() => {
+                    format!("taking over: copying from host {}", origin.host)
+                }
+                groups => {
+                    format!("taking over: collecting commits from the groups of hosts {groups:?}")
+                }
+            },
             Role::Adopting(..) => "taking over: forcing its copy".into(),
             Role::Serving(..) => "serving".into(),
             Role::Draining(_) => "handing over".into(),

@@ -15,11 +15,13 @@
 mod answer;
 mod claim;
 mod policy;
+mod transfer;
 
 use std::collections::BTreeMap;
 
 use amalgam_wire::{HostId, fleet::ServiceState, peer::Message};
 
+pub(crate) use self::transfer::Transfers;
 use self::{answer::Answers, claim::Candidate};
 use crate::{
     Service, State, Time,
@@ -31,7 +33,7 @@ use crate::{
 pub(crate) type Epoch = (u64, u64);
 
 /// The records that this host needs from another.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(crate) enum Want {
     /// All of this copy, since it is about to serve.
     Claim(Origin),
@@ -40,7 +42,7 @@ pub(crate) enum Want {
 }
 
 /// The newest copy, as a claim has found it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(crate) struct Origin {
     pub host: HostId,
     /// The term in which that host's group answered.
@@ -146,8 +148,8 @@ impl Failover {
     }
 
     /// What an operator sees.
-    pub fn states(&self, cx: &Context) -> Vec<ServiceState> {
-        self.candidates.values().filter_map(|it| it.state(cx)).collect()
+    pub fn states(&self, cx: &Context, transfers: &Transfers) -> Vec<ServiceState> {
+        self.candidates.values().filter_map(|it| it.state(cx, transfers)).collect()
     }
 
     pub fn flush(&mut self, cx: &mut Context, txns: &Manager) {

@@ -25,7 +25,7 @@ use crate::{
     comparison::Comparison,
     context::Context,
     deadlock::Detector,
-    failover::Failover,
+    failover::{Failover, Transfers},
     fencing::Fencing,
     gossip::Gossip,
     inspect::Inspector,
@@ -45,6 +45,7 @@ pub struct Host {
     txns: Manager,
     fencing: Fencing,
     failover: Failover,
+    transfers: Transfers,
     stopping: Stopping,
     lost_terms: LostTerms,
     admission: Admission,
@@ -87,6 +88,7 @@ impl Host {
             txns: Manager::default(),
             fencing: Fencing::default(),
             failover: Failover::default(),
+            transfers: Transfers::default(),
             stopping: Stopping::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),
@@ -228,12 +230,15 @@ impl Host {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
             self.flush_admission();
-            let Self { cx, txns, fencing, failover, streams, detector, .. } = self;
+            let Self { cx, txns, fencing, failover, transfers, streams, detector, .. } = self;
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
             detector.flush(now, &View { txns: txns.table(), servers: &cx.servers }, &mut cx.out);
             fencing.flush(cx, txns);
             failover.flush(cx, txns);
+            for (server, is_imported) in transfers.flush(cx, fencing, failover.wanted(cx)) {
+                failover.handle_transferred(cx, &server, is_imported);
+            }
             txns.flush(cx);
             streams.flush(cx, txns.table());
             cx.replicas.set_stopping(txns.intake() == Intake::Nothing);
@@ -303,6 +308,7 @@ impl Host {
             self.backups.wake_at(),
             self.fencing.wake_at(&self.cx),
             self.failover.wake_at(),
+            self.transfers.wake_at(),
             self.stopping.wake_at(),
             self.admission.wake_at(),
             self.cx.marks.wake_at(),

@@ -10,7 +10,7 @@ use amalgam_wire::{
 use super::{Host, View, planted};
 use crate::{
     Fatal, Output, Placement, SessionId, State, Time, backup::Backups, comparison::Comparison,
-    context::Violation, gossip::Gossip, log::DiskReply, replica::Event, txn,
+    context::Violation, failover::Transfers, gossip::Gossip, log::DiskReply, replica::Event, txn,
 };
 
 /// One thing that happened outside.
@@ -286,7 +286,7 @@ impl Host {
             Message::AskOutline(_)
             | Message::CopyOutline(_)
             | Message::ReadCopy(_)
-            | Message::CopyPage(_) => {}
+            | Message::CopyPage(_) => self.transfers.handle_message(cx, from, message),
 
             Message::AskToStop(_) => self.stopping.handle_ask(from),
             Message::MayStop(_) => self.stopping.handle_answer(from),
@@ -357,6 +357,9 @@ impl Host {
             Event::Witnessed(to, it) => cx.out.send(to, it),
             Event::Read(token, records) if Backups::has_read(token) => {
                 self.backups.handle_read(token, records)
+            }
+            Event::Read(token, records) if Transfers::has_read(token) => {
+                self.transfers.handle_read(cx, token, records)
             }
             Event::Read(token, records) => streams.handle_read(cx, token, records),
         }

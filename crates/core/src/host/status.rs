@@ -53,7 +53,7 @@ impl Host {
 
     /// Its part in each service that it may run.
     pub fn service_states(&self) -> Vec<ServiceState> {
-        self.failover.states(&self.cx)
+        self.failover.states(&self.cx, &self.transfers)
     }
 
     /// Whether it has been open in this run.

@@ -4,7 +4,10 @@
 //! But a log never uses an LSN twice, and a service may move back. So an import goes on from the end of the stream,
 //! and the stream's `shift` gives the LSNs by which the server knows those records.
 
-use amalgam_wire::{Lsn, record::Importing};
+use amalgam_wire::{
+    Lsn,
+    record::{Adopted, Importing},
+};
 
 use super::{Ledger, Stream};
 
@@ -16,6 +19,14 @@ impl Stream {
 }
 
 impl Ledger {
+    /// A whole copy gets records of its own.
+    pub(super) fn adopt(&mut self, adopted: &Adopted) {
+        self.copies.adopt(adopted, self.term);
+        if self.copy_number(&adopted.server).is_some() {
+            self.streams.entry(adopted.server.clone()).and_modify(|it| it.follows = None);
+        }
+    }
+
     pub(super) fn import(
         &mut self,
         &Importing { ref server, shift, follows, kept_bytes }: &Importing,

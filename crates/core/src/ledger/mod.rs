@@ -124,9 +124,8 @@ impl Ledger {
                 Record::Witnesses(witnesses) => self.set_witnesses(witnesses),
                 Record::Restoring(restoring) => self.restore(restoring),
                 Record::Yielded(yielded) => self.copies.count_yield(&yielded.server),
-                Record::Adopted(adopted) => self.copies.adopt(adopted, term),
+                Record::Adopted(adopted) => self.adopt(adopted),
                 Record::Discarded(discarded) => self.copies.discard(&discarded.server),
-
                 Record::Importing(importing) => self.import(importing),
                 Record::Pledge(_) | Record::Ceiling(_) | Record::Cut(_) => {}
                 Record::Run(run) => self.watermarks.begin_run(run),

@@ -72,10 +72,12 @@ impl Ledger {
         self.writers(server).map(|(.., first)| first).min()
     }
 
-    /// The hosts that may have counted a vote of this ledger's host.
-    pub fn births(&self) -> BTreeSet<HostId> {
-        let of_open = self.open.keys().map(|txn| txn.birth);
-        self.news.hosts().chain(self.trusted.keys().copied()).chain(of_open).collect()
+    /// The hosts that may count a vote of this server whose end the log lacks. Without a gap it shows every such vote.
+    pub fn unsettled_births(&self, server: &str) -> BTreeSet<HostId> {
+        let names_it = |it: &Open| it.records.contains_key(server) || it.closed.contains(server);
+        let logged = self.open.iter().filter(|(_, it)| names_it(it)).map(|(txn, _)| txn.birth);
+        let known = self.news.hosts().chain(self.trusted.keys().copied());
+        known.filter(|_| self.has_gap()).chain(logged).collect()
     }
 
     /// A small ledger that settles this server's open transactions as this one does. It lacks the list of aborted

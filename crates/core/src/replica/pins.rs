@@ -1,5 +1,7 @@
 //! What a [backup](crate::backup) asks of the replicas: to [pin](super::store::pin) their logs, and to read them.
 
+use std::ops::Range;
+
 use amalgam_wire::{HostId, Lsn};
 
 use super::{
@@ -54,6 +56,19 @@ impl Replicas {
             bytes += if is_new { frame.len } else { 0 };
             has_room || !is_new
         });
+        self.shared.disk.read(Reader::Caller { token }, server, records).is_some()
+    }
+
+    /// Like [`Self::read`], from any log that this host has a replica of. False if the first record is not here.
+    pub fn read_replica(
+        &mut self,
+        token: u64,
+        group: HostId,
+        server: &str,
+        lsns: Range<Lsn>,
+    ) -> bool {
+        let Some(group) = find(&mut self.groups, group) else { return false };
+        let records = group.store.index.run(server, lsns);
         self.shared.disk.read(Reader::Caller { token }, server, records).is_some()
     }
 

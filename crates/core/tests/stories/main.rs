@@ -37,6 +37,7 @@ mod stalls;
 mod stopping;
 mod succession;
 mod survival;
+mod transfers;
 mod two_histories;
 mod unproved_replies;
 mod views;

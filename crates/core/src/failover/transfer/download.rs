@@ -1,0 +1,138 @@
+//! Fetches a range of records from the replicas of another host's log, several pages at a time.
+//!
+//! Only the replica knows where a page ends. So the ranges are guesses, and what a page leaves out is asked for again.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use amalgam_wire::{
+    HostId, Lsn,
+    peer::{CopyPage, ReadCopy},
+    record::{Data, Watermark},
+};
+
+use crate::{Time, context::Context};
+
+/// How long the next page may take. That doubles whenever it has passed, and halves with each page.
+const PATIENCE_MIN: Duration = Duration::from_millis(250);
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+const PAGE_RECORDS_FIRST: u64 = 16;
+const PAGE_RECORDS_MAX: u64 = 8192;
+
+pub(super) struct Download {
+    /// All that has yet to be taken.
+    rest: ReadCopy,
+    holder: HostId,
+    /// By first LSN: where each ends, and its records once they have come.
+    pages: BTreeMap<Lsn, (Lsn, Vec<Data>)>,
+    pages_max: usize,
+    page_records: u64,
+    /// How many holders have failed since the last page.
+    failures: usize,
+    patience: Duration,
+    /// When the next page is overdue, if that has been asked for.
+    overdue_at: Option<Time>,
+}
+
+impl Download {
+    pub fn new(
+        holder: HostId,
+        end: Watermark,
+        server: &str,
+        lsns: Range<Lsn>,
+        pages_max: usize,
+    ) -> Self {
+        Self {
+            rest: ReadCopy { end, server: server.into(), from: lsns.start, until: lsns.end },
+            holder,
+            pages: BTreeMap::new(),
+            pages_max,
+            page_records: PAGE_RECORDS_FIRST,
+            failures: 0,
+            patience: PATIENCE_MIN,
+            overdue_at: None,
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.rest.from >= self.rest.until
+    }
+
+    /// Whether every replica has been asked in vain.
+    pub fn has_failed(&self, cx: &Context) -> bool {
+        self.failures > cx.replicas.guardians(self.rest.end.host).len()
+    }
+
+    pub fn handle_page(
+        &mut self,
+        cx: &Context,
+        from: HostId,
+        CopyPage { read, records }: CopyPage,
+    ) {
+        let is_awaited = |it: &&mut (_, Vec<_>)| it.1.is_empty() && read.end == self.rest.end;
+        let Some((until, slot)) = self.pages.get_mut(&read.from).filter(is_awaited) else { return };
+        let fitting =
+            records.into_iter().zip(read.from..*until).take_while(|(it, lsn)| it.lsn == *lsn);
+        *slot = fitting.map(|(record, _)| record).collect();
+        let count = slot.len() as u64;
+        if count == 0 {
+            return if from == self.holder {
+                self.try_next_holder(cx)
+            };
+        }
+        if read.from + count < *until {
+            self.page_records = count;
+        } else if count >= self.page_records {
+            let bytes: usize = slot.iter().map(|it| it.data.len()).sum();
+            let is_small = bytes < cx.config.segment_bytes as usize / 16;
+            self.page_records = (count << u32::from(is_small)).min(PAGE_RECORDS_MAX);
+        }
+        (*until, self.failures) = (read.from + count, 0);
+        self.overdue_at.take_if(|_| read.from == self.rest.from);
+    }
+
+    /// The next records, if they have come.
+    pub fn take(&mut self) -> Option<Vec<Data>> {
+        let is_next = |lsn: &Lsn, page: &(_, Vec<_>)| *lsn == self.rest.from && !page.1.is_empty();
+        let (until, records) =
+            self.pages.first_entry().filter(|it| is_next(it.key(), it.get()))?.remove();
+        (self.rest.from, self.patience) = (until, PATIENCE_MIN.max(self.patience / 2));
+        Some(records)
+    }
+
+    /// Asks for whichever of the next few pages it has not asked for.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if self.overdue_at.is_some_and(|at| at <= cx.now) {
+            self.patience = PATIENCE_MAX.min(2 * self.patience);
+            self.try_next_holder(cx);
+        }
+        let mut from = self.rest.from;
+        for _ in 0..self.pages_max {
+            let known = self.pages.range(from..).next().map_or(self.rest.until, |(&it, _)| it);
+            if from < known {
+                let until = known.min(from.saturating_add(self.page_records));
+                self.pages.insert(from, (until, Vec::new()));
+                cx.send(self.holder, ReadCopy { from, until, ..self.rest.clone() });
+            }
+            let Some((until, records)) = self.pages.get(&from) else { break };
+            if from == self.rest.from && records.is_empty() {
+                self.overdue_at.get_or_insert(cx.now + self.patience + cx.peers.answer_time());
+            }
+            from = *until;
+        }
+        while self.pages.len() > 2 * self.pages_max {
+            self.pages.pop_last();
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.overdue_at
+    }
+
+    fn try_next_holder(&mut self, cx: &Context) {
+        let members = cx.who_answers_for(self.rest.end.host, true);
+        let next = members.iter().position(|&it| it == self.holder).map_or(0, |at| at + 1);
+        (self.holder, self.overdue_at) = (members[next % members.len()], None);
+        self.failures += 1;
+        self.pages.retain(|_, (_, records)| !records.is_empty());
+    }
+}

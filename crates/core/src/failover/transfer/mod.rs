@@ -1,0 +1,286 @@
+//! Brings a service's records from another host's log into this one's.
+//!
+//! For a claim:
+//! 1. The leader of that log gives an *outline* of its copy. That names the birth hosts which may count a vote whose end
+//!    the log lacks. After a planned move there are none, and step 4 is next.
+//! 2. This host [fences](crate::fencing) the other host's earlier terms at each of those, and collects their parts.
+//! 3. It asks for another outline, since the other host may have come back and let a birth host drop a part.
+//! 4. The outline and the parts settle each record, and this host [`import`]s them all.
+//!
+//! Outlines and the fence's answers bring their logs' [news](crate::news), so that is logged before the records.
+//!
+//! A standby *follows* a large service: it takes steps 1 and 4 again and again, for the records that are decided.
+//! Its claim then has only the last few to import. `dev/models/src/following.rs` checks that.
+
+mod download;
+mod import;
+mod source;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use amalgam_wire::{
+    HostId,
+    peer::{AskOutline, CopyOutline, Message},
+    record::Data,
+};
+
+use self::{import::Import, source::Source};
+use super::{Origin, Want};
+use crate::{
+    Time,
+    context::Context,
+    fencing::{Collection, Fencing, Relay},
+    ledger::Ledger,
+    replica::{Standing, Ticket},
+};
+
+/// An unanswered question of a claim is repeated this often. An import that is stuck begins again after this long.
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a standby that follows looks for new records.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The copies that this host imports, and those that it supplies.
+#[derive(Default)]
+pub(crate) struct Transfers {
+    /// By server.
+    transfers: BTreeMap<String, Transfer>,
+    source: Source,
+}
+
+struct Transfer {
+    want: Want,
+    question: AskOutline,
+    /// Once this is done, the ledger has all that was written to the stream before the present stage.
+    force: Ticket,
+    /// That of a claim.
+    fence: Option<Collection>,
+    stage: Stage,
+}
+
+enum Stage {
+    Asking {
+        since: Time,
+        ask_at: Time,
+    },
+    Fencing,
+    /// With the host that has given it.
+    Outlined(HostId, Box<(CopyOutline, Ledger)>),
+    Importing(Box<Import>),
+}
+
+impl Transfers {
+    pub fn handle_message(&mut self, cx: &mut Context, from: HostId, message: Message) {
+        match message {
+            Message::AskOutline(question) => self.source.handle_question(cx, from, question),
+            Message::ReadCopy(read) => self.source.handle_read_copy(cx, from, read),
+            Message::CopyOutline(outline) => {
+                if let Some(it) = self.transfers.get_mut(&outline.question.server)
+                    && matches!(it.stage, Stage::Asking { .. })
+                    && it.question == outline.question
+                    && it.question.group == outline.end.host
+                    && let Some(excerpt) = Ledger::decode(outline.excerpt.clone())
+                {
+                    it.stage = Stage::Outlined(from, Box::new((outline, excerpt)));
+                }
+            }
+            Message::CopyPage(page) => {
+                if let Some(it) = self.transfers.get_mut(&page.read.server)
+                    && let Stage::Importing(import) = &mut it.stage
+                {
+                    import.download.handle_page(cx, from, page);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a read has this module's token.
+    pub fn has_read(token: u64) -> bool {
+        Source::has_read(token)
+    }
+
+    pub fn handle_read(&mut self, cx: &mut Context, token: u64, records: Vec<Data>) {
+        self.source.handle_read(cx, token, records);
+    }
+
+    /// The birth hosts whose groups have yet to answer the fence of this server's claim.
+    pub fn awaited(&self, server: &str) -> Vec<HostId> {
+        self.transfers
+            .get(server)
+            .and_then(|it| it.fence.as_ref())
+            .map_or(Vec::new(), Collection::awaited)
+    }
+
+    /// Works on just these, and writes to a stream nowhere else. Gives the servers whose claims it is done with, each
+    /// with whether all records are written. If not, the other host no longer has that copy, or this one has no room.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        fencing: &mut Fencing,
+        wanted: Vec<(String, Want)>,
+    ) -> Vec<(String, bool)> {
+        self.source.flush(cx);
+        let (mut before, mut done) = (std::mem::take(&mut self.transfers), Vec::new());
+        let pages = std::mem::take(&mut fencing.collected);
+        for (server, want) in wanted {
+            let same = before.remove(&server).filter(|it| it.want == want);
+            let mut transfer = same.unwrap_or_else(|| Transfer::begin(cx, &server, want));
+            if let Some(fence) = &mut transfer.fence {
+                pages.iter().for_each(|page| fence.handle_fenced(cx, &mut fencing.relay, page));
+            }
+            match transfer.flush(cx, &mut fencing.relay) {
+                Some(is_imported) => done.push((server, is_imported)),
+                None => drop(self.transfers.insert(server, transfer)),
+            }
+        }
+        done
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let times = self.transfers.values().filter_map(|it| match &it.stage {
+            &Stage::Asking { ask_at, .. } => Some(ask_at),
+            Stage::Fencing => it.fence.as_ref()?.wake_at(),
+            Stage::Outlined(..) => None,
+            Stage::Importing(import) => import.download.wake_at(),
+        });
+        times.min()
+    }
+}
+
+impl Transfer {
+    fn begin(cx: &mut Context, server: &str, want: Want) -> Self {
+        let (group, term, fence) = match want {
+            Want::Claim(Origin { host, term, .. }) => {
+                (host, term, Some(Collection::new(cx, host, term, cx.now)))
+            }
+            Want::Follow(host) => (host, 0, None),
+        };
+        let question = AskOutline { group, server: server.into(), term, ..AskOutline::default() };
+        let stage = if fence.is_some() { Stage::Fencing } else { Stage::asking_at(cx.now) };
+        Self { want, question, force: cx.replicas.force(), fence, stage }
+    }
+
+    /// Some once a claim's transfer is over, as in [`Transfers::flush`].
+    fn flush(&mut self, cx: &mut Context, relay: &mut Relay) -> Option<bool> {
+        if let Some(fence) = &mut self.fence {
+            if let Stage::Outlined(_, outlined) = &self.stage {
+                let births = outlined
+                    .0
+                    .births
+                    .iter()
+                    .copied()
+                    .filter(|_| !planted!("import-without-a-fence"));
+                fence.ask(cx, relay, births.collect());
+                if !fence.is_complete() {
+                    self.stage = Stage::Fencing;
+                }
+            }
+            fence.repeat(cx, relay);
+            if matches!(self.stage, Stage::Fencing) && fence.is_complete() {
+                // A rollback would repeat a counter. But an outline from before it will do if the fence had the same result.
+                let parts = BTreeSet::from_iter(fence.parts.iter().map(|it| (it.txn, it.digest)));
+                self.question.after_fence = Some(import::digest((self.want, &fence.groups, parts)));
+                self.stage = Stage::asking_at(cx.now);
+            }
+        }
+        if let Stage::Outlined(holder, outlined) = &self.stage {
+            let (outline, excerpt) = &**outlined;
+            if matches!(self.want, Want::Claim(it) if Some(it.number) != outline.number) {
+                return Some(false);
+            }
+            if self.may_write(cx) {
+                self.stage = match self.begin_import(cx, *holder, outline, excerpt) {
+                    Some(import) => Stage::Importing(Box::new(import)),
+                    None => Stage::asking_at(cx.now + FOLLOW_INTERVAL),
+                };
+            }
+        }
+        if let Stage::Importing(import) = &mut self.stage {
+            let is_done = import.flush(cx);
+            if is_done && self.fence.is_some() {
+                return Some(true);
+            }
+            let lacks_room = !is_done && import.lacks_room(cx);
+            if lacks_room {
+                cx.out.count("imports_short_of_room");
+                // Guardians say how much room they have when they answer a poll.
+                cx.replicas.confirm();
+                if self.fence.is_some() {
+                    tracing::warn!(
+                        server = self.question.server,
+                        "this host's log has no room for the service"
+                    );
+                    return Some(false);
+                }
+            }
+            if is_done || lacks_room || import.download.has_failed(cx) {
+                let pause = if lacks_room { FOLLOW_INTERVAL } else { self.interval() };
+                (self.force, self.stage) = (cx.replicas.force(), Stage::asking_at(cx.now + pause));
+            }
+        }
+        self.ask(cx);
+        None
+    }
+
+    fn interval(&self) -> Duration {
+        if self.fence.is_some() { ASK_INTERVAL } else { FOLLOW_INTERVAL }
+    }
+
+    /// A standby that follows asks only the host, and starts no election.
+    fn ask(&mut self, cx: &mut Context) {
+        let Stage::Asking { since, ask_at } = self.stage else { return };
+        if ask_at <= cx.now && self.question.group < cx.config.placement.hosts() {
+            self.stage = Stage::Asking { since, ask_at: cx.now + self.interval() };
+            let is_overdue = (since < ask_at && self.fence.is_some()).then_some(true);
+            for host in cx.who_answers_for(self.question.group, self.fence.is_some()) {
+                cx.send(host, AskOutline { is_overdue, ..self.question.clone() });
+            }
+        }
+    }
+
+    /// Whether the ledger has the stream's last record, and nothing from this host's own time with the service can
+    /// still be added to it, or be put to its server as in doubt.
+    fn may_write(&self, cx: &Context) -> bool {
+        let (ledger, server) = (cx.replicas.own_ledger(), &self.question.server);
+        let is_settled = !ledger.has_gap() && ledger.first_undecided(server).is_none();
+        self.force <= cx.replicas.forced()
+            && cx.replicas.standing() == Standing::Open
+            && (is_settled || planted!("import-before-own-votes"))
+            && !cx.servers.named(server).is_some_and(|it| cx.servers[it].has_started())
+    }
+
+    /// None if that copy is not newer than this host's, or has votes of a format before 8, which only its host can settle.
+    fn begin_import(
+        &self,
+        cx: &mut Context,
+        holder: HostId,
+        outline: &CopyOutline,
+        excerpt: &Ledger,
+    ) -> Option<Import> {
+        let server = &self.question.server;
+        if outline.number <= cx.replicas.own_ledger().copy(server).map(|it| it.number) {
+            return None;
+        }
+        let settlement = match &self.fence {
+            Some(fence) => Some(excerpt.settle(server, fence.parts.iter(), |txn| {
+                (txn.birth == outline.end.host).then_some(false)
+            })?),
+            None => None,
+        };
+        let has_records =
+            cx.replicas.own_ledger().stream(server).is_some_and(|it| it.tail < it.next);
+        let has_work = settlement.is_some()
+            || has_records
+            || import::is_worth_following(cx, excerpt.stream(server)?);
+        has_work.then(|| Import::begin(cx, holder, (outline, excerpt), settlement))
+    }
+}
+
+impl Stage {
+    fn asking_at(time: Time) -> Self {
+        Self::Asking { since: time, ask_at: time }
+    }
+}
