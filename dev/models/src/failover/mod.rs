@@ -3,6 +3,7 @@
 //! `journal/service-failover.md` has the design. Small scenarios are explored in full, and a large one plays seeds.
 
 mod claim;
+mod lists;
 mod tests;
 mod world;
 
