@@ -15,7 +15,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-use self::operate::{admin, backup, daemon, fleet, init, rescue};
+use self::operate::{admin, backup, daemon, fleet, init, rescue, service};
 pub use self::{
     operate::{daemon::Args as DaemonArgs, init::explain_replicas},
     text::count,
@@ -57,6 +57,8 @@ enum Command {
     Init(init::Args),
     /// Change a running cluster: add, drain, remove and replace hosts, and rotate certificates
     Fleet(fleet::Args),
+    /// Give a service a name and standbys, so that it outlives its host; move it; list them
+    Service(service::Args),
     /// Add a consistent cut of a running cluster to a backup, or list or verify the cuts
     Backup(backup::Args),
     /// Make a new cluster from a backup, or bring one service back under another name
@@ -114,6 +116,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Completions(args) => help::completions(args, lab::list_in(Command::command())),
         Command::Init(args) => init::run(args),
         Command::Fleet(args) => fleet::run(args),
+        Command::Service(args) => service::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => backup::restore::run(args),
         Command::Rescue(args) => rescue::run(args),

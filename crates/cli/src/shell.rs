@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Bytes, Error, Host, HostId, Transaction};
+use amalgam::{Bytes, Caller, Error, Host, HostId, Transaction};
 use amalgam_daemon::SocketPath;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
@@ -17,6 +17,7 @@ use crate::inspect::Daemons;
 const HELP: &str = "\
 begin                      begin a transaction
 call HOST SERVICE REQUEST  call a service; outside a transaction, in one of its own
+call NAME REQUEST          the same, by a name from `amalgam service add`
 commit, abort              end the transaction
 checkpoint                 commit the work so far, and go on with its locks
 hand-over                  give the transaction up, for a token
@@ -107,9 +108,15 @@ impl Shell {
                 ensure!(self.open.is_none(), "commit or abort first");
                 format!("begun {}", self.open.insert(self.host.begin().await?).id())
             }
-            ["call", host, service, ..] => {
-                let host = host.parse().context("a host is a number")?;
-                let reply = self.call(host, service, after_words(3, line)).await?;
+            ["call", first, ref rest @ ..] => {
+                let reply = match (first.starts_with(char::is_alphabetic), rest) {
+                    (true, _) => self.call(None, first, after_words(2, line)).await?,
+                    (false, [service, ..]) => {
+                        let host = first.parse().context("a host is a number")?;
+                        self.call(Some(host), service, after_words(3, line)).await?
+                    }
+                    (false, []) => bail!("that is not a command; try help"),
+                };
                 let shown = if reply.is_empty() { b"ok" } else { &reply[..] };
                 return Ok(stdout().write_all(&[shown, b"\n"].concat())?);
             }
@@ -134,14 +141,16 @@ impl Shell {
         Ok(writeln!(stdout(), "{answer}")?)
     }
 
-    async fn call(&mut self, host: HostId, service: &str, request: &str) -> Result<Bytes> {
-        let request = || Bytes::copy_from_slice(request.as_bytes());
-        let result = match &self.open {
-            Some(txn) => txn.call(host, service, request()).await,
-            None => {
-                let brief = self.host.with_patience(Duration::from_secs(5));
-                brief.transact(|txn| async move { txn.call(host, service, request()).await }).await
+    async fn call(&mut self, host: Option<HostId>, service: &str, request: &str) -> Result<Bytes> {
+        let call = |txn: Caller| async move {
+            match host {
+                Some(host) => txn.call(host, service, request.to_owned()).await,
+                None => txn.call_service(service, request.to_owned()).await,
             }
+        };
+        let result = match &self.open {
+            Some(txn) => call(Caller::clone(txn)).await,
+            None => self.host.with_patience(Duration::from_secs(5)).transact(call).await,
         };
         if let Err(Error::Aborted(abort)) = &result {
             self.open = None;

@@ -197,7 +197,7 @@ impl Steward {
             settings: self.settings.clone(),
             upgrade_awaits: Vec::new(),
             backup: None,
-            services: Vec::new(),
+            services: host.service_states(),
             logs_with_losses: host.logs_with_losses().into_iter().collect(),
             open: status.open,
             standing: status.standing,
@@ -214,8 +214,11 @@ impl Steward {
         let (host, now) = (&mut *parts.host, parts.turn.now);
         match action {
             None | Some(Action::ListLinks(_) | Action::Excuse(_) | Action::Backup(_)) => {}
-            Some(Action::CheckCandidate(_) | Action::TakeService(_)) => {
-                anyhow::bail!("this build cannot move services")
+            Some(Action::CheckCandidate(it)) => {
+                host.check_candidate(&it.server, it.is_first).map_err(Error::msg)?
+            }
+            Some(Action::TakeService(it)) => {
+                host.take_service(now, &it.name).map_err(Error::msg)?
             }
             Some(Action::AcceptLosses(_)) => _ = host.accept_losses(now),
             Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,

@@ -6,3 +6,4 @@ pub mod daemon;
 pub mod fleet;
 pub mod init;
 pub mod rescue;
+pub mod service;

@@ -19,6 +19,7 @@ mod probe;
 mod raw_log;
 mod refusals;
 mod scans;
+mod services;
 mod styles;
 mod transports;
 mod trees;

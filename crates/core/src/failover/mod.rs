@@ -15,14 +15,15 @@
 mod answer;
 mod claim;
 mod policy;
+mod routes;
 mod transfer;
 
 use std::collections::BTreeMap;
 
 use amalgam_wire::{HostId, fleet::ServiceState, peer::Message};
 
-pub(crate) use self::transfer::Transfers;
 use self::{answer::Answers, claim::Candidate};
+pub(crate) use self::{routes::Routes, transfer::Transfers};
 use crate::{
     Service, State, Time,
     context::Context,

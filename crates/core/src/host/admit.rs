@@ -12,6 +12,10 @@ impl Host {
         }
         let is_away = |host| match host == cx.config.host {
             true => cx.replicas.standing() != Standing::Open,
+            // Its service may run elsewhere by now.
+            false if cx.config.placement.services().iter().any(|it| it.hosts.contains(&host)) => {
+                false
+            }
             false => host < cx.config.placement.hosts() && cx.peers.is_down(cx.now, host),
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };

@@ -5,6 +5,7 @@ mod lost_terms;
 mod opening;
 mod planted;
 mod route;
+mod services;
 mod status;
 mod view;
 
@@ -12,7 +13,7 @@ use amalgam_wire::{
     Abort, HostId, TxnId,
     backup::BackupOrder,
     fleet::Assurance,
-    local::Call,
+    local::{Attach, Call},
     replica::{Marker, ReopeningOrder},
 };
 use rustc_hash::FxHashSet;
@@ -25,7 +26,7 @@ use crate::{
     comparison::Comparison,
     context::Context,
     deadlock::Detector,
-    failover::{Failover, Transfers},
+    failover::{Failover, Routes, Transfers},
     fencing::Fencing,
     gossip::Gossip,
     inspect::Inspector,
@@ -46,6 +47,9 @@ pub struct Host {
     fencing: Fencing,
     failover: Failover,
     transfers: Transfers,
+    routes: Routes,
+    /// Further processes of a named service, which wait until its name is free.
+    spares: Vec<(SessionId, Attach)>,
     stopping: Stopping,
     lost_terms: LostTerms,
     admission: Admission,
@@ -89,6 +93,8 @@ impl Host {
             fencing: Fencing::default(),
             failover: Failover::default(),
             transfers: Transfers::default(),
+            routes: Routes::default(),
+            spares: Vec::new(),
             stopping: Stopping::default(),
             lost_terms: LostTerms::default(),
             admission: Admission::new(seed),
@@ -241,6 +247,7 @@ impl Host {
             }
             txns.flush(cx);
             streams.flush(cx, txns.table());
+            self.routes.flush(cx, txns, failover);
             cx.replicas.set_stopping(txns.intake() == Intake::Nothing);
             cx.replicas.flush(now, &mut cx.out);
             if !self.settle() {
@@ -310,6 +317,7 @@ impl Host {
             self.failover.wake_at(),
             self.transfers.wake_at(),
             self.stopping.wake_at(),
+            self.routes.wake_at(),
             self.admission.wake_at(),
             self.cx.marks.wake_at(),
             self.detector.wake_at(),

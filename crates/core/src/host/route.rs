@@ -71,6 +71,7 @@ impl Host {
                 self.txns.handle_link_lost(cx, peer);
                 self.stopping.handle_link_lost(peer);
                 self.failover.handle_link_lost(now, peer);
+                self.routes.handle_link_lost(peer);
                 self.inspector.handle_link_lost(cx, peer);
                 self.succession.handle_link_lost(cx, peer);
             }
@@ -110,6 +111,9 @@ impl Host {
                 return Ok(());
             }
         }
+        if let Some(txn) = self.routes.overtaken_by(txns, session, &request) {
+            txns.fail(cx, txn, Abort::new(Reason::Vetoed, "a caller did not wait for its call"));
+        }
         match request {
             Request::Hello(hello) if hello.version != VERSION => {
                 let why = format!("this daemon speaks version {VERSION}, not {}", hello.version);
@@ -144,14 +148,9 @@ impl Host {
                 }
                 txns.handle_request(cx, session, request)?;
             }
-            Request::Call(ref call) => {
-                let (txn, is_nested) = (call.txn, call.within.is_some());
-                if is_nested && txns.table().age(txn).is_some() {
-                    cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
-                }
-                txns.handle_request(cx, session, request)?;
-                if txns.is_owner(session, txn) {
-                    cx.marks.add(txn, Marks::MAY_HOLD_LOCKS);
+            Request::Call(call) => {
+                if let Some(call) = self.routes.resolve(cx, txns, session, call) {
+                    self.make_call(session, call, None);
                 }
             }
             Request::Terminate(Terminate { tag, txn }) => {
@@ -180,7 +179,7 @@ impl Host {
                 let why = "its restore from a backup is unfinished; run `amalgam restore` again";
                 cx.refuse(session, attach.tag, why);
             }
-            Request::Attach(attach) => streams.attach(cx, session, attach),
+            Request::Attach(attach) => self.attach(session, attach),
             Request::Seize(seize) if cx.replicas.own_ledger().copies().contains(&seize.name) => {
                 cx.refuse(session, seize.tag, "that server belongs to a service with standbys");
             }
@@ -287,6 +286,8 @@ impl Host {
             | Message::CopyOutline(_)
             | Message::ReadCopy(_)
             | Message::CopyPage(_) => self.transfers.handle_message(cx, from, message),
+            Message::Locate(locate) => self.routes.handle_locate(cx, from, locate),
+            Message::Located(located) => self.routes.handle_located(from, located),
 
             Message::AskToStop(_) => self.stopping.handle_ask(from),
             Message::MayStop(_) => self.stopping.handle_answer(from),
@@ -336,6 +337,7 @@ impl Host {
         self.succession.handle_disconnected(session);
         let server = cx.servers.release(session);
         txns.handle_disconnected(cx, session, server);
+        self.offer_names_to_spares(session);
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -404,6 +406,8 @@ impl Host {
                 self.handle_message(from, message);
             } else if let Some((session, why)) = self.cx.servers.poll_evicted() {
                 self.close(session, why.into());
+            } else if let Some((session, call, abort)) = self.routes.poll() {
+                self.make_call(session, call, abort);
             } else if let Some(event) = self.txns.poll_event() {
                 self.handle_txn_event(event);
             } else if !self.admit_next() {

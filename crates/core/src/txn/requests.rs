@@ -59,7 +59,6 @@ impl Manager {
         request: Request,
     ) -> Result<(), Violation> {
         match (request, cx.servers.of(session)) {
-            (Request::Call(call), _) => self.call(cx, session, call),
             (Request::Commit(Commit { tag, txn }), _) => {
                 let is_at_rest = self.check_at_rest(cx, session, tag, txn);
                 if is_at_rest {
@@ -175,7 +174,7 @@ impl Manager {
         self.shared.aborted.retain(|_, (owner, _)| *owner != session);
     }
 
-    fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
+    pub fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
         let Call { tag, txn, host, service, payload, within } = call;
         let Some(host) = host else {
             let why = format!("no service is named {service:?}; see `amalgam service list`");

@@ -161,6 +161,16 @@ impl Table {
         self.get(txn).is_some_and(|branch| branch.is_root() && branch.may_wait())
     }
 
+    /// Whether the transaction has a branch here that has neither failed nor ended.
+    pub fn may_call(&self, txn: TxnId) -> bool {
+        self.get(txn).is_some_and(|it| !it.has_stopped() && it.end().is_none())
+    }
+
+    /// Whether it may hold locks on that host, as far as this one knows.
+    pub fn rests_on(&self, txn: TxnId, host: HostId) -> bool {
+        self.get(txn).is_some_and(|it| it.rests_on(host))
+    }
+
     /// Whether its owner has asked to commit, as far as this host has heard.
     pub fn is_ending(&self, txn: TxnId) -> bool {
         self.get(txn).is_some_and(Branch::is_late)

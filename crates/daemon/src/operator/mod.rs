@@ -20,6 +20,7 @@ mod regrouping;
 mod removal;
 mod reopening;
 mod sealing;
+mod services;
 mod shutting_out;
 mod survey;
 mod upgrade;
@@ -43,6 +44,7 @@ use line::Reply;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 pub use refounding::Refounding;
 pub use removal::Removal;
+pub use services::{ServiceView, StandbyView};
 pub use survey::{GroupView, HostView, Survey};
 
 use crate::{

@@ -118,6 +118,7 @@ impl Fleet {
             ));
         }
         problems.extend(self.findings.iter().cloned());
+        problems.extend(self.services().iter().filter_map(|service| service.outage()));
         for group in groups.iter().filter(|group| group.sound != group.members) {
             let missing = group.members.iter().filter(|host| !group.sound.contains(host));
             let missing = list(&Vec::from_iter(missing.copied()));

@@ -49,7 +49,7 @@ pub(super) enum Command {
     Drain { host: HostId },
     /// Undo a drain
     Resume { host: HostId },
-    /// Drain a host and take it out for ever, with the data of its services
+    /// Drain a host and take it out for ever. Services with standbys move away, and the data of the others is lost
     Remove {
         host: HostId,
         /// It does not answer, and never will again

@@ -266,14 +266,20 @@ fn unaware(fleet: &Fleet, host: HostId) -> String {
 fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> {
     fleet.check_removal(removal)?;
     let host = removal.host;
-    let services = &fleet.survey().hosts[host as usize].services;
+    let named = fleet.services_of(host);
+    let mut services = fleet.survey().hosts.swap_remove(host as usize).services;
+    services.retain(|server| named.iter().all(|it| it.server != *server));
+    let (moved, other) = match list(named.iter().map(|it| &it.name)) {
+        names if names.is_empty() => (names, ""),
+        names => (format!(" Other hosts run its named services ({names})."), " other"),
+    };
     let names =
         if services.is_empty() { String::new() } else { format!(" ({})", services.join(", ")) };
     if !is_sure {
         return Ok(not_done(format!(
-            "This would remove host {host} for ever. The data of its services{names} is NOT moved to \
-             another host, and no transaction can reach it afterwards.\nTo keep the data, copy it out \
-             after `amalgam fleet drain`, or give the host a new machine with `amalgam fleet replace`.\n\
+            "This would remove host {host} for ever.{moved} The data of its{other} services{names} is NOT moved to \
+             another host, and no transaction can reach it afterwards.\nTo keep the data, give each a standby \
+             with `amalgam service add`, or give the host a new machine with `amalgam fleet replace`.\n\
              Nothing was changed. To go ahead, say --yes."
         )));
     }
@@ -287,7 +293,7 @@ fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> 
         false => String::new(),
     };
     let message = format!(
-        "Host {host} is removed and shut out, and the data of its services{names} is out of reach. \
+        "Host {host} is removed and shut out, and the data of its{other} services{names} is out of reach.{moved} \
          {answers}{unsettled}{}",
         unaware(fleet, host)
     );

@@ -325,6 +325,10 @@ impl Branch {
         self.rests_on.iter().find(|it| it.term < news.term(it.host)).map(|it| it.host)
     }
 
+    pub fn rests_on(&self, host: HostId) -> bool {
+        self.rests_on.iter().any(|it| it.host == host)
+    }
+
     fn rest_on(&mut self, new: HostTerm) {
         match self.rests_on.iter_mut().find(|known| known.host == new.host) {
             Some(known) => known.term = known.term.min(new.term),

@@ -1,0 +1,132 @@
+//! `amalgam service`, calls by name, and standbys.
+
+use std::fs;
+
+use amalgam::{
+    Error, HostId,
+    store::{self, Durability},
+};
+use serde_json::{Value, json};
+use tokio::task::JoinHandle;
+
+use crate::fleet::{Fleet, amalgam, eventually, obey};
+
+impl Fleet {
+    /// What the command has printed, or its error.
+    async fn operate(&self, command: &str) -> Result<String, String> {
+        let mut command = amalgam(&Vec::from_iter(command.split(' ')));
+        let output = command.arg("--dir").arg(self.cluster.directory()).output().await.unwrap();
+        let [out, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        if output.status.success() { Ok(out) } else { Err(out + &error) }
+    }
+
+    async fn service(&self, command: &str) -> Value {
+        let said = self.operate(&format!("service {command} --json --timeout 60")).await.unwrap();
+        serde_json::from_str::<Value>(&said).unwrap()["services"][0].take()
+    }
+
+    fn start_process(&self, host: HostId) -> JoinHandle<impl Send + use<>> {
+        tokio::spawn(store::serve(
+            self.cluster.socket(host),
+            "shelf",
+            Durability::Recoverable,
+            obey,
+        ))
+    }
+
+    async fn stock(&self, from: HostId, request: &str) -> String {
+        let call = |txn: amalgam::Caller| async move {
+            txn.call_service("stock", request.to_owned()).await
+        };
+        let reply = self.hosts[from as usize].transact(call).await.unwrap();
+        String::from_utf8(reply.into()).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_named_service_is_called_without_its_host() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    fleet.call(1, "inventory", "add tea 5").await;
+    let txn = fleet.hosts[0].begin().await.unwrap();
+    let early = txn.call_service("stock", "count tea").await;
+    assert!(matches!(early, Err(Error::Refused(why)) if why.contains("no service is named")));
+    drop(txn);
+
+    for _ in 0..2 {
+        let service = fleet.service("add stock --is inventory@1 --standby 2,3").await;
+        assert_eq!([&service["host"], &service["standbys"][1]["host"]], [1, 3]);
+    }
+    for host in 0..4 {
+        assert_eq!(fleet.stock(host, "add tea 1").await, (6 + host).to_string());
+    }
+    for (host, crates) in [(0, "0"), (1, "9"), (2, "9")] {
+        assert_eq!(fleet.call(host, "inventory", "count tea").await, crates);
+    }
+    fs::write(fleet.path("script"), "call stock take tea 2").unwrap();
+    let shell = format!("shell {}", fleet.path("script").display());
+    assert_eq!(fleet.operate(&shell).await.unwrap(), "7\n");
+    let table = "SERVICE  SERVER     HOST  STANDBYS\nstock    inventory  1     2, 3\n";
+    eventually(async || fleet.operate("service list").await.unwrap() == table).await;
+    fleet.settle().await;
+}
+
+#[tokio::test]
+async fn a_mistaken_command_names_its_cause_and_changes_nothing() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    fleet.call(0, "inventory", "add tea 5").await;
+    fleet.service("add stock --is inventory@1").await;
+    for (command, cause) in [
+        ("service add 7up --is inventory@2", "begins with a letter"),
+        ("service add goods --is inventory", "SERVER@HOST"),
+        ("service add goods --is inventory@9", "there is no host 9"),
+        ("service add goods --is invnetory@2", "no server \"invnetory\" runs"),
+        ("service add goods --is inventory@2 --standby 2", "named twice"),
+        ("service add goods --is inventory@2 --standby 1", "belongs to the service stock"),
+        ("service add stock --is inventory@2", "already the name of inventory@1"),
+        ("service add stock --is inventory@1 --standby 0", "its own server"),
+        ("service move stock --to 0", "its own server"),
+        ("service move stock --to 9", "there is no host 9"),
+        ("service move goods --to 2", "no service is named"),
+        ("fleet remove 1 --yes", "has no standby"),
+    ] {
+        let said = fleet.operate(command).await.unwrap_err();
+        assert!(said.contains(cause), "{command}: {said}");
+    }
+    let unchanged = json!({"name": "stock", "server": "inventory", "host": 1, "standbys": []});
+    assert_eq!(fleet.service("list").await, unchanged);
+    assert_eq!(fleet.call(0, "inventory", "count tea").await, "5");
+}
+
+#[tokio::test]
+async fn a_second_process_on_the_same_host_takes_over_when_the_first_ends() {
+    let fleet = Fleet::start(&[]).await;
+    let first = fleet.start_process(1);
+    fleet.wait_for_server(1, "shelf").await;
+    fleet.service("add stock --is shelf@1").await;
+    let second = fleet.start_process(1);
+    // By the time that one of a plain server has given up, this one would have too.
+    fleet.add_store(2, "shelf", Durability::Recoverable).await;
+    fleet.start_process(2).await.unwrap();
+    fleet.stock(0, "put tea 5").await;
+    assert!(!second.is_finished());
+    first.abort();
+    assert!(first.await.is_err());
+    assert_eq!(fleet.stock(0, "get tea").await, "5");
+}
+
+#[tokio::test]
+async fn a_call_fails_while_no_process_runs_and_works_again_afterwards() {
+    let fleet = Fleet::start(&[]).await;
+    let process = fleet.start_process(1);
+    fleet.wait_for_server(1, "shelf").await;
+    fleet.service("add stock --is shelf@1 --standby 2").await;
+    fleet.stock(0, "put tea 5").await;
+    process.abort();
+    fleet.wait_for(1, |status| status.servers.is_empty()).await;
+    let said = fleet.operate("service list").await.unwrap_err();
+    assert!(said.contains("host 1: no process of \"shelf\" runs there"), "{said}");
+    let failed = fleet.hosts[3].begin().await.unwrap().call_service("stock", "get tea").await;
+    assert!(matches!(failed, Err(Error::Aborted(it)) if it.detail.contains("no host runs")));
+    let _process = fleet.start_process(1);
+    assert_eq!(fleet.stock(3, "get tea").await, "5");
+}
