@@ -81,6 +81,7 @@ impl Args {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
         if self.listen.contains('/') && !self.listen.contains("://") {
             let socket = bind_unix(Path::new(&self.listen)).await?;
+            tracing::info!("listening on {}", self.listen);
             return Ok(Listener::unix(socket, password.as_deref())?);
         }
         let address: SocketAddr =

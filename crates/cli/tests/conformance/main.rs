@@ -5,6 +5,7 @@ mod cases;
 #[expect(dead_code, reason = "the SDK's tests use the rest")]
 mod fleet;
 #[path = "../gateway/process.rs"]
+#[expect(dead_code, reason = "the gateway's tests use the rest")]
 mod gateway;
 #[path = "drivers/rust.rs"]
 mod rust;

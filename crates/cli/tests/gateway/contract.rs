@@ -1,20 +1,29 @@
 //! The OpenAPI file is true, and each of its operations works.
 
+use std::{fs, net::TcpListener};
+
 use amalgam::store::Topic;
+use amalgam_lab::faults::Fault;
 use serde_json::{Value, json};
 
-use crate::client::{Handle, OPENAPI, cells, start, summary};
+use crate::{
+    client::{Handle, OPENAPI, cells, start, summary},
+    fleet::amalgam,
+};
 
 #[tokio::test]
 async fn every_operation_of_the_openapi_file_works() {
     let (fleet, gateway) = start(&["--store", "berths"]).await;
     let served = gateway.get("/openapi.json").await;
     let copy = concat!(env!("CARGO_TARGET_TMPDIR"), "/openapi.json");
-    std::fs::write(copy, format!("{served:#}\n")).unwrap();
+    fs::write(copy, format!("{served:#}\n")).unwrap();
     assert!(served == *OPENAPI, "the API has changed: copy {copy} to docs/");
 
-    let txn =
-        gateway.begin(json!({"timeout_ms": 60_000, "idle_ms": 60_000, "can_yield": true})).await;
+    let txn = gateway
+        .begin(
+            json!({"timeout_ms": 60_000, "idle_ms": 60_000, "can_yield": true, "label": "docking"}),
+        )
+        .await;
     let call =
         txn.ok("call", json!({"host": 0, "service": "berths", "request": {"base64": "/wA="}}));
     let handle = async {
@@ -32,6 +41,10 @@ async fn every_operation_of_the_openapi_file_works() {
     assert_eq!(joined.ok("get", json!({"key": "a/1"})).await["value"], "xyz");
     let digest = &joined.ok("reply", json!({"reply": "xyz"})).await["digest"];
     txn.ok("recall-token", json!({"token": token, "received": true, "digest": digest})).await;
+
+    let mut show = amalgam(&["txn", txn.opened["id"].as_str().unwrap(), "--socket"]);
+    let shown = show.arg(fleet.cluster.socket(0)).output().await.unwrap().stdout;
+    assert!(String::from_utf8_lossy(&shown).contains("docking"));
 
     txn.ok("confirm", json!({})).await;
     txn.ok("keep-alive", json!({})).await;
@@ -130,4 +143,27 @@ async fn deadlock_victim_is_shown_the_cycle() {
     assert_eq!(answer.1["retry"], true);
     let wait = |txn: &Handle, key| json!({"waiter": txn.opened["id"], "host": 1, "service": "cells", "key": key});
     assert_eq!(answer.1["cycle"], json!([wait(&younger, "a"), wait(&older, "b")]));
+}
+
+#[tokio::test]
+async fn owners_trace_reaches_the_handler() {
+    let (fleet, gateway) = start(&["--stateless", "desk"]).await;
+    let collector = TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = fleet.path("cluster/host-0/amalgam.toml");
+    let line = format!("traces = \"http://{}/v1/traces\"\n", collector.local_addr().unwrap());
+    fs::write(&config, line + &fs::read_to_string(&config).unwrap()).unwrap();
+    fleet.bounce(Fault::Kill, &[0]);
+    fleet.wait_for_server(0, "desk").await;
+
+    let trace = format!("00-{:032}-", 7);
+    let request = gateway
+        .request("POST", "/v1/transact")
+        .header("traceparent", format!("{trace}{:016}-01", 8));
+    let calls = json!({"calls": [{"host": 0, "service": "desk", "request": ""}]});
+    let handle = async {
+        let call = gateway.next_call("desk").await;
+        assert!(call.opened["traceparent"].as_str().unwrap().starts_with(&trace));
+        call.ok("reply", json!({"reply": ""})).await;
+    };
+    assert_eq!(tokio::join!(gateway.send(request, calls.to_string()), handle).0.0, 200);
 }

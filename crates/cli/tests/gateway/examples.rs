@@ -1,10 +1,16 @@
 //! The examples in Go and Node, and the manual's commands.
 
-use std::path::Path;
+use std::{path::Path, process::Stdio};
 
+use amalgam_lab::faults::Fault;
 use tokio::process::Command;
 
-use crate::{ROOT, client::Gateway, fleet::Fleet};
+use crate::{
+    ROOT,
+    client::Gateway,
+    fleet::{Fleet, eventually},
+    process::GatewayProcess,
+};
 
 async fn start() -> (Fleet, Gateway) {
     let fleet = Fleet::start_with(3, &["inventory"], |_| {}).await;
@@ -62,4 +68,30 @@ async fn curl_commands_of_the_manual_commit() {
     assert!(bash.status().await.unwrap().success());
     assert_eq!(fleet.call(1, "inventory", "count tea").await, "97");
     assert_eq!(fleet.call(2, "inventory", "count tea").await, "3");
+}
+
+#[tokio::test]
+async fn each_acknowledged_commit_counts_once_while_gateway_and_daemons_are_killed() {
+    let (fleet, Gateway { mut process, .. }) = start().await;
+    let mut node = process.client("node");
+    node.arg("tests/gateway/load.mjs").stdin(Stdio::piped()).stdout(Stdio::piped());
+    let node = node.spawn().unwrap();
+    let count = async |key: usize| {
+        let reply = fleet.call(1, "inventory", &format!("count {key}")).await;
+        str::from_utf8(&reply).unwrap().parse::<u64>().unwrap()
+    };
+    for round in 0..8 {
+        let before = count(0).await;
+        eventually(async || count(0).await > before + 20).await;
+        if round % 4 == 3 {
+            fleet.bounce(Fault::Kill, &[round / 4]);
+        } else {
+            process.child.kill().await.unwrap();
+            process =
+                GatewayProcess::start_at(&process.address, &fleet, 0, &["--store", "berths"]).await;
+        }
+    }
+    let output = node.wait_with_output().await.unwrap();
+    let stored = futures::future::join_all((0..4).map(async |key| count(key).await.to_string()));
+    assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), stored.await.join(" "));
 }

@@ -15,15 +15,19 @@ pub const PASSWORD: &str = "open sesame";
 /// It is killed when it is dropped.
 pub struct GatewayProcess {
     pub address: String,
-    _process: Child,
+    pub child: Child,
 }
 
 impl GatewayProcess {
     /// On a free port.
     pub async fn start(fleet: &Fleet, host: HostId, args: &[&str]) -> Self {
+        Self::start_at("127.0.0.1:0", fleet, host, args).await
+    }
+
+    pub async fn start_at(address: &str, fleet: &Fleet, host: HostId, args: &[&str]) -> Self {
         // As an editor on Windows would save it.
         fs::write(fleet.path("password"), format!("\u{feff}{PASSWORD}\r\n")).unwrap();
-        let mut command = amalgam(&["gateway", "--listen", "127.0.0.1:0", "--password-file"]);
+        let mut command = amalgam(&["gateway", "--listen", address, "--password-file"]);
         command.arg(fleet.path("password")).args(args);
         command.env("AMALGAM_SOCKET", fleet.cluster.socket(host)).env("AMALGAM_LOG", "info");
         let mut process = command.spawn().unwrap();
@@ -35,7 +39,7 @@ impl GatewayProcess {
                 eprintln!("gateway {host}: {line}");
             }
         });
-        Self { address, _process: process }
+        Self { address, child: process }
     }
 
     /// A program that finds this gateway in its environment, as the examples do.

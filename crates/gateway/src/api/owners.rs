@@ -3,7 +3,7 @@
 use std::{num::NonZeroU32, time::Duration};
 
 use amalgam::{Abort, Caller, Error, Host, Reason, Result, Transaction, TxnId};
-use axum::extract::State;
+use axum::{extract::State, http::HeaderMap};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -34,11 +34,23 @@ pub fn routes() -> Routes {
 }
 
 impl Gateway {
-    fn host_with(&self, timeout_ms: Option<NonZeroU32>) -> Host {
-        match timeout_ms {
-            Some(ms) => self.host.with_timeout(Duration::from_millis(ms.get().into())),
-            None => self.host.clone(),
+    fn host_with(
+        &self,
+        timeout_ms: Option<NonZeroU32>,
+        label: Option<String>,
+        headers: &HeaderMap,
+    ) -> Host {
+        let mut host = self.host.clone();
+        if let Some(ms) = timeout_ms {
+            host = host.with_timeout(Duration::from_millis(ms.get().into()));
         }
+        if let Some(label) = label {
+            host = host.with_label(label);
+        }
+        if let Some(parent) = headers.get("traceparent").and_then(|it| it.to_str().ok()) {
+            host = host.with_traceparent(parent);
+        }
+        host
     }
 
     fn idle(&self, idle_ms: Option<u32>) -> Result<Duration> {
@@ -95,6 +107,8 @@ struct Begin {
     /// Set it while you have tries to spare. A long queue may then turn this try away.
     #[serde(default)]
     can_yield: bool,
+    /// Free text that `amalgam txn` and `amalgam slow` show.
+    label: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -109,10 +123,15 @@ struct Begun {
 
 /// Begin a transaction.
 #[utoipa::path(post, path = "/v1/transactions",
+    params(("traceparent" = Option<String>, Header)),
     request_body = Begin, responses((status = OK, body = Begun)))]
-async fn begin(State(gateway): Shared, Json(it): Json<Begin>) -> Response<Begun> {
+async fn begin(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    Json(it): Json<Begin>,
+) -> Response<Begun> {
     let idle = gateway.idle(it.idle_ms)?;
-    let host = gateway.host_with(it.timeout_ms).with_yielding(it.can_yield);
+    let host = gateway.host_with(it.timeout_ms, it.label, &headers).with_yielding(it.can_yield);
     gateway.own(host.begin_aged(it.age).await?, idle)
 }
 
@@ -224,6 +243,8 @@ struct Transact {
     #[schema(value_type = Option<u32>, minimum = 1)]
     timeout_ms: Option<NonZeroU32>,
     once: Option<Once>,
+    /// Free text that `amalgam txn` and `amalgam slow` show.
+    label: Option<String>,
 }
 
 /// Makes the request safe to send again: for 24 hours, a repeat gets the saved replies and does nothing.
@@ -246,12 +267,17 @@ struct Replies {
 ///
 /// The gateway retries for 15 seconds. If a call is rejected, nothing is committed.
 #[utoipa::path(post, path = "/v1/transact",
+    params(("traceparent" = Option<String>, Header)),
     request_body = Transact, responses((status = OK, body = Replies)))]
-async fn transact(State(gateway): Shared, Json(it): Json<Transact>) -> Response<Replies> {
+async fn transact(
+    State(gateway): Shared,
+    headers: HeaderMap,
+    Json(it): Json<Transact>,
+) -> Response<Replies> {
     if it.calls.len() > CALLS_MAX {
         return Err(Error::Refused(format!("one request may have {CALLS_MAX} calls")).into());
     }
-    let (host, calls) = (gateway.host_with(it.timeout_ms), &it.calls);
+    let (host, calls) = (gateway.host_with(it.timeout_ms, it.label, &headers), &it.calls);
     let work = |txn: Caller| async move {
         let mut replies = Vec::new();
         for call in calls {

@@ -55,6 +55,9 @@ struct Taken {
     /// The transaction's public id.
     id: String,
     request: Data,
+    /// Only in a traced transaction: the parent for the handler's own spans.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    traceparent: Option<String>,
 }
 
 /// Wait for a call to one of the gateway's services.
@@ -73,6 +76,7 @@ async fn next_call(
         handle: session.handle.clone(),
         id: session.caller.id().to_string(),
         request: request.into(),
+        traceparent: session.caller.traceparent().map(Into::into),
     });
     Ok(Json(Polled { call }))
 }

@@ -38,6 +38,7 @@ impl Listener {
     /// Without a password, only this process's user and root get in. A dead process's socket is replaced.
     pub async fn unix(path: &Path, password: Option<&str>) -> io::Result<Self> {
         let socket = bind_unix(path).await?;
+        tracing::info!("listening on {}", path.display());
         let (password, user) = (password.map(Into::into), fs::metadata(path)?.uid());
         Ok(Self(Kind::Unix { socket, password, user }))
     }
@@ -71,6 +72,5 @@ pub async fn bind_unix(path: &Path) -> io::Result<UnixListener> {
     }
     let socket = UnixListener::bind(path)?;
     fs::set_permissions(path, fs::Permissions::from_mode(0o666))?;
-    tracing::info!("listening on {}", path.display());
     Ok(socket)
 }
