@@ -3,12 +3,13 @@
 use std::{path::Path, process::Stdio};
 
 use amalgam_lab::faults::Fault;
+use serde_json::json;
 use tokio::process::Command;
 
 use crate::{
     ROOT,
     client::Gateway,
-    fleet::{Fleet, eventually},
+    fleet::{Fleet, amalgam, eventually},
     process::GatewayProcess,
 };
 
@@ -94,4 +95,36 @@ async fn each_acknowledged_commit_counts_once_while_gateway_and_daemons_are_kill
     let output = node.wait_with_output().await.unwrap();
     let stored = futures::future::join_all((0..4).map(async |key| count(key).await.to_string()));
     assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), stored.await.join(" "));
+}
+
+#[tokio::test]
+async fn call_by_name_follows_a_store_to_its_standby_gateway() {
+    let (fleet, gateway) = start().await;
+    let service = async |args: &str| {
+        let mut command = amalgam(&["service"]);
+        command
+            .args(args.split(' '))
+            .args(["--timeout", "60", "--dir"])
+            .arg(fleet.cluster.directory());
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let book = || {
+        gateway.post("/v1/transact", json!({"calls": [{"service": "port", "request": "north"}]}))
+    };
+    assert_eq!(book().await.1["error"], "refused");
+
+    service("add port --is berths@0 --standby 1,2").await;
+    let standby = GatewayProcess::start(&fleet, 2, &["--store", "berths"]).await;
+    let _handlers = [&gateway.process, &standby].map(|it| {
+        it.client("node")
+            .args(["examples/node/berths.mjs", "serve"])
+            .current_dir(ROOT)
+            .spawn()
+            .unwrap()
+    });
+    assert_eq!(book().await.1, json!({"replies": ["booked"]}));
+    service("move port --to 2").await;
+    assert_eq!(book().await.1["message"], "that berth is taken");
+    assert_eq!(gateway.get("/v1/status").await["services"], json!({"berths": false}));
 }
