@@ -15,7 +15,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 use self::{
     local::{demo, freight, orders, up},
-    measure::{bare, bench, cells, chaos, check, compare, merge, replay, takeover},
+    measure::{bare, bench, cells, chaos, check, compare, failover, merge, replay, takeover},
 };
 
 // The summaries are in `lab::COMMANDS`, since `amalgam --help` shows them too.
@@ -34,6 +34,7 @@ enum Command {
     Compare(compare::Args),
     Chaos(chaos::Args),
     Takeover(takeover::Args),
+    Failover(failover::Args),
     Merge(merge::Args),
     Cells(cells::Args),
     Check(check::Args),
@@ -65,6 +66,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Compare(args) => compare::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Takeover(args) => takeover::run(args),
+        Command::Failover(args) => failover::run(args),
         Command::Merge(args) => merge::run(args),
         Command::Cells(args) => cells::run(args),
         Command::Check(args) => check::run(args),

@@ -12,7 +12,7 @@ const SECTIONS: [(&str, &str); 4] = [
     ("Try it on this machine", "demo orders up down shell"),
     (
         "Measure and test",
-        "bench bare replay compare chaos takeover merge check sim sim-deadlock sim-load",
+        "bench bare replay compare chaos takeover failover merge check sim sim-deadlock sim-load",
     ),
 ];
 

@@ -35,6 +35,7 @@ pub const COMMANDS: &[(&str, Option<&str>)] = &[
     ),
     ("chaos", Some("Run the standard mix under random faults, and check every answer")),
     ("takeover", Some("Measure what the loss of a birth host costs the others")),
+    ("failover", Some("Measure how long a service is away when it fails over or moves")),
     (
         "merge",
         Some("Join the histories that several machines recorded, check the whole and report on it"),

@@ -17,6 +17,7 @@ use amalgam_lab::{
 use anyhow::Result;
 
 #[derive(clap::Args)]
+#[command(mut_arg("standbys", |arg| arg.default_value("2")))]
 pub struct Args {
     #[command(flatten)]
     workload: Workload,
@@ -37,6 +38,10 @@ pub struct Args {
 
 pub fn run(Args { mut workload, counters, replicas, data, keep }: Args) -> Result<ExitCode> {
     workload.counters = counters;
+    if workload.waits > 0 || workload.cycles > 0 {
+        // They need service 0 on every host.
+        workload.standbys = 0;
+    }
     let replicas = replicas.unwrap_or(replicas_default(workload.hosts.into()));
     workload.faults.extend(chaos::schedule(&workload, replicas));
     let parent = data.unwrap_or_else(|| std::env::temp_dir().join("amalgam-chaos"));

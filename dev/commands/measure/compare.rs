@@ -76,6 +76,7 @@ struct Ratio {
 }
 
 pub fn run(mut args: Args) -> Result<ExitCode> {
+    ensure!(args.workload.standbys == 0, "the comparison takes no standbys");
     ensure!(args.workload.faults.is_empty(), "the comparison takes no faults");
     args.workload.ordered = true;
     args.workload.seconds += f64::from(args.warm_up);

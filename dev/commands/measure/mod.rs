@@ -6,6 +6,7 @@ pub mod cells;
 pub mod chaos;
 pub mod check;
 pub mod compare;
+pub mod failover;
 mod findings;
 pub mod merge;
 pub mod replay;

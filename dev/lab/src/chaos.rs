@@ -9,6 +9,7 @@ use crate::{
 
 /// With lengths of about a second, two faults are in force on average, and at times none or five.
 const GAP_US_MEAN: f64 = 450_000.0;
+const MOVE_GAP_US_MEAN: u64 = 2_000_000;
 const LENGTH_US: (f64, f64) = (20_000.0, 4_000_000.0);
 
 /// After the power has failed everywhere, one host stays down for longer than a decision may wait for it.
@@ -22,7 +23,7 @@ pub fn schedule(workload: &Workload, replicas: u32) -> Vec<Fault> {
     loop {
         at_us -= GAP_US_MEAN * (1.0 - rng.random::<f64>()).ln();
         if at_us >= workload.seconds * 1e6 {
-            return faults;
+            return [faults, moves(workload, rng)].concat();
         }
         let kind = draw_kind(workload, at_us as u64, rng);
         let hosts = draw_hosts(workload.hosts, kind, rng);
@@ -40,6 +41,19 @@ pub fn schedule(workload: &Workload, replicas: u32) -> Vec<Fault> {
         }
         faults.push(fault);
     }
+}
+
+/// An operator keeps moving the service that has standbys.
+fn moves(workload: &Workload, rng: &mut SmallRng) -> Vec<Fault> {
+    let end_us = (workload.seconds * 1e6) as u64;
+    let count = if workload.standbys > 0 { end_us / MOVE_GAP_US_MEAN } else { 0 };
+    let draw = |_| Fault {
+        kind: FaultKind::Move { service: 0 },
+        at_us: rng.random_range(0..end_us),
+        hosts: vec![rng.random_range(0..workload.hosts)],
+        for_us: Some(0),
+    };
+    (0..count).map(draw).collect()
 }
 
 fn draw_kind(workload: &Workload, at_us: u64, rng: &mut SmallRng) -> FaultKind {

@@ -18,6 +18,7 @@ pub mod check;
 pub mod cluster;
 pub mod conditions;
 pub mod cpu;
+pub mod failover;
 pub mod faults;
 pub mod history;
 pub mod peer;

@@ -106,7 +106,8 @@ fn a_short_chaos_keeps_every_promise() {
     let directory = tempfile::tempdir().unwrap();
     for (seed, replicas) in [(1, 4), (2, 4), (1, 6), (2, 6)] {
         let args = format!(
-            "chaos --seed {seed} --replicas {replicas} --hosts 6 --services 3 --rate 150 --seconds 10 --data ."
+            "chaos --seed {seed} --replicas {replicas} --hosts 6 --services 3 --rate 150 --seconds 10 --data . \
+             --standbys 0"
         );
         succeeded(amalgam(directory.path(), &args).output().unwrap());
     }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod counters;
+mod failover;
 mod faults;
 mod machines;
 mod power_loss;

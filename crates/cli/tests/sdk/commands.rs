@@ -34,7 +34,7 @@ async fn the_demo_balances_its_books_and_breaks_its_deadlock() {
     let said = text(&output);
     assert!(output.status.success(), "{said}");
     let count = |word| said.matches(word).count();
-    assert_eq!(["SIGKILL", "✓", "waits for \"tea\""].map(count), [1, 5, 5], "{said}");
+    assert_eq!(["SIGKILL", "✓", "waits for \"tea\""].map(count), [2, 6, 5], "{said}");
     expect_nothing_left(directory.path()).await;
 }
 

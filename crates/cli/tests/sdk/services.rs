@@ -6,6 +6,7 @@ use amalgam::{
     Error, HostId,
     store::{self, Durability},
 };
+use amalgam_lab::faults::Fault;
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
@@ -129,4 +130,52 @@ async fn a_call_fails_while_no_process_runs_and_works_again_afterwards() {
     assert!(matches!(failed, Err(Error::Aborted(it)) if it.detail.contains("no host runs")));
     let _process = fleet.start_process(1);
     assert_eq!(fleet.stock(3, "get tea").await, "5");
+}
+
+#[tokio::test]
+async fn a_standby_takes_over_with_every_commit_and_nothing_else() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    fleet.service("add stock --is inventory@1 --standby 2").await;
+    for (dead, crates) in [(1, "5"), (2, "10"), (1, "15")] {
+        assert_eq!(fleet.stock(0, "add tea 5").await, crates);
+        let unfinished = fleet.hosts[3].begin().await.unwrap();
+        unfinished.call_service("stock", "add tea 100").await.unwrap();
+        let killed = fleet.cluster.apply(Fault::Kill, &[dead]).unwrap();
+        assert_eq!(fleet.call(1, "inventory", "count tea").await, crates);
+        assert!(matches!(unfinished.commit().await, Err(Error::Aborted(_))));
+        assert_eq!(fleet.service("list").await["host"], 3 - dead);
+        fleet.cluster.heal(killed).unwrap();
+        fleet.operate("fleet show --wait --timeout 60").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_move_that_was_given_up_can_be_run_again() {
+    let fleet = Fleet::start(&[]).await;
+    fleet.add_store(1, "shelf", Durability::Recoverable).await;
+    fleet.service("add stock --is shelf@1").await;
+    let said = fleet.operate("service move stock --to 3 --timeout 2").await.unwrap_err();
+    assert!(said.contains("gave up waiting"), "{said}");
+    fleet.stock(0, "put tea 5").await;
+    let _process = fleet.start_process(3);
+    for (to, before, after) in [(3, "5", "6"), (3, "6", "7"), (1, "7", "8")] {
+        assert_eq!(fleet.service(&format!("move stock --to {to}")).await["host"], to);
+        assert_eq!(fleet.stock(0, "get tea").await, before);
+        fleet.stock(2, &format!("put tea {after}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_removal_moves_the_hosts_service_away_and_it_can_still_fail_over() {
+    let fleet = Fleet::start_with(5, &["inventory"], |_| {}).await;
+    fleet.service("add stock --is inventory@4 --standby 2,3").await;
+    fleet.stock(0, "add tea 5").await;
+    let said = fleet.operate("fleet remove 4 --yes --timeout 60").await.unwrap();
+    assert!(said.contains("Other hosts run its named services (stock)"), "{said}");
+    let service = fleet.service("list").await;
+    assert_eq!((&service["host"], service["standbys"].as_array().unwrap().len()), (&json!(2), 1));
+    assert_eq!(fleet.call(4, "inventory", "add tea 1").await, "6");
+    fleet.operate("fleet show --wait --timeout 60").await.unwrap();
+    fleet.cluster.apply(Fault::Kill, &[2]).unwrap();
+    assert_eq!(fleet.stock(0, "count tea").await, "6");
 }

@@ -80,7 +80,7 @@ pub struct Fleet {
     /// See [`Order::is_mending`].
     is_mending: bool,
     deadline: Instant,
-    narrate: Box<dyn Fn(&str) + Sync>,
+    narrate: Box<dyn Fn(&str) + Send + Sync>,
 }
 
 impl Fleet {
@@ -88,7 +88,7 @@ impl Fleet {
     pub fn open(
         layout: Layout,
         patience: Duration,
-        narrate: impl Fn(&str) + Sync + 'static,
+        narrate: impl Fn(&str) + Send + Sync + 'static,
     ) -> Result<Self> {
         // It dials all hosts at once.
         let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE)?;

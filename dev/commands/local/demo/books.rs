@@ -74,7 +74,7 @@ async fn is_filed_once(txn: &Caller, order: &Order<'_>) -> amalgam::Result<bool>
     Ok(txn.call(host, "files", format!("pieces bill-{}", order.number)).await? == "1")
 }
 
-fn check(holds: bool, claim: String) -> Result<()> {
+pub fn check(holds: bool, claim: String) -> Result<()> {
     ensure!(holds, "this should be true, and is not: {claim}");
     println!("  {} {claim}", paint(Ink::Green, "✓"));
     Ok(())

@@ -1,6 +1,7 @@
-//! `amalgam demo`: Tidewater Freight on five hosts, through a crash and a deadlock.
+//! `amalgam demo`: Tidewater Freight on five hosts, through a crash, a deadlock and a failover.
 
 mod books;
+mod failover;
 mod gridlock;
 mod traffic;
 
@@ -55,6 +56,9 @@ async fn perform(directory: &Path) -> Result<()> {
 
     heading("A deadlock across all five hosts");
     gridlock::make_and_break(&hosts).await?;
+
+    heading("A service outlives its host");
+    failover::lose_a_host(&cluster, &hosts[0]).await?;
 
     cluster.check()?;
     println!("\nTo try it by hand: amalgam up --hosts 5, then amalgam shell.");

@@ -3,7 +3,12 @@
 //! A history says when a fault was applied and healed, but not when a host had recovered, and
 //! perhaps not who guards whom. Wherever it is silent we assume what excuses the most.
 
-use std::{cmp::min_by_key, collections::BTreeSet, ops::RangeInclusive, sync::OnceLock};
+use std::{
+    cmp::min_by_key,
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+    sync::OnceLock,
+};
 
 use crate::history::{Attempt, Fault, FaultKind, History, Op};
 
@@ -51,9 +56,13 @@ impl<'a> Outages<'a> {
         hidden.map(|fault| self.felt(fault)).chain(self.no_majority(attempt.from)).collect()
     }
 
-    /// When `host` may have been unable to learn that a transaction of `birth` is over, or to serve
-    /// the next who wants its lock.
-    pub fn excuses_for_freeing(&self, birth: u16, host: u16) -> Vec<Span> {
+    /// When the operation's service may have been unable to learn that a transaction of `birth` is over, or
+    /// to serve the next who wants its lock.
+    pub fn excuses_for_freeing(&self, birth: u16, op: &Op) -> Vec<Span> {
+        self.candidates(op).flat_map(|host| self.excuses_of_host(birth, host)).collect()
+    }
+
+    fn excuses_of_host(&self, birth: u16, host: u16) -> Vec<Span> {
         let group = self.group(birth);
         let is_in_the_way = |fault: &&Fault| {
             let sidelined = sidelined(fault, &group);
@@ -79,8 +88,9 @@ impl<'a> Outages<'a> {
 
     /// When a fault may have taken a lock from the attempt or kept one of its calls from its server.
     pub fn disturbances(&self, attempt: &Attempt) -> Vec<Span> {
-        let faults = self.history.faults.iter().filter(|fault| stops_calls(fault, attempt));
-        let stalls = hosts(attempt).into_iter().flat_map(|host| self.no_majority(host));
+        let faults = self.history.faults.iter().filter(|fault| self.stops_calls(fault, attempt));
+        let hosts = attempt.ops.iter().flat_map(|op| self.candidates(op)).chain([attempt.from]);
+        let stalls = BTreeSet::from_iter(hosts).into_iter().flat_map(|host| self.no_majority(host));
         faults.map(|fault| self.felt(fault)).chain(stalls).collect()
     }
 
@@ -91,6 +101,27 @@ impl<'a> Outages<'a> {
         let spans = pauses.filter(|it| it.hosts.contains(&attempt.from)).map(|it| self.applied(it));
         let ends = spans.filter(|span| span.contains(&attempt.end_us)).map(|span| *span.end());
         ends.fold(attempt.end_us, u64::max)
+    }
+
+    /// The hosts on which an operation may have run. A history does not say where a service with standbys was.
+    fn candidates(&self, op: &Op) -> Range<u16> {
+        self.history.header.candidates(op.host, op.service)
+    }
+
+    /// Whether the fault hits a host, a server or a link that the attempt's calls use.
+    fn stops_calls(&self, fault: &Fault, attempt: &Attempt) -> bool {
+        let is_stopped = |op: &Op, host| {
+            let is_killed = matches!(
+                fault.kind,
+                FaultKind::KillService { service } | FaultKind::Move { service } if service == op.service
+            );
+            // A history does not say which operation of its call made a nested one.
+            let callers = attempt.ops.iter().filter(|it| op.nested && it.sent_us == op.sent_us);
+            (is_killed && fault.hosts.contains(&host))
+                || (!op.nested && parts(fault, attempt.from, host))
+                || callers.flat_map(|it| self.candidates(it)).any(|it| parts(fault, it, host))
+        };
+        attempt.ops.iter().any(|op| self.candidates(op).any(|host| is_stopped(op, host)))
     }
 
     /// The hosts that may hold a host's replicas.
@@ -171,10 +202,6 @@ pub fn overlap(one: &Span, other: &Span) -> Span {
     *one.start().max(other.start())..=*one.end().min(other.end())
 }
 
-fn hosts(attempt: &Attempt) -> BTreeSet<u16> {
-    attempt.ops.iter().map(|op| op.host).chain([attempt.from]).collect()
-}
-
 /// Whether the fault keeps two hosts from talking. An exchange needs both directions.
 fn parts(fault: &Fault, one: u16, other: u16) -> bool {
     let [hits_one, hits_other] = [one, other].map(|host| fault.hosts.contains(&host));
@@ -185,19 +212,6 @@ fn parts(fault: &Fault, one: u16, other: u16) -> bool {
     }
 }
 
-/// Whether the fault hits a host, a server or a link that the attempt's calls use.
-fn stops_calls(fault: &Fault, attempt: &Attempt) -> bool {
-    let is_stopped = |op: &Op| {
-        let is_killed = fault.kind == FaultKind::KillService { service: op.service };
-        // A history does not say which operation of its call made a nested one.
-        let mut callers = attempt.ops.iter().filter(|it| op.nested && it.sent_us == op.sent_us);
-        (is_killed && fault.hosts.contains(&op.host))
-            || (!op.nested && parts(fault, attempt.from, op.host))
-            || callers.any(|caller| parts(fault, caller.host, op.host))
-    };
-    attempt.ops.iter().any(is_stopped)
-}
-
 /// The fewest members of a group without whom the rest can work together.
 fn sidelined(fault: &Fault, group: &[u16]) -> Vec<u16> {
     let (hit, spared): (Vec<_>, Vec<_>) = group.iter().partition(|it| fault.hosts.contains(it));
@@ -205,7 +219,7 @@ fn sidelined(fault: &Fault, group: &[u16]) -> Vec<u16> {
         FaultKind::Cut { .. } => min_by_key(hit, spared, Vec::len),
         FaultKind::CutLink => hit.into_iter().skip(1).collect(),
         FaultKind::SlowDisk { fsync_us } if fsync_us < STALLED_FSYNC_US => Vec::new(),
-        FaultKind::KillService { .. } => Vec::new(),
+        FaultKind::KillService { .. } | FaultKind::Move { .. } => Vec::new(),
         _ => hit,
     }
 }

@@ -92,7 +92,7 @@ fn excuses(index: &Index, (attempt, op): Use) -> Vec<Span> {
     let unseen = unseen.into_iter().map(|span| overlap(&span, &pending((attempt, op))));
     let granted_us = if is_alone((attempt, op)) { op.done_us } else { Some(op.sent_us) };
     let held = granted_us.map(|us| us..=*running.end());
-    let unheard = index.outages.excuses_for_freeing(attempt.from, op.host);
+    let unheard = index.outages.excuses_for_freeing(attempt.from, op);
     let unheard = unheard.into_iter().map(|span| overlap(&span, &(op.sent_us..=u64::MAX)));
     unseen.chain(held).chain(unheard).filter(|span| !span.is_empty()).collect()
 }

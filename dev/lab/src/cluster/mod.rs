@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_daemon::{Cluster, Probe, SocketPath, machine, setup, setup::Layout};
+use amalgam_daemon::{Cluster, Probe, SocketPath, machine, operator::Fleet, setup, setup::Layout};
 use amalgam_wire::{HostId, local::Status};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -145,6 +145,11 @@ impl LocalCluster {
         Probe::connect(&self.socket(host), STATUS_PATIENCE)?.status()
     }
 
+    /// The cluster as its operator sees it, who waits for so long in all.
+    pub fn operator(&self, patience: Duration) -> Result<Fleet> {
+        Fleet::open(self.layout.clone(), patience, |_| {})
+    }
+
     /// The processes that have ended by themselves. Each stays down until a kill of it is healed.
     pub fn exits(&self) -> Vec<Exit> {
         let processes = self.hosts.iter().flat_map(LocalHost::all);
@@ -178,8 +183,11 @@ impl LocalCluster {
         }
         let status = self.status(host.id)?;
         ensure!(status.open, "{}", status.standing);
-        for service in host.all().skip(1).filter(|service| !service.is_held()) {
-            ensure!(status.servers.contains(&service.name), "{} has not attached", service.name);
+        let running = host.all().skip(1).filter(|service| !service.is_held());
+        for service in running.filter(|it| !status.servers.contains(&it.name)) {
+            let map = Cluster::load(&self.layout.cluster_file())?.placement();
+            let may_be_standby = map.service_at(host.id, &service.name).is_some();
+            ensure!(may_be_standby, "{} has not attached", service.name);
         }
         Ok(())
     }

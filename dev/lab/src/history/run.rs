@@ -1,6 +1,6 @@
 //! The lines that a trace and its history share: the header and the faults.
 
-use std::fmt;
+use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -45,6 +45,18 @@ impl Header {
         }
     }
 
+    /// The hosts that may run the same instance of this service as `host`. Its cells go by the first.
+    pub fn candidates(&self, host: u16, service: u16) -> Range<u16> {
+        let size = self.standbys(service).saturating_add(1);
+        let first = host - host % size;
+        first..first.saturating_add(size).min(self.hosts)
+    }
+
+    /// See [`Service::standbys`].
+    pub fn standbys(&self, service: u16) -> u16 {
+        self.services.get(usize::from(service)).and_then(|it| it.standbys).unwrap_or(0)
+    }
+
     /// Whether this service starts again from nothing after a kill.
     pub fn is_volatile(&self, service: u16) -> bool {
         self.services.get(usize::from(service)).is_some_and(|it| it.state == State::Volatile)
@@ -58,6 +70,9 @@ pub struct Service {
     pub name: String,
     /// Whether its cells outlive it.
     pub state: State,
+    /// Our addition to the format: host 0 runs it with the next so many hosts as standbys, and so on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standbys: Option<u16>,
     /// Fields that we do not know, which a history must repeat.
     #[serde(flatten)]
     pub unknown: Map<String, Value>,
@@ -66,7 +81,7 @@ pub struct Service {
 impl Service {
     /// A service with nothing optional about it.
     pub fn new(name: impl Into<String>, state: State) -> Self {
-        Self { name: name.into(), state, unknown: Map::new() }
+        Self { name: name.into(), state, standbys: None, unknown: Map::new() }
     }
 }
 
@@ -139,6 +154,11 @@ pub enum FaultKind {
         /// By how much.
         fsync_us: u64,
     },
+    /// An operator moves a service with standbys to this host.
+    Move {
+        /// Its index.
+        service: u16,
+    },
 }
 
 impl FaultKind {
@@ -169,6 +189,7 @@ impl fmt::Display for FaultKind {
             Self::Wipe => "wipe",
             Self::Rollback { .. } => "rollback",
             Self::SlowDisk { .. } => "slow_disk",
+            Self::Move { .. } => "move",
         })
     }
 }

@@ -20,6 +20,10 @@ use crate::{
 /// A fault's thread starts this early, which gives a rollback time to prepare its copy of the disk.
 const LEAD_US: u64 = 2_000_000;
 
+const MOVE_PATIENCE: Duration = Duration::from_secs(60);
+/// Amid other faults a move may be impossible, or be undone by the next.
+const MOVE_PATIENCE_AMID_FAULTS: Duration = Duration::from_secs(1);
+
 const STATUS_PATIENCE: Duration = Duration::from_millis(10);
 
 /// Whether a fault of this kind needs daemons whose disk and network can be interfered with.
@@ -40,8 +44,8 @@ pub fn sabotage(
     let mut applied = stage.cluster.as_ref().map_or_else(Vec::new, |cluster| {
         let last_us = planned.iter().map(|line| line.fault.at_us).max().unwrap_or(0);
         let behind = options.spare_last_copies.then(Mutex::default);
-        Saboteur { run, cluster, groups: &stage.replica_groups, last_us, behind }
-            .inflict_all(planned)
+        let only_moves = planned.iter().all(|it| matches!(it.fault.kind, FaultKind::Move { .. }));
+        Saboteur { run, cluster, stage, last_us, only_moves, behind }.inflict_all(planned)
     });
     let _ = run.healed_at.set(Instant::now());
     let ours = stage.hosts();
@@ -49,10 +53,17 @@ pub fn sabotage(
     applied
 }
 
+enum Deed {
+    Harm(faults::Fault),
+    Move(u16),
+}
+
 struct Saboteur<'a> {
     run: &'a Run,
     cluster: &'a LocalCluster,
-    groups: &'a [Vec<u16>],
+    stage: &'a Stage,
+    /// The trace has no other faults, so each move must succeed.
+    only_moves: bool,
     /// When the last fault begins. The load does not end before that.
     last_us: u64,
     /// If last copies are spared: the hosts that lost their disk and have not been seen to catch up.
@@ -92,10 +103,14 @@ impl Saboteur<'_> {
     /// `None` if the run was stopped first.
     fn inflict(&self, fault: &Fault) -> Result<Option<Fault>> {
         let hosts: Vec<u32> = fault.hosts.iter().map(|&host| host.into()).collect();
-        let (mut kind, mut action) = (fault.kind, self.prepare(fault.kind, &hosts)?);
+        let (mut kind, action) = (fault.kind, self.prepare(fault.kind, &hosts)?);
         if !self.run.sleep_until(fault.at_us) {
             return Ok(None);
         }
+        let mut action = match action {
+            Deed::Harm(action) => action,
+            Deed::Move(service) => return self.move_service(service, fault).map(Some),
+        };
         // Held until the fault has landed, or these hosts would still look caught up.
         let loses_disk = matches!(kind, FaultKind::Wipe | FaultKind::Rollback { .. });
         let mut behind = self.behind.as_ref().filter(|_| loses_disk).map(lock);
@@ -115,9 +130,23 @@ impl Saboteur<'_> {
         Ok(Some(Fault { kind, at_us, hosts: fault.hosts.clone(), for_us }))
     }
 
-    fn prepare(&self, kind: FaultKind, hosts: &[u32]) -> Result<faults::Fault> {
+    fn move_service(&self, service: u16, fault: &Fault) -> Result<Fault> {
+        let at_us = self.run.clock.now_us();
+        let patience = if self.only_moves { MOVE_PATIENCE } else { MOVE_PATIENCE_AMID_FAULTS };
+        for &host in &fault.hosts {
+            let name = self.stage.service_name(host, service);
+            let moved = self.cluster.operator(patience)?.move_service(&name, host.into());
+            if self.only_moves {
+                moved?;
+            }
+        }
+        Ok(Fault { at_us, for_us: Some(self.run.clock.now_us() - at_us), ..fault.clone() })
+    }
+
+    fn prepare(&self, kind: FaultKind, hosts: &[u32]) -> Result<Deed> {
         use faults::Fault as Action;
-        Ok(match kind {
+        Ok(Deed::Harm(match kind {
+            FaultKind::Move { service } => return Ok(Deed::Move(service)),
             FaultKind::Kill => Action::Kill,
             FaultKind::KillManager => Action::KillManager,
             FaultKind::KillService { service } => Action::KillService(service.into()),
@@ -130,7 +159,7 @@ impl Saboteur<'_> {
                 Action::Rollback(self.cluster.snapshot(hosts, self.run.clock.instant(to_us))?)
             }
             FaultKind::SlowDisk { fsync_us } => Action::SlowDisk(Duration::from_micros(fsync_us)),
-        })
+        }))
     }
 
     /// If so, `hosts` join those that are `behind`.
@@ -143,7 +172,7 @@ impl Saboteur<'_> {
             let lost = group.iter().filter(|host| hosts.contains(host) || behind.contains(host));
             lost.count() <= usize::from(group.len() > 2)
         };
-        let safe = self.groups.iter().all(is_safe);
+        let safe = self.stage.replica_groups.iter().all(is_safe);
         if safe {
             behind.extend(hosts);
         }

@@ -37,7 +37,7 @@ pub struct Stage {
     pub remote: Vec<(u16, SocketAddr)>,
     /// For each host, the hosts that hold its log.
     pub replica_groups: Vec<Vec<u16>>,
-    services: usize,
+    pub header: Header,
     /// The directory of a cluster that somebody else runs and changes.
     attached: Option<PathBuf>,
     /// Declared after the cluster, so that it is removed once the processes are gone.
@@ -56,13 +56,12 @@ impl Stage {
             (None, Some(data)) => (new_directory_in(data)?, None),
             (None, None) => Scratch::new().map(|it| (it.path.clone(), Some(it)))?,
         };
-        let services = header.services.len();
         let mut stage = Self {
             cluster: None,
             sockets: Vec::new(),
             remote: Vec::new(),
             replica_groups: Vec::new(),
-            services,
+            header: header.clone(),
             attached: options.attach.then(|| directory.clone()),
             scratch,
         };
@@ -94,7 +93,32 @@ impl Stage {
         }
         stage.replica_groups = replica_groups(&load_cluster(&directory)?);
         stage.wait_until_quiet(super::RECOVERY_PATIENCE)?;
+        stage.name_services()?;
         Ok(stage)
+    }
+
+    fn name_services(&self) -> Result<()> {
+        let header = &self.header;
+        for service in (0..header.services.len() as u16).filter(|&it| header.standbys(it) > 0) {
+            ensure!(!header.is_volatile(service), "a volatile service cannot have standbys");
+            let cluster =
+                self.cluster.as_ref().filter(|it| it.hosts().len() == usize::from(header.hosts));
+            let cluster = cluster.context("standbys need all hosts on this machine")?;
+            let mut operator = cluster.operator(super::RECOVERY_PATIENCE)?;
+            for first in (0..header.hosts).filter(|&it| header.candidates(it, service).start == it)
+            {
+                let standbys =
+                    Vec::from_iter(header.candidates(first, service).skip(1).map(u32::from));
+                let server = (&*cells::service_name(service), first.into());
+                operator.add_service(&self.service_name(first, service), server, &standbys)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What an operator calls the instance of this service that `host` may run.
+    pub fn service_name(&self, host: u16, service: u16) -> String {
+        format!("{}.{}", cells::service_name(service), self.header.candidates(host, service).start)
     }
 
     /// Lets owners on other machines reach these hosts, until a process dies.
@@ -142,7 +166,10 @@ impl Stage {
     fn is_quiet(&self, socket: &Path) -> Result<()> {
         let status = Probe::connect(socket, STATUS_PATIENCE)?.status()?;
         ensure!(status.open, "{}", status.standing);
-        ensure!(status.servers.len() >= self.services, "it has only {:?}", status.servers);
+        let mut fixed =
+            (0..self.header.services.len() as u16).filter(|&it| self.header.standbys(it) == 0);
+        let has_all = fixed.all(|it| status.servers.contains(&cells::service_name(it).into()));
+        ensure!(has_all, "it has only {:?}", status.servers);
         ensure!(status.in_doubt.is_empty(), "it is in doubt: {:?}", status.in_doubt[0]);
         Ok(())
     }

@@ -38,6 +38,9 @@ impl FaultLine {
         self.fault.hosts.iter().try_for_each(|&host| check_host(header, host))?;
         match self.fault.kind {
             FaultKind::KillService { service } => check_service(header, service),
+            FaultKind::Move { service } if header.standbys(service) == 0 => {
+                Err("`move` takes a service with standbys".into())
+            }
             FaultKind::CutLink if !matches!(self.fault.hosts[..], [one, other] if one != other) => {
                 Err("`cut_link` takes two hosts".into())
             }
@@ -64,7 +67,7 @@ impl FromStr for Fault {
         let kind = match (kind, detail) {
             (_, None) => json!({ "fault": kind }),
             ("cut", Some("one_way")) => json!({ "fault": kind, "one_way": true }),
-            ("kill_service", Some(index)) => {
+            ("kill_service" | "move", Some(index)) => {
                 json!({ "fault": kind, "service": parse_index(index)? })
             }
             ("rollback", Some(time)) => json!({ "fault": kind, "to_us": parse_us(time)? }),

@@ -63,7 +63,13 @@ impl Op {
         if self.bytes > PAYLOAD_BYTES_MAX {
             return Err(format!("a payload may have {PAYLOAD_BYTES_MAX} bytes at most"));
         }
-        check_host(header, self.host).and(check_service(header, self.service))
+        check_host(header, self.host).and(check_service(header, self.service))?;
+        match header.candidates(self.host, self.service).start {
+            first if first == self.host => Ok(()),
+            first => {
+                Err(format!("host {} is a standby of this service; name host {first}", self.host))
+            }
+        }
     }
 }
 

@@ -32,6 +32,10 @@ pub struct Workload {
     /// How many services each host runs; every third is volatile
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     pub services: u16,
+    /// Service 0 fails over: each host that runs it has the next so many as standbys
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=4))]
+    #[arg(conflicts_with_all = ["waits", "cycles"])]
+    pub standbys: u16,
     /// Transactions a second, in the whole cluster
     #[arg(long, default_value_t = 1000.0, value_parser = positive)]
     pub rate: f64,
@@ -99,6 +103,7 @@ impl Workload {
             rate,
             seconds,
             seed,
+            standbys: 0,
             ramp: 0,
             hottest_rate: 50.0,
             ordered: false,
@@ -119,8 +124,16 @@ impl Workload {
     pub fn header(&self) -> Header {
         let state = |index| if index % 3 == 2 { State::Volatile } else { State::Recoverable };
         let name = format!("standard mix, {} a second, seed {}", self.rate, self.seed);
-        let service = |index| Service::new(format!("s{index}"), state(index));
+        let service = |index| Service {
+            standbys: (index == 0 && self.standbys > 0).then_some(self.standbys),
+            ..Service::new(format!("s{index}"), state(index))
+        };
         Header::new(name, self.hosts, (0..self.services).map(service).collect())
+    }
+
+    /// The host that a cell goes by, if it was drawn on this one.
+    fn home(&self, host: u16, service: u16) -> u16 {
+        if service == 0 { host - host % (self.standbys + 1) } else { host }
     }
 
     /// Every transaction, in order of time.

@@ -32,7 +32,7 @@ pub fn draw(
     let moves = workload.hot_keys_move.map_or(0, |seconds| (at_us as f64 / 1e6 / seconds) as u64);
     let mut ops = draw_ops(workload, keys, birth, moves, rng);
     match workload.ordered {
-        true => ops.sort_by_key(|op| (op.host, op.service)),
+        true => ops.sort_by_key(|op| (op.host, op.service, op.key.clone())),
         false => ops.shuffle(rng),
     }
     if let Some(depth) = workload.depth {
@@ -115,7 +115,8 @@ fn draw_ops(
         let delta = rng.random_bool(UPDATE_SHARE).then(|| rng.random_range(-9..=9));
         let bytes = if delta.is_some() { workload.payload_bytes } else { 0 };
         let is_bump = workload.counters && delta.is_some();
-        Op { host: shifted(host, moves), service, key, delta, is_bump, bytes, ..Op::default() }
+        let host = workload.home(shifted(host, moves), service);
+        Op { host, service, key, delta, is_bump, bytes, ..Op::default() }
     };
     cells.into_iter().map(op).collect()
 }

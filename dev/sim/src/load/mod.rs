@@ -188,6 +188,8 @@ impl World {
                 FaultKind::SlowDisk { fsync_us } => {
                     self.machines[id].slowness = (Duration::from_micros(fsync_us), until);
                 }
+                // Its services have no standbys.
+                FaultKind::Move { .. } => {}
                 _ => self.cut_power(id, until),
             }
         }
