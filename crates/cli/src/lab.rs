@@ -9,7 +9,12 @@ use clap::Command;
 
 /// Each command's name and summary. Help hides those that have no summary.
 pub const COMMANDS: &[(&str, Option<&str>)] = &[
-    ("demo", Some("Watch a freight company on five hosts survive a crash and a deadlock")),
+    (
+        "demo",
+        Some(
+            "Watch a freight company on five hosts survive a crash, a deadlock and the loss of a host",
+        ),
+    ),
     (
         "orders",
         Some(
