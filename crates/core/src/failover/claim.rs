@@ -30,6 +30,8 @@ const DRAIN_TIME: Duration = Duration::from_millis(50);
 /// A group that has not answered is asked again after a quarter of the time so far, within these bounds.
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const ASK_INTERVAL_MAX: Duration = Duration::from_millis(200);
+/// A planned move that waits for so long is given up, or it might happen hours after the operator has left.
+const PLAN_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Candidate {
     server: String,
@@ -58,6 +60,8 @@ struct Claim {
     is_planned: bool,
     /// The term and the copy of each group that has answered, this host's among them.
     answers: BTreeMap<HostId, (u64, Option<ServiceCopy>)>,
+    /// The groups that were asked last.
+    asked: Vec<HostId>,
     since: Time,
     ask_at: Time,
 }
@@ -94,7 +98,7 @@ impl Candidate {
         candidate
     }
 
-    /// No copy has a number yet, so no other host can have served.
+    /// The service was named for this host's server, whose records have no number yet.
     fn is_founder(&self, cx: &Context) -> bool {
         cx.replicas.own_ledger().copy(&self.server).is_none()
             && service_of(cx, &self.server).is_some_and(|it| it.first == cx.config.host)
@@ -150,15 +154,19 @@ impl Candidate {
     fn claim(&mut self, cx: &mut Context, is_planned: bool) {
         let ledger = cx.replicas.own_ledger();
         let epoch = (ledger.term(), ledger.copies().yields(&self.server));
-        if self.is_founder(cx) {
-            return self.open(cx, epoch);
-        }
         let answers =
             [(cx.config.host, (ledger.term(), ledger.copy(&self.server).cloned()))].into();
         cx.out.count("service_claims");
         self.enter(
             cx,
-            Role::Asking(Claim { epoch, is_planned, answers, since: cx.now, ask_at: cx.now }),
+            Role::Asking(Claim {
+                epoch,
+                is_planned,
+                answers,
+                asked: Vec::new(),
+                since: cx.now,
+                ask_at: cx.now,
+            }),
         );
     }
 
@@ -171,16 +179,22 @@ impl Candidate {
         match answer.term {
             Some(_) if claim.answers.contains_key(&group) => {}
             Some(term) => {
-                claim.answers.insert(group, (term, answer.copy));
+                let first = service_of(cx, &self.server).map(|it| it.first);
+                claim
+                    .answers
+                    .insert(group, (term, answer.copy.filter(|it| Some(it.first) == first)));
                 claim.ask_at = cx.now;
             }
             None if answer.claim.is_planned != claim.is_planned => {}
-            None => self.give_up(cx),
+            None => {
+                self.policy.wait(cx);
+                self.enter(cx, Role::Standby);
+            }
         }
     }
 
     fn give_up(&mut self, cx: &mut Context) {
-        self.policy.wait(cx);
+        self.policy.back_off(cx);
         self.enter(cx, Role::Standby);
     }
 
@@ -191,11 +205,7 @@ impl Candidate {
         }
         match self.role {
             Role::Asking(_) => self.ask(cx),
-            Role::Adopting(epoch, force)
-                if force <= cx.replicas.forced() || planted!("serves-before-the-force") =>
-            {
-                self.open(cx, epoch)
-            }
+            Role::Adopting(epoch, force) if force <= cx.replicas.forced() => self.open(cx, epoch),
             Role::Draining(until) if until <= cx.now || !txns.is_using(self.id) => {
                 self.enter(cx, Role::Standby)
             }
@@ -226,6 +236,10 @@ impl Candidate {
                 .filter(|it| !claim.answers.contains_key(it)),
         );
         if groups.is_empty() {
+            // Nobody has a copy.
+            let epoch = claim.epoch;
+            return if self.is_founder(cx) { self.open(cx, epoch) } else { self.give_up(cx) };
+        } else if claim.is_planned && waited > PLAN_TIME_MAX {
             return self.give_up(cx);
         }
         // The owner goes on serving until nothing else can hold the move up.
@@ -239,7 +253,8 @@ impl Candidate {
         let (claimer, (term, yields), is_planned) = (cx.config.host, claim.epoch, claim.is_planned);
         let (number, hosts) =
             (cx.replicas.own_ledger().copy_number(&self.server), cx.config.placement.hosts());
-        for group in groups.into_iter().filter(|&it| it < hosts) {
+        claim.asked = groups.into_iter().filter(|&it| it < hosts).collect();
+        for &group in &claim.asked {
             let server = self.server.clone();
             let claim = ClaimService { server, claimer, term, yields, group, number, is_planned };
             let widely = waited >= ASK_INTERVAL_MIN || cx.peers.is_down(cx.now, group);
@@ -370,7 +385,8 @@ impl Candidate {
     }
 
     pub fn role_answer(&self, cx: &Context) -> RoleAnswer {
-        let is_active = !matches!(self.role, Role::Standby) && self.policy.is_able(cx);
+        let is_active =
+            !matches!(self.role, Role::Standby | Role::Asking(_)) && self.policy.is_able(cx);
         let copy = cx.replicas.own_ledger().copy(&self.server).filter(|_| self.serves()).cloned();
         RoleAnswer { server: self.server.clone(), is_active, copy }
     }
@@ -378,10 +394,9 @@ impl Candidate {
     pub fn state(&self, cx: &Context, transfers: &Transfers) -> Option<ServiceState> {
         let standing = match &self.role {
             Role::Standby => "standing by".into(),
-            Role::Asking(claim) => match Vec::from_iter(claim.awaited()) {
-                groups if groups.is_empty() => "taking over: looking for the newest copy".into(),
-                groups => format!("taking over: waiting for the groups of hosts {groups:?}"),
-            },
+            Role::Asking(it) => {
+                format!("taking over: waiting for the groups of hosts {:?}", it.asked)
+            }
             Role::Importing(origin, _) => match transfers.awaited(&self.server) {
                 groups if groups.is_empty() => {
                     format!("taking over: copying from host {}", origin.host)

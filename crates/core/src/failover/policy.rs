@@ -53,6 +53,11 @@ impl Policy {
         self.claim_at = cx.now + cx.config.patience;
     }
 
+    /// This host's claim has failed by itself. The hosts that yielded to it get their turn before it tries again.
+    pub fn back_off(&mut self, cx: &Context) {
+        self.claim_at = cx.now + 2 * cx.config.patience;
+    }
+
     pub fn note_gone(&mut self, now: Time, host: HostId) {
         if self.owner.take_if(|it| it.host == host).is_some() {
             self.claim_at = now;

@@ -64,8 +64,10 @@ impl Route {
     fn ask(&mut self, cx: &mut Context, service: &Service, interval: Duration) {
         match self.asked_at.map(|at| cx.now.since(at)) {
             Some(age) if age < interval => return,
-            Some(age) if age < SUBSCRIPTION => {}
-            _ => (self.serving, self.missing_since) = Default::default(),
+            Some(age) if age < REFRESH => {}
+            // No call has waited lately, so the service may be back on a host that has not heard the question.
+            Some(age) if age < SUBSCRIPTION => (self.last, self.missing_since) = (None, None),
+            _ => (self.serving, self.last, self.missing_since) = Default::default(),
         }
         self.asked_at = Some(cx.now);
         for &host in &service.hosts {

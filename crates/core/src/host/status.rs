@@ -67,7 +67,8 @@ impl Host {
         let open = ledger.into_iter().flat_map(|ledger| ledger.open().keys());
         let mut leftovers: Vec<_> = open.map(|txn| format!("open records of {txn}")).collect();
         leftovers.extend(self.txns.leftovers());
-        leftovers.extend((!self.streams.is_idle()).then(|| "a force or a scan".into()));
+        leftovers
+            .extend((!self.streams.is_idle(&self.cx.servers)).then(|| "a force or a scan".into()));
         leftovers.extend((self.admission.len() > 0).then(|| "a request to begin".into()));
         leftovers.extend((self.cx.marks.len() > 0).then(|| "a mark".into()));
         leftovers.extend(self.detector.wake_at().map(|_| "a wait or a search".into()));

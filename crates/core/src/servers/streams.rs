@@ -9,7 +9,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use super::quota::Quota;
+use super::{Duty, Servers, quota::Quota};
 use crate::{
     SessionId, Time,
     context::{Awaiting, Context, Violation},
@@ -408,8 +408,10 @@ impl Streams {
         self.waiting.retain(|&(waiting, _)| waiting != session);
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.forces.is_empty() && self.scans.is_empty()
+    pub fn is_idle(&self, servers: &Servers) -> bool {
+        let stands_by =
+            |&(it, _): &_| servers.of(it).is_some_and(|it| servers[it].duty == Duty::Standby);
+        self.waiting.iter().all(stands_by) && self.forces.is_empty() && self.scans.is_empty()
     }
 
     fn cursor(&mut self, session: SessionId) -> Result<&mut Cursor, Violation> {

@@ -9,6 +9,7 @@ mod comparison;
 mod contention;
 mod cut_links;
 mod decisions;
+mod failover;
 mod gaps;
 mod growth;
 mod handlers;

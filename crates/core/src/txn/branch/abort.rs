@@ -343,6 +343,8 @@ impl Branch {
 
     fn advance_abort_at_root(&mut self, cx: &mut Context, shared: &mut Shared, mut abort: Abort) {
         let (is_accounted_for, has_returns) = (self.is_accounted_for(cx), self.calls.is_empty());
+        let deposed =
+            self.closed_term(cx.news.table()).filter(|_| !planted!("veto-of-a-closed-term"));
         let State::Stopped(stop) = &mut self.state else { return };
         stop.was_accounted_for |= is_accounted_for;
         let is_forced =
@@ -355,6 +357,9 @@ impl Branch {
                 abort = forgotten_call(cx);
             } else if abort.reason() == Reason::Vetoed && !is_forced {
                 abort = Abort::lost(cx.config.host, "its birth host could not log a veto");
+            } else if let Some(host) = deposed.filter(|_| abort.reason() == Reason::Vetoed) {
+                // A later term may have proved the veto, after a standby had overwritten what it rests on.
+                abort = lost_its_part(host);
             }
             (stop.abort, stop.is_announced, stop.is_cause_unknown) = (abort.clone(), true, false);
             let owed = stop.owed.extract_if(.., |_, caller| caller.session().is_some());

@@ -1,0 +1,440 @@
+//! A store that begins on host 4, and has standbys on hosts 8 and 12. The owner is on host 0. No two of those hosts
+//! share a guardian.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use amalgam_core::{Input, Placement, Service};
+use amalgam_wire::{
+    Abort, HostId, Outcome, Reason, Style, TxnId, Vote,
+    local::{Notice, Ready, Reply},
+    peer::Message,
+};
+
+use crate::{
+    restarts::committed,
+    stage::{Process, Stage, hears},
+};
+
+const HOSTS: u32 = 16;
+const CANDIDATES: [HostId; 3] = [4, 8, 12];
+
+pub struct Play {
+    pub stage: Stage,
+    pub owner: Process,
+    /// The last process that was started on each host.
+    pub stores: BTreeMap<HostId, Process>,
+}
+
+fn map_with(candidates: &[HostId]) -> Placement {
+    let (name, server, hosts) = ("stock".into(), "store".into(), CANDIDATES.into());
+    let service = Service { name, server, first: 4, candidates: candidates.into(), hosts };
+    Placement::ring(HOSTS, 4).with_services(vec![service])
+}
+
+impl Play {
+    /// The store runs on host 4, and has no name in the fleet yet.
+    fn unnamed() -> Self {
+        let mut stage = Stage::new(HOSTS);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        stage.warm_up(owner, &[store]);
+        Self { stage, owner, stores: [(4, store)].into() }
+    }
+
+    pub fn new() -> Self {
+        let mut play = Self::unnamed();
+        play.set_candidates(&CANDIDATES);
+        [8, 12].into_iter().for_each(|host| play.start(host));
+        play.stage.warm_up(play.owner, &[play.stores[&4]]);
+        play
+    }
+
+    fn set_candidates(&mut self, candidates: &[HostId]) {
+        let up = Vec::from_iter((0..HOSTS).filter(|&it| self.stage.is_up(it)));
+        self.stage.give_map(map_with(candidates), &up);
+    }
+
+    pub fn start(&mut self, host: HostId) {
+        self.stores.insert(host, self.stage.start(host, "store", Style::TwoPhase));
+    }
+
+    pub fn commit_at(&mut self, host: HostId) -> TxnId {
+        self.stage.transact(self.owner, &[self.stores[&host]])
+    }
+
+    /// Its peers see their links break.
+    pub fn kill(&mut self, host: HostId) {
+        self.stage.crash(host);
+        for peer in Vec::from_iter((0..HOSTS).filter(|&it| self.stage.is_up(it))) {
+            self.stage.input(peer, Input::LinkLost(host));
+        }
+    }
+
+    pub fn take(&mut self, host: HostId) {
+        let now = self.stage.now;
+        self.stage.host(host).take_service(now, "stock").unwrap();
+        self.stage.pass_ms(0);
+    }
+
+    /// The process on this host starts within 3 s. These are the commits that it finds.
+    #[track_caller]
+    pub fn open(&mut self, host: HostId) -> Vec<TxnId> {
+        let store = self.stores[&host];
+        let in_doubt = (0..600).find_map(|_| {
+            self.stage.pass_ms(5);
+            self.stage.attached(store)
+        });
+        assert_eq!(in_doubt, Some(vec![]), "{:?}", self.stage.host(host).service_states());
+        self.stage.ask(store, Ready {});
+        committed(&mut self.stage, store).into_iter().flatten().collect()
+    }
+
+    /// The process on this host has been closed, and attaches again.
+    #[track_caller]
+    pub fn restart_evicted(&mut self, host: HostId) {
+        let last = std::iter::from_fn(|| self.stage.next(self.stores[&host])).last();
+        assert!(matches!(last, Some(Notice::Refused(_))), "its last notice is {last:?}");
+        self.start(host);
+    }
+
+    #[track_caller]
+    pub fn move_service(&mut self, from: HostId, to: HostId) -> Vec<TxnId> {
+        self.take(to);
+        let commits = self.open(to);
+        self.restart_evicted(from);
+        commits
+    }
+
+    /// The hosts that believe that they serve.
+    pub fn serving(&mut self) -> Vec<HostId> {
+        let stage = &mut self.stage;
+        let serves = |&it: &HostId| {
+            stage.is_up(it) && stage.host(it).service_states().iter().any(|it| it.serves)
+        };
+        CANDIDATES.into_iter().filter(serves).collect()
+    }
+
+    fn standing(&mut self, host: HostId) -> String {
+        self.stage.host(host).service_states().remove(0).standing
+    }
+}
+
+fn is_role(message: &Message) -> bool {
+    matches!(message, Message::RoleAnswer(_))
+}
+
+#[test]
+fn the_first_standby_serves_every_commit_soon_after_the_host_is_killed() {
+    let mut play = Play::new();
+    let mut commits = vec![play.commit_at(4), play.commit_at(4)];
+    for (host, standby) in [(4, 8), (8, 12)] {
+        let killed_at = play.stage.now;
+        play.kill(host);
+        assert_eq!(play.open(standby), commits);
+        assert!(play.stage.now.millis_since(killed_at) < 300);
+        assert_eq!(play.serving(), [standby]);
+        commits.push(play.commit_at(standby));
+    }
+}
+
+#[test]
+fn a_vote_of_the_dead_host_counts_exactly_if_it_was_decided_before_the_takeover() {
+    for (vote, is_decided) in
+        [(Vote::Recoverable, true), (Vote::Recoverable, false), (Vote::ReadOnly, false)]
+    {
+        let mut play = Play::new();
+        let txn = play.stage.work(play.owner, &[play.stores[&4]], vote);
+        play.stage.crash(4);
+        if is_decided {
+            play.stage.commit(play.owner, txn);
+            assert_eq!(play.stage.finished(play.owner), Ok(Outcome::Committed));
+        }
+        play.take(8);
+        assert_eq!(play.open(8), Vec::from_iter(is_decided.then_some(txn)));
+        if !is_decided {
+            play.stage.commit(play.owner, txn);
+            assert_eq!(play.stage.finished(play.owner), Err(Reason::Failure));
+        }
+    }
+}
+
+#[test]
+fn a_service_that_moves_back_and_forth_keeps_every_commit_once() {
+    let (mut play, mut commits) = (Play::new(), Vec::new());
+    for (from, to) in [(4, 8), (8, 4), (4, 12), (12, 8), (8, 4)] {
+        commits.push(play.commit_at(from));
+        assert_eq!(play.move_service(from, to), commits);
+        assert_eq!(play.serving(), [to]);
+    }
+}
+
+#[test]
+fn a_transaction_that_has_joined_the_store_goes_on_and_commits_before_a_planned_move() {
+    let mut play = Play::new();
+    let (owner, store) = (play.owner, play.stores[&4]);
+    let txn = play.stage.work(owner, &[store], Vote::Recoverable);
+    play.take(8);
+    play.stage.pass_ms(20);
+    assert_eq!(play.standing(4), "handing over");
+    play.stage.call(txn, &[owner, store]);
+    play.stage.commit(owner, txn);
+    assert_eq!(play.stage.finished(owner), Ok(Outcome::Committed));
+    assert_eq!(play.open(8), [txn, txn]);
+}
+
+#[test]
+fn a_planned_move_aborts_a_transaction_that_keeps_its_locks() {
+    let mut play = Play::new();
+    let txn = play.stage.work(play.owner, &[play.stores[&4]], Vote::Recoverable);
+    assert_eq!(play.move_service(4, 8), []);
+    play.stage.commit(play.owner, txn);
+    assert_eq!(play.stage.finished(play.owner), Err(Reason::Failure));
+}
+
+#[test]
+fn a_planned_move_waits_for_the_outcome_of_every_vote() {
+    for vote in [Vote::ReadOnly, Vote::Recoverable] {
+        let mut play = Play::new();
+        let txn = play.stage.work(play.owner, &[play.stores[&4]], vote);
+        play.stage.lose(|_, _, it| matches!(it, Message::Objection(_) | Message::Inquire(_)));
+        play.take(8);
+        play.stage.pass_ms(200);
+        assert_eq!(play.serving(), [], "{vote:?}");
+        play.stage.commit(play.owner, txn);
+        assert_eq!(play.stage.finished(play.owner), Ok(Outcome::Committed));
+        play.stage.heal();
+        assert_eq!(play.open(8), Vec::from_iter((vote == Vote::Recoverable).then_some(txn)));
+    }
+}
+
+#[test]
+fn the_host_goes_on_serving_while_a_planned_move_waits_for_another_group() {
+    let mut play = Play::new();
+    (12..16).for_each(|host| play.kill(host));
+    play.take(8);
+    play.stage.pass_ms(2000);
+    assert_eq!(play.standing(8), "taking over: waiting for the groups of hosts [12]");
+    play.commit_at(4);
+}
+
+#[test]
+fn a_standby_that_is_cut_off_from_the_host_does_not_disturb_it() {
+    let mut play = Play::new();
+    let term = play.stage.host(4).replicas().own_ledger().term();
+    play.stage.lose(|from, to, _| [(4, 8), (8, 4)].contains(&(from, to)));
+    play.stage.pass_ms(4000);
+    assert_ne!(play.stage.counter(8, "service_claims"), 0);
+    assert!(!play.standing(8).contains("copying"));
+    assert_eq!(play.serving(), [4]);
+    assert_eq!(play.stage.host(4).replicas().own_ledger().term(), term);
+    let txn = play.commit_at(4);
+
+    play.stage.restart_daemon(4);
+    play.start(4);
+    assert_eq!(play.open(4), [txn]);
+}
+
+#[test]
+fn a_host_that_is_elected_again_keeps_its_process_if_nobody_else_has_served() {
+    let mut play = Play::new();
+    [8, 12].into_iter().for_each(|host| play.stage.kill(play.stores[&host]));
+    let local = play.stage.owner(4);
+    let txn = play.stage.begin(local);
+    play.stage.lose(|from, to, _| from == 4 || to == 4);
+    assert_eq!(play.stage.outcome(0, txn), Outcome::Aborted);
+    play.stage.heal();
+    play.stage.pass_ms(2000);
+    assert_eq!(play.stage.counter(4, "service_claims"), 2);
+    play.commit_at(4);
+}
+
+/// Host 4 is cut off, and does not know that host 8 has taken over and committed.
+fn play_with_a_former_host() -> (Play, TxnId) {
+    let mut play = Play::new();
+    play.stage.lose(|from, to, _| from == 4 || to == 4);
+    play.take(8);
+    play.open(8);
+    let txn = play.commit_at(8);
+    assert_eq!(play.serving(), [4, 8]);
+    (play, txn)
+}
+
+#[test]
+fn a_former_host_shows_its_own_callers_neither_a_reply_nor_a_veto() {
+    for vetoes in [false, true] {
+        let (mut play, _) = play_with_a_former_host();
+        let (local, store) = (play.stage.owner(4), play.stores[&4]);
+        let txn = play.stage.begin(local);
+        play.stage.send_call(local, None, txn, store);
+        let call = hears!(play.stage, store, Invoke).call;
+        play.stage.heal();
+        if vetoes {
+            let result = Abort::new(Reason::Vetoed, "it is out of stock").into();
+            play.stage.ask(store, Reply { call, result, ..Reply::default() });
+        } else {
+            play.stage.reply(store, call);
+        }
+        play.stage.pass_ms(1000);
+        assert_eq!(play.stage.returned(local), Err(Reason::Failure), "{vetoes}");
+    }
+}
+
+#[test]
+fn a_former_host_stands_by_when_it_is_back_and_can_take_over_again() {
+    let (mut play, txn) = play_with_a_former_host();
+    play.stage.heal();
+    play.stage.pass_ms(2000);
+    assert_eq!(play.serving(), [8]);
+    play.restart_evicted(4);
+    play.stage.kill(play.stores[&12]);
+    play.kill(8);
+    assert_eq!(play.open(4), [txn]);
+}
+
+#[test]
+fn a_standby_takes_over_when_the_process_is_gone_but_not_while_it_restarts() {
+    let mut play = Play::new();
+    let txn = play.commit_at(4);
+    play.stage.kill(play.stores[&4]);
+    play.stage.pass_ms(200);
+    play.start(4);
+    assert_eq!(play.open(4), [txn]);
+    play.stage.kill(play.stores[&4]);
+    assert_eq!(play.open(8), [txn]);
+}
+
+#[test]
+fn a_host_that_has_yielded_gives_up_its_own_claim() {
+    let mut play = Play::new();
+    play.stage
+        .lose(|_, to, it| to == 8 && matches!(it, Message::ClaimAnswer(it) if it.claim.group == 4));
+    play.kill(4);
+    play.stage.pass_ms(200);
+    play.take(12);
+    play.open(12);
+    play.stage.deliver_lost();
+    play.stage.pass_ms(200);
+    assert_eq!(play.serving(), [12]);
+}
+
+#[test]
+fn a_claim_needs_a_fresh_answer_from_every_group() {
+    let mut play = Play::new();
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let kept = answers.clone();
+    play.stage.lose(move |from, _, it| {
+        kept.borrow_mut().extend(matches!(it, Message::ClaimAnswer(_)).then(|| (from, it.clone())));
+        false
+    });
+    play.stage.restart_daemon(4);
+    play.start(4);
+    play.open(4);
+    play.stage.lose(|_, to, it| {
+        to == 4 && is_role(it) || matches!(it, Message::ClaimService(it) if it.group == 8)
+    });
+    play.move_service(4, 8);
+    let txn = play.commit_at(8);
+
+    play.take(4);
+    assert_eq!(answers.borrow().len(), 2);
+    answers.take().into_iter().for_each(|(from, it)| play.stage.input(4, Input::Message(from, it)));
+    play.stage.pass_ms(200);
+    assert_eq!(play.serving(), [8]);
+    play.stage.heal();
+    assert_eq!(play.open(4), [txn]);
+}
+
+#[test]
+fn a_host_neither_answers_nor_claims_until_its_yield_is_forced() {
+    let mut play = Play::new();
+    play.stage.hang_disks(4..8);
+    play.stage.lose(|from, _, it| {
+        from == 4 && matches!(it, Message::ClaimAnswer(_) | Message::ClaimService(_))
+    });
+    play.take(8);
+    play.restart_evicted(4);
+    play.take(4);
+    play.stage.pass_ms(10);
+    assert_eq!(play.stage.lost, []);
+}
+
+#[test]
+fn a_copy_gets_no_number_if_its_host_loses_the_lead_first() {
+    let mut play = Play::new();
+    let now = play.stage.now;
+    play.stage.host(12).take_service(now, "stock").unwrap();
+    let has_adopted = |it: &Message| {
+        let bytes = prost::Message::encode_to_vec(&amalgam_wire::peer::MessageFrame {
+            message: Some(it.clone()),
+        });
+        bytes.windows(9).any(|it| it == b"store\x12\x0c\x08\x02")
+    };
+    play.stage.lose(move |from, _, it| from == 12 && has_adopted(it));
+    play.stage.pass_ms(20);
+    assert_eq!(play.standing(12), "taking over: forcing its copy");
+    play.stage.lose(|from, to, _| from == 12 || to == 12);
+    play.take(8);
+    play.open(8);
+    let txn = play.commit_at(8);
+    play.kill(8);
+    play.stage.heal();
+    assert_eq!(play.open(12), [txn]);
+}
+
+#[test]
+fn naming_a_service_disturbs_no_transaction() {
+    let mut play = Play::unnamed();
+    let txn = play.stage.work(play.owner, &[play.stores[&4]], Vote::Recoverable);
+    play.stores.insert(8, play.stage.server(8, "store"));
+    play.set_candidates(&CANDIDATES);
+    play.stage.commit(play.owner, txn);
+    assert_eq!(play.stage.finished(play.owner), Ok(Outcome::Committed));
+    play.restart_evicted(8);
+    assert_eq!(play.move_service(4, 8), [txn]);
+}
+
+#[test]
+fn a_host_with_its_own_records_under_the_servers_name_never_takes_over() {
+    let mut play = Play::unnamed();
+    let other = play.stage.server(8, "store");
+    let (own, txn) = (play.stage.transact(play.owner, &[other]), play.commit_at(4));
+    play.set_candidates(&CANDIDATES);
+    play.start(12);
+    play.kill(4);
+    assert_eq!(play.open(12), [txn]);
+    play.stage.pass_ms(2000);
+    assert_eq!(committed(&mut play.stage, other), [Some(own)]);
+}
+
+#[test]
+fn a_former_host_that_starts_with_a_map_from_before_the_service_stays_closed() {
+    let mut play = Play::new();
+    play.move_service(4, 8);
+    let disk = play.stage.backup(4);
+    play.stage.restore_directory(4, disk, Placement::ring(HOSTS, 4));
+    play.start(4);
+    play.stage.pass_ms(3000);
+    assert!(play.stage.status(4).open);
+    assert_eq!(play.stage.attached(play.stores[&4]), None);
+}
+
+#[test]
+fn a_claim_does_not_need_the_group_of_a_host_that_is_no_longer_a_candidate() {
+    let mut play = Play::new();
+    let txn = play.commit_at(4);
+    play.stage.lose(|_, _, it| matches!(it, Message::ClaimService(it) if it.group == 12));
+    play.set_candidates(&[4, 8]);
+    play.take(12);
+    assert_eq!(play.serving(), [4]);
+    play.kill(4);
+    assert_eq!(play.open(8), [txn]);
+}
+
+#[test]
+fn a_standby_that_the_dead_host_had_not_listed_yet_lets_another_take_over() {
+    let mut play = Play::new();
+    play.set_candidates(&[4, 12]);
+    let txn = play.commit_at(4);
+    play.stage.give_map(map_with(&CANDIDATES), &[8, 12]);
+    play.kill(4);
+    assert_eq!(play.open(12), [txn]);
+}
