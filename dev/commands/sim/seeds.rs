@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use amalgam_sim::{AMNESIA, Campaign, Case, Cost, DEFAULTS, REVERT, Tracer, cost};
+use amalgam_sim::{AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, REVERT, Tracer, cost};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +33,9 @@ pub struct Args {
     /// With each revert, several replicas also lose votes that they held only in memory. This adds 2^44 to the seed
     #[arg(long, requires = "revert")]
     amnesia: bool,
+    /// Add a store with standbys, which fails over and is moved. This adds 2^45 to the seed
+    #[arg(long)]
+    failover: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -51,6 +54,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.defaults { DEFAULTS } else { 0 };
     args.seed |= if args.revert { REVERT } else { 0 };
     args.seed |= if args.amnesia { AMNESIA } else { 0 };
+    args.seed |= if args.failover { FAILOVER } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,
         Args { trace: true, .. } => trace(&args),

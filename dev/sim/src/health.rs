@@ -24,6 +24,8 @@ pub const GRUDGE: Duration = ms(1000);
 pub struct Health {
     hosts: BTreeMap<HostId, Record>,
     next_look_at: Time,
+    /// When the roaming store was last claimed, or seen to run nowhere.
+    pub roamed_until: Time,
     /// When each host last asked each group to answer its fence.
     fenced_at: BTreeMap<(HostId, HostId), Time>,
     /// The last look at which a process that waits for a transaction's end was not owed it.
@@ -104,6 +106,9 @@ impl World {
         if self.health.next_look_at <= self.now() {
             self.health.next_look_at = self.now() + LOOK_INTERVAL;
             (0..self.machines.len()).for_each(|id| self.examine(id));
+            if self.roaming_host().is_none() {
+                self.health.roamed_until = self.now();
+            }
             self.judge_decisions_of_the_well();
             self.judge_cycles_of_the_well();
         }
@@ -133,7 +138,9 @@ impl World {
         if self.health.of(host).is_closed || !is_active {
             let status = daemon.host.status();
             let serves = |&process: &ProcessId| match self.processes[process].role {
-                Role::Server(Service::Gateway) => self.processes[process].is_connected(),
+                Role::Server(Service::Gateway | Service::Roaming) => {
+                    self.processes[process].is_connected()
+                }
                 Role::Server(it) => status.servers.iter().any(|name| name == it.name()),
                 _ => true,
             };
@@ -204,7 +211,10 @@ impl World {
             hosts.contains(&lost) && hosts.iter().any(knows)
         };
         let is_fencing = |lost| hosts.contains(&lost) && self.has_fenced_in_vain(lost, begun_at);
+        let has_roamed =
+            self.truth.has_called_roaming(txn) && begun_at <= self.health.roamed_until + GRUDGE;
         let has_cause = hosts.iter().chain(strays).any(|host| begun_at <= troubled_until(host))
+            || abort.reason() == Reason::Failure && has_roamed
             || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_shunned)
             || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_fencing)
             || abort.reason() == Reason::Failure

@@ -5,9 +5,9 @@ use std::time::Duration;
 use amalgam_core::{Config, Placement, Site, State, copysets};
 
 use crate::{
-    actors::Service,
+    actors::{ROAMING, Service},
     dice::{Dice, Permille, ms, us},
-    faults::Kind,
+    faults::{Kind, draw_candidates},
     world::Noise,
 };
 
@@ -48,6 +48,8 @@ pub struct Speeds {
 pub struct Workload {
     /// What every host runs.
     pub services: Vec<Service>,
+    /// So many hosts, counted from the first, also have a process of [`Service::Roaming`].
+    pub roaming_hosts: u32,
     pub owners: u32,
     /// Between one transaction of an owner and its next.
     pub rest: Duration,
@@ -104,6 +106,8 @@ pub struct Weather {
     pub reckless: bool,
     /// Groups may change their members.
     pub changes_fleet: bool,
+    /// Between planned moves of the roaming store.
+    pub move_gap: Duration,
 }
 
 impl Mix {
@@ -149,6 +153,17 @@ impl Mix {
         self.suit_a_revert(dice, hosts.or(Some(drawn)));
         self.weather.noise = Noise::default();
         self.workload.hosts_called = dice.spread(1, self.hosts());
+    }
+
+    pub fn add_roaming_store(&mut self, dice: &mut Dice) {
+        let hosts = dice.between(2, 4).min(self.hosts());
+        let (name, candidates) = (String::from(ROAMING), draw_candidates(dice, hosts));
+        let (server, first) = (name.clone(), candidates[0]);
+        let service =
+            amalgam_core::Service { name, server, first, candidates, hosts: (0..hosts).collect() };
+        self.config.placement = self.config.placement.clone().with_services(vec![service]);
+        self.workload.roaming_hosts = hosts;
+        self.weather.move_gap = dice.span(ms(30), ms(4000));
     }
 
     pub fn hosts(&self) -> u32 {
@@ -241,6 +256,7 @@ impl Workload {
         let record_bytes_max = config.segment_bytes / 4;
         Self {
             services,
+            roaming_hosts: 0,
             owners,
             rest: weather.storm / weather.rounds / transactions_each,
             hosts_called: if dice.chance(300) { dice.spread(1, hosts) } else { hosts },
@@ -301,6 +317,7 @@ impl Weather {
             wild_clocks: dice.chance(300),
             reckless: reckless && replicated,
             changes_fleet: false,
+            move_gap: Duration::ZERO,
         }
     }
 }

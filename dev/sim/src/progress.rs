@@ -158,6 +158,7 @@ impl World {
             .find_map(|host| Some(format!("host {host} {}", host_unrest(host)?)))
             .or_else(|| self.processes.iter().enumerate().find_map(process_unrest))
             .or_else(|| self.fleet_unrest())
+            .or_else(|| self.service_unrest())
     }
 
     /// A group that never opens keeps its transactions' locks, and the stores that must fence at it may stay

@@ -28,7 +28,7 @@ use amalgam_core::Time;
 use amalgam_wire::HostId;
 
 use crate::{
-    actors::{Errand, Job, LONG_DEADLINE, Role},
+    actors::{Errand, Job, LONG_DEADLINE, Role, Service},
     dice::{Dice, Permille, ms},
     health::GRUDGE,
     mix::Mix,
@@ -78,6 +78,9 @@ pub const REVERT: u64 = 1 << 43;
 /// With this bit beside [`REVERT`], several replicas also lose votes that they held only in memory.
 pub const AMNESIA: u64 = 1 << 44;
 
+/// With this bit many calls go to a store that has standbys, and that the operator moves. It goes with any other bit.
+pub const FAILOVER: u64 = 1 << 45;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -94,12 +97,16 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
     let draw = || {
-        let mut dice = Dice::new(seed & !(TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA));
+        let mut dice =
+            Dice::new(seed & !(TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER));
         let mut mix = Mix::draw(&mut dice, hosts);
         if seed & REVERT != 0 && seed & AMNESIA != 0 {
             mix.suit_amnesia(&mut dice, hosts);
         } else if seed & REVERT != 0 {
             mix.suit_a_revert(&mut dice, hosts);
+        }
+        if seed & FAILOVER != 0 {
+            mix.add_roaming_store(&mut dice);
         }
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
         mix.workload.has_last_calls = seed & LAST_CALLS != 0;
@@ -424,6 +431,7 @@ impl World {
         let (hosts, workload) = (self.mix.hosts(), &self.mix.workload);
         let next = self.hosts().find(|&next| next > host).or(self.hosts().next()).unwrap_or(host);
         let cells = workload.services.iter().filter(|service| service.has_store());
+        let cells = cells.chain((host < workload.roaming_hosts).then_some(&Service::Roaming));
         let reads = cells.flat_map(|&service| {
             (0..workload.keys).map(move |key| Job::plain(next, service, key, false))
         });

@@ -73,7 +73,10 @@ impl Courier {
         within: Option<u64>,
         cx: &mut Context,
     ) {
-        cx.truth.call(txn, cx.jobs[job].host);
+        match cx.jobs[job].service {
+            Service::Roaming => cx.truth.call_roaming(txn, cx.workload.roaming_hosts),
+            _ => cx.truth.call(txn, cx.jobs[job].host),
+        }
         if !cx.jobs[job].by_token {
             return cx.send(cx.jobs.call(job, tag, txn, within));
         }

@@ -29,6 +29,11 @@ use crate::{
     world::ProcessId,
 };
 
+/// The name of [`Service::Roaming`], on each host and in the fleet.
+pub const ROAMING: &str = "roaming";
+/// Part of what its process is told when another host takes over.
+pub const MOVED_AWAY: &str = "is moving to another host";
+
 /// A kind of server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Service {
@@ -38,6 +43,8 @@ pub enum Service {
     Bills,
     /// The SDK's store, volatile.
     Names,
+    /// The SDK's store, with standbys. There is only one in the cluster.
+    Roaming,
     Stateless,
     Immediate,
     Standard,
@@ -144,6 +151,7 @@ impl Service {
             Self::Stock => "stock",
             Self::Bills => "bills",
             Self::Names => "names",
+            Self::Roaming => ROAMING,
             Self::Stateless => "stateless",
             Self::Immediate => "immediate",
             Self::Standard => "standard",
@@ -159,7 +167,7 @@ impl Service {
 
     pub fn style(self) -> Style {
         match self {
-            Self::Stock | Self::Bills | Self::Names => Style::TwoPhase,
+            Self::Stock | Self::Bills | Self::Names | Self::Roaming => Style::TwoPhase,
             Self::Stateless | Self::Diary | Self::Gateway => Style::Stateless,
             Self::Immediate => Style::Immediate,
             Self::Standard => Style::Standard,

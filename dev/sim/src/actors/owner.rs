@@ -245,7 +245,8 @@ impl Owner {
 
     fn hear_abort(&mut self, abort: &Abort, cx: &mut Context) {
         let Some(Current { begun: Some(begun), script, .. }) = &self.current else { return };
-        let needs = |host| script.stages.iter().flatten().any(|&job| cx.jobs.needs(job, host));
+        let needs =
+            |host| script.stages.iter().flatten().any(|&job| cx.jobs.needs(job, host, cx.workload));
         cx.truth.report_abort(begun.txn, abort, needs);
         if abort.reason() == Reason::Deadlock || self.errand.is_some() {
             self.retry = Some((script.clone(), begun.age));

@@ -126,7 +126,8 @@ impl Jobs {
         Call {
             tag,
             txn,
-            host: Some(host),
+            // The roaming store is also called by a host that may run it.
+            host: Some(host).filter(|_| service != Service::Roaming || id.is_multiple_of(4)),
             service: service.name().into(),
             payload: encode(&[id]),
             within,
@@ -134,11 +135,12 @@ impl Jobs {
     }
 
     /// Whether the job, or a call that it makes, goes to this host.
-    pub fn needs(&self, id: JobId, host: HostId) -> bool {
-        let job = &self[id];
+    pub fn needs(&self, id: JobId, host: HostId, workload: &Workload) -> bool {
+        let (job, needs) = (&self[id], |id| self.needs(id, host, workload));
         job.host == host
-            || job.nested.iter().any(|&nested| self.needs(nested, host))
-            || matches!(job.quirk, Some(Quirk::CallLate(late)) if self.needs(late, host))
+            || job.service == Service::Roaming && host < workload.roaming_hosts
+            || job.nested.iter().copied().any(needs)
+            || matches!(job.quirk, Some(Quirk::CallLate(late)) if needs(late))
     }
 
     pub fn named_by(&self, payload: &[u8]) -> (JobId, Rc<Job>) {
@@ -180,6 +182,10 @@ impl Jobs {
         let service = match dice.pick(&workload.services) {
             service if service == Service::Diary || dice.chance(300) => Service::Stock,
             service => service,
+        };
+        let (host, service) = match workload.roaming_hosts {
+            hosts @ 1.. if dice.chance(400) => (host % hosts, Service::Roaming),
+            _ => (host, service),
         };
         let mut job = Job::plain(host, service, dice.below(workload.keys.into()) as u8, false);
         job.by_token |= dice.chance(workload.tokens);

@@ -13,7 +13,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{
-    Actor, Context, Deed, Job, Post, Service,
+    Actor, Context, Deed, Job, MOVED_AWAY, Post, Service,
     courier::{BY_TOKEN, Courier, OTHER_RUN, Porter},
     script::{JobId, Quirk, decode, encode},
     store::{Setback, Store},
@@ -342,8 +342,9 @@ impl Actor for Server {
                 cx.deeds.push(Deed::Die)
             }
             // The daemon closes the connection next, and that is judged.
-            Notice::Refused(refused) if refused.why.ends_with("must be undone, so start again") => {
-            }
+            Notice::Refused(refused)
+                if refused.why.ends_with("must be undone, so start again")
+                    || refused.why.contains(MOVED_AWAY) => {}
             Notice::Refused(refused) => {
                 require!(cx.truth, false, Conduct, "a server got {refused:?}")
             }
@@ -386,7 +387,7 @@ impl Actor for Server {
 
     fn unfinished(&self) -> Option<String> {
         if !self.is_ready {
-            Some("is not ready".into())
+            (self.service != Service::Roaming).then(|| "is not ready".into())
         } else if let Some(txn) = self.parts.keys().next() {
             Some(format!("awaits the end of {txn}"))
         } else if !self.porter.is_idle() {

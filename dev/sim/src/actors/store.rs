@@ -8,7 +8,7 @@ use amalgam::{
     store::{Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
-    Abort, Reason, TxnId,
+    Abort, HostId, Reason, TxnId,
     local::{Notice, Request},
 };
 use bytes::Bytes;
@@ -17,15 +17,15 @@ use super::{
     Context, Job, Service,
     script::{decode, encode},
 };
-use crate::truth::{AccessId, Cell, Currency, StoreId, require};
+use crate::truth::{AccessId, Cell, Currency, Generation, StoreId, require};
 
 /// A store for the life of one connection.
 pub struct Store {
     id: StoreId,
     machine: Machine,
     is_plain: bool,
-    /// The term of its host when it attached.
-    term: u64,
+    /// As of when it attached.
+    generation: Generation,
     /// When its driver will next look for waits to report.
     alarm: Duration,
     had_waits: bool,
@@ -43,18 +43,20 @@ impl Store {
             Service::Names => (Durability::Volatile, cx.dice.any()),
             _ => (Durability::Recoverable, 0),
         };
-        let (id, alarm) = (StoreId { host: cx.host, service, life }, Duration::ZERO);
+        let host = if service == Service::Roaming { HostId::MAX } else { cx.host };
+        let (id, alarm) = (StoreId { host, service, life }, Duration::ZERO);
         let is_plain = cx.dice.chance(cx.workload.plain);
         let options = if is_plain { durability.with_two_phase_commit() } else { durability.into() };
         let machine = Machine::new(service.name(), options);
         let is_plain = is_plain || !cx.coordinator_log;
-        Self { id, machine, is_plain, term: 0, alarm, had_waits: false }
+        Self { id, machine, is_plain, generation: (0, 0), alarm, had_waits: false }
     }
 
     pub fn handle(&mut self, notice: &Notice, cx: &mut Context) {
         if let Notice::Attached(_) = notice {
-            self.term = cx.copy.term;
-            cx.truth.attach(self.id, self.term);
+            let number = if self.id.service == Service::Roaming { cx.copy.number } else { 0 };
+            self.generation = (number, cx.copy.term);
+            cx.truth.attach(self.id, self.generation);
         }
         if let Err(error) = self.machine.handle_notice(notice) {
             require!(cx.truth, false, Durability, "{:?} gave up: {error}", self.id);
@@ -71,8 +73,11 @@ impl Store {
         // With the coordinator log a store outlives its host's copy, until that is fenced.
         let copy = match cx.displaced {
             false if cx.is_reverted => Currency::Reverted,
+            false if cx.truth.has_successor(self.id, (self.generation.0, u64::MAX)) => {
+                Currency::Superseded
+            }
             false => Currency::Current,
-            true if self.is_plain || cx.truth.has_successor(self.id, self.term) => {
+            true if self.is_plain || cx.truth.has_successor(self.id, self.generation) => {
                 Currency::Superseded
             }
             true => Currency::Displaced,

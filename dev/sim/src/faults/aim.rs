@@ -30,6 +30,8 @@ enum Moment {
     ServerRecovers,
     /// A host with a gap asks for its redo, or is given it.
     Fencing,
+    /// A service is claimed, or a claim is answered.
+    Claiming,
     OutcomeAsked,
     DeadlockSought,
     Replicating,
@@ -89,6 +91,7 @@ impl Moment {
                 Message::Abort(_) | Message::Cancel(_) | Message::Objection(_) => Self::AbortSent,
                 Message::Fence(_) | Message::Fenced(_) => Self::Fencing,
                 Message::Inquire(_) | Message::Verdicts(_) => Self::OutcomeAsked,
+                Message::ClaimService(_) | Message::ClaimAnswer(_) => Self::Claiming,
                 Message::Deadlock(_) => Self::DeadlockSought,
                 Message::Replica(_) if is_caught_up => Self::Replicating,
                 Message::Replica(_) => Self::CatchingUp,
@@ -111,6 +114,8 @@ impl Moment {
 impl World {
     pub(super) fn set_trap(&mut self, kind: Kind) {
         let (moment, patience) = (self.dice.pick(&Moment::ALL), self.dice.spread(1, 16) - 1);
+        let is_for_a_claim = self.mix.workload.roaming_hosts > 0 && self.dice.chance(300);
+        let moment = if is_for_a_claim { Moment::Claiming } else { moment };
         let traps = &mut self.nemesis.traps;
         if traps.len() == TRAPS_MAX {
             traps.remove(0);

@@ -308,7 +308,8 @@ impl World {
     fn publish(&mut self, sites: Vec<Site>) {
         let map = &self.mix.config.placement;
         let (rosters, reopenings) = (map.rosters().to_vec(), map.reopenings().to_vec());
-        self.publish_map(Placement::of(sites).with_rosters(rosters).with_reopenings(reopenings));
+        let new = Placement::of(sites).with_services(map.services().to_vec());
+        self.publish_map(new.with_rosters(rosters).with_reopenings(reopenings));
     }
 
     pub(super) fn publish_map(&mut self, map: Placement) {
@@ -363,6 +364,7 @@ impl World {
         let is_sound =
             |host| self.machine_of(host).soundness == Soundness::Sound && self.has_opened(host);
         if self.members(host).len() < 4
+            || self.is_candidate(host)
             || !(0..self.mix.hosts()).all(|host| is_sound(host) && !self.is_removed(host))
             || !self.are_partners_sound(host)
         {

@@ -5,6 +5,7 @@ mod ambush;
 mod amnesia;
 mod blackout;
 mod disks;
+mod failover;
 mod fleet;
 mod harassment;
 mod mirage;
@@ -22,6 +23,7 @@ use std::{
 use amalgam_core::{Intake, State, Time, log::MemoryStorage};
 use amalgam_wire::{HostId, peer::Message, replica::Marker};
 
+pub use self::failover::draw_candidates;
 use self::{aim::Trap, fleet::Fleet};
 use crate::{
     dice::{ms, us},
@@ -113,6 +115,7 @@ pub enum Action {
     Resume(HostId),
     Employ(HostId),
     Scrap(MachineId),
+    OperateService,
 }
 
 /// The state of the troublemaker.
@@ -235,6 +238,7 @@ impl World {
             Action::MendDisk(machine) => self.mend_disk(machine),
             Action::DeliverMap(machine) => self.deliver_map(machine),
             Action::Resume(host) => self.set_state(host, State::Active),
+            Action::OperateService => self.operate_service(),
             Action::Employ(host) => self.employ(host),
             Action::Scrap(machine) => self.cut_power(machine, Time(u64::MAX)),
         }
@@ -244,7 +248,10 @@ impl World {
         if self.dice.chance(aimed) {
             self.set_trap(kind);
         } else {
-            let machine = self.dice.pick(&self.current);
+            let machine = match self.roaming_host().filter(|_| self.dice.chance(400)) {
+                Some(host) => self.current[host as usize],
+                None => self.dice.pick(&self.current),
+            };
             self.strike(kind, machine);
         }
     }

@@ -13,9 +13,13 @@ use crate::actors::Service;
 /// An index into all accesses of the run.
 pub type AccessId = u32;
 
+/// The number of a store's copy, which is 0 unless it roams, and the term of the host that has it.
+pub type Generation = (u64, u64);
+
 /// One body of state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StoreId {
+    /// The roaming store has none of the cluster's.
     pub host: HostId,
     pub service: Service,
     /// A volatile store is another one each time it starts from nothing. Zero if recoverable.
@@ -60,8 +64,8 @@ pub struct Cells {
     published: BTreeMap<Cell, (u32, TxnId)>,
     /// Each write whose owner has heard "committed", and when.
     pub(super) publications: BTreeMap<Cell, Vec<(Instant, AccessId)>>,
-    /// The latest term of its host in which each service has attached.
-    attached: BTreeMap<(HostId, Service), u64>,
+    /// The latest copy of its records to which each store has attached.
+    attached: BTreeMap<(HostId, Service), Generation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -84,14 +88,14 @@ impl std::ops::Index<AccessId> for Cells {
 }
 
 impl Truth {
-    pub fn attach(&mut self, store: StoreId, term: u64) {
+    pub fn attach(&mut self, store: StoreId, generation: Generation) {
         let latest = self.cells.attached.entry((store.host, store.service)).or_default();
-        *latest = term.max(*latest);
+        *latest = generation.max(*latest);
     }
 
-    /// Whether the service has attached to a later copy of its host.
-    pub fn has_successor(&self, store: StoreId, term: u64) -> bool {
-        self.cells.attached.get(&(store.host, store.service)) > Some(&term)
+    /// Whether the service has attached to a later copy of its host, or has moved on.
+    pub fn has_successor(&self, store: StoreId, generation: Generation) -> bool {
+        self.cells.attached.get(&(store.host, store.service)) > Some(&generation)
     }
 
     /// A store has shown a transaction a cell. If it `wrote`, it stores the id that this returns.

@@ -41,8 +41,9 @@ pub struct Attempt {
     pub(super) accesses: Vec<AccessId>,
     /// The accesses that its owner has seen.
     pub(super) shown: Vec<AccessId>,
-    /// Its birth host and those that it has called. These three also hold for its heirs.
+    /// Its birth host and those that it has called. These four also hold for its heirs.
     pub(super) hosts: BTreeSet<HostId>,
+    pub(super) has_called_roaming: bool,
     pub(super) can_yield: bool,
     has_mishandled_token: bool,
     /// The hosts to which the application has sent a good token by mistake, which they may redeem.

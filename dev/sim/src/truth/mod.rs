@@ -28,7 +28,7 @@ use amalgam_core::Time;
 use amalgam_wire::{HostId, Token, TxnId};
 
 pub use self::{
-    cells::{AccessId, Cell, Currency, StoreId},
+    cells::{AccessId, Cell, Currency, Generation, StoreId},
     fates::{Attempt, Complaint, Hearer},
     old_copies::HostCopy,
     views::Knowledge,

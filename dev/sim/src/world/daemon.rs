@@ -272,6 +272,9 @@ impl World {
             Output::Message(_, Message::Fence(fence)) if fence.host == host => {
                 self.health.note_fence(host, fence.birth, self.now());
             }
+            Output::Message(_, Message::ClaimService(_) | Message::ClaimAnswer(_)) => {
+                self.health.roamed_until = self.now();
+            }
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
             }

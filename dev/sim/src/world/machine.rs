@@ -3,12 +3,18 @@
 use std::time::Duration;
 
 use amalgam_core::{
-    Config, Fatal, Host, Input, Placement, Time, log::MemoryStorage, replica::Standing,
+    Config, Fatal, Host, Input, Placement, SessionId, Time, log::MemoryStorage, replica::Standing,
 };
 use amalgam_wire::{HostId, replica::Marker};
 
 use super::{Event, MachineId, ProcessId, RunId, World, clock::Clock, daemon::Daemon};
-use crate::{actors::Role, dice::ms, faults::Action, truth::require, world::trace};
+use crate::{
+    actors::{Role, Service},
+    dice::ms,
+    faults::Action,
+    truth::require,
+    world::trace,
+};
 
 /// Where honest clocks start.
 const EPOCH: Time = Time(1 << 50);
@@ -57,6 +63,8 @@ pub struct Machine {
     pub(super) displaced_below: RunId,
     /// The last term in which it opened.
     pub opened_in: u64,
+    /// The last session that was told that its service has moved away.
+    pub(super) moved_away: Option<SessionId>,
 }
 
 /// Whether a disk holds all that its host has acknowledged.
@@ -83,7 +91,9 @@ impl World {
             .expect("a new disk has no faults");
         self.current.push(self.machines.len());
         let servers = self.mix.workload.services.iter().map(|&service| Role::Server(service));
-        self.add_machine(host, disk, servers.collect());
+        let roaming =
+            (host < self.mix.workload.roaming_hosts).then_some(Role::Server(Service::Roaming));
+        self.add_machine(host, disk, servers.chain(roaming).collect());
     }
 
     /// Starts a machine, which from now on is the host.
@@ -119,6 +129,7 @@ impl World {
             dark_until: Time(0),
             displaced_below: 0,
             opened_in: 0,
+            moved_away: None,
         });
         self.agenda.after(Duration::ZERO, Event::Fault(Action::StartDaemon(id)));
         roles.into_iter().for_each(|role| self.add_process(id, role));

@@ -140,6 +140,9 @@ impl World {
             deeds: Vec::new(),
         };
         (0..world.mix.hosts()).for_each(|host| world.found_host(host, false));
+        if world.mix.workload.roaming_hosts > 0 {
+            world.act(Action::OperateService);
+        }
         world
     }
 

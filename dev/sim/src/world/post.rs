@@ -5,7 +5,7 @@ use amalgam_wire::{Token, TxnId};
 
 use super::{Event, ProcessId, World, network::Network};
 use crate::{
-    actors::{Address, Order, Post, Role},
+    actors::{Address, Order, Post, Role, Service},
     dice::Permille,
 };
 
@@ -15,6 +15,12 @@ impl World {
     pub(super) fn post(&mut self, to: Address, post: Post) {
         let (Post::Request(Order { token, .. }) | Post::Response { token, .. }) = &post;
         let txn = Token::parse(token).expect("a daemon wrote it").txn;
+        let to = match to {
+            Address::Server(host, it @ Service::Roaming) => {
+                Address::Server(self.roaming_host().unwrap_or(host), it)
+            }
+            _ => to,
+        };
         if let (Address::Server(_, service), Post::Request(order)) = (to, &post) {
             while self.has_mishap(txn) {
                 let elsewhere = Address::Server(self.dice.below(self.mix.hosts()), service);

@@ -10,7 +10,7 @@ use amalgam_wire::{
 
 use super::{Event, MachineId, ProcessId, RunId, World};
 use crate::{
-    actors::{Actor, Context, Deed, Post, Role},
+    actors::{Actor, Context, Deed, MOVED_AWAY, Post, ROAMING, Role},
     dice::ms,
     truth::{HostCopy, require},
     world::trace,
@@ -124,6 +124,9 @@ impl World {
     }
 
     pub(super) fn notify(&mut self, machine: MachineId, session: SessionId, notice: Notice) {
+        if matches!(&notice, Notice::Refused(it) if it.why.contains(MOVED_AWAY)) {
+            self.machines[machine].moved_away = Some(session);
+        }
         let daemon = self.machines[machine].daemon.as_ref();
         if let Some(&id) = daemon.and_then(|daemon| daemon.sessions.get(&session)) {
             self.pass_down(id, session, Stimulus::Notice(notice));
@@ -131,8 +134,13 @@ impl World {
     }
 
     /// The processes here keep to the protocol. So the only cause is that a store must start again, since a
-    /// machine that was set back has made it work on after the ballot that committed.
+    /// machine that was set back has made it work on after the ballot that committed, or since it has moved away.
     pub(super) fn expel(&mut self, machine: MachineId, session: SessionId) {
+        if self.machines[machine].moved_away == Some(session) {
+            let store =
+                self.machines[machine].daemon.as_mut().and_then(|it| it.sessions.remove(&session));
+            return store.into_iter().for_each(|id| self.close(id, session));
+        }
         let (host, may_have_strays) =
             (self.machines[machine].host, self.machines.iter().any(|it| it.was_set_back));
         let Some(daemon) = &mut self.machines[machine].daemon else { return };
@@ -208,6 +216,8 @@ impl World {
         let (now, mut deeds) = (self.now(), std::mem::take(&mut self.deeds));
         let process = &mut self.processes[id];
         let machine = &self.machines[process.machine];
+        let ledger = machine.daemon.as_ref().map(|it| it.host.replicas().own_ledger());
+        let number = ledger.and_then(|it| it.copy_number(ROAMING)).unwrap_or(0);
         let mut cx = Context {
             now,
             process: id,
@@ -217,7 +227,7 @@ impl World {
                 .socket
                 .as_ref()
                 .is_some_and(|it| Some(it.run) == machine.reverted_run),
-            copy: HostCopy { term: machine.opened_in },
+            copy: HostCopy { term: machine.opened_in, number },
             coordinator_log: self.mix.config.coordinator_log,
             working: now < self.work_until,
             workload: &self.mix.workload,

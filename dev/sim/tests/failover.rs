@@ -1,0 +1,20 @@
+//! A store with standbys is moved and fails over under every fault. `amalgam sim --failover` runs more seeds.
+
+use amalgam_sim::{AMNESIA, Campaign, DEFAULTS, FAILOVER, REVERT};
+
+const THREADS: usize = 4;
+const SEEDS: u64 = 200;
+
+#[test]
+fn a_store_that_fails_over_breaks_no_promise() {
+    for first in [0, REVERT, REVERT | AMNESIA].map(|it| it | FAILOVER | DEFAULTS) {
+        let campaign =
+            Campaign::run(first..first + SEEDS, None, THREADS, |_, it| it.violation.is_none());
+        if let Some((seed, violation)) = campaign.violations.first_key_value() {
+            panic!("seed {seed}: {violation}");
+        }
+        for path in ["services_imported", "claims_yielded_to", "claims_answered_by_takeover"] {
+            assert!(campaign.reached[path] > SEEDS / 10, "few seeds reached {path}");
+        }
+    }
+}
