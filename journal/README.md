@@ -137,6 +137,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The SDK's runtime](sdk-runtime.md) | How does an abort stop a running handler? | Handlers are polled inside their connection's future |
 | [Tokens](tokens.md) | How does a transaction cross HTTP? | As a token that is good once, and a receipt for the response |
 | [Heirs](heirs.md) | How does long work commit, and keep its locks? | A new transaction inherits them as the votes are asked for |
+| [Java](java.md) | How do JTA and XA resources take part? | By JNI over the Rust SDK, with a two-phase server for each resource |
 | [The gateway](gateway.md) | How does a language without an SDK take part? | Over HTTP, with a secret handle for each transaction. Servers poll for their calls |
 | [PostgreSQL](postgres.md) | How does a database take part? | Its gid goes into the host's log, and its reads wait for what is prepared |
 | [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |

@@ -43,6 +43,21 @@ async fn python_conforms() {
 }
 
 #[tokio::test]
+async fn java_conforms() {
+    let build = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/java/build");
+    let built = Command::new(build).output().await.unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    let jar = String::from_utf8(built.stdout).unwrap();
+    let class_path = format!("{}:/usr/share/java/geronimo-jta-1.2-spec.jar", jar.trim_end());
+    conforms(&[], |_| {
+        let mut command = Command::new("java");
+        command.args(["-XX:TieredStopAtLevel=1", "-cp", &class_path, "Driver.java"]);
+        command
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn gateway_conforms() {
     let (fleet, mut gateways) = (suite::cluster().await, Vec::new());
     for host in fleet.cluster.hosts() {

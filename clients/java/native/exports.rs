@@ -1,0 +1,215 @@
+//! The native methods of `amalgam.Native`. Each blocks its Java thread until it has an answer.
+//!
+//! Java names Rust's objects by numbers that never recur, so a stale one is an error and not a crash.
+
+// The JVM finds a native method by its symbol's name, and naming a symbol counts as unsafe.
+#![allow(unsafe_code)]
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use amalgam::{Abort, Error, Host, TxnId, Vote};
+use futures::FutureExt;
+use jni::{
+    JNIEnv,
+    objects::{JByteArray, JClass, JObject, JString, JThrowable},
+    sys::{jboolean, jbyteArray, jint, jlong, jstring},
+};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{
+    Task,
+    owner::Owner,
+    resource::{Resource, failure},
+    upcalls::Manager,
+};
+
+/// One thread does the I/O of all connections, so that concurrent requests share a write.
+pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("amalgam").enable_all();
+    builder.build().expect("the process can start a thread")
+});
+
+static HOSTS: Table<(Host, PathBuf)> = Table::new();
+static OWNERS: Table<Owner> = Table::new();
+static RESOURCES: Table<(Arc<Resource>, Task)> = Table::new();
+
+/// The last number that was given out, and the objects that are in use.
+struct Table<T>(Mutex<(jlong, BTreeMap<jlong, Arc<T>>)>);
+
+impl<T> Table<T> {
+    const fn new() -> Self {
+        Self(Mutex::new((0, BTreeMap::new())))
+    }
+
+    fn add(&self, object: T) -> jlong {
+        let (last, objects) = &mut *self.0.lock();
+        *last += 1;
+        objects.insert(*last, Arc::new(object));
+        *last
+    }
+
+    fn get(&self, number: jlong) -> Result<Arc<T>, Error> {
+        let object = self.0.lock().1.get(&number).cloned();
+        object.ok_or_else(|| Error::Refused("it has ended or was closed".into()))
+    }
+
+    fn remove(&self, number: jlong) -> Option<Arc<T>> {
+        self.0.lock().1.remove(&number)
+    }
+}
+
+type Thrown = Box<dyn std::error::Error>;
+
+fn wait<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    if Handle::try_current().is_ok() {
+        return Err(Error::Refused("a callback from Amalgam may not call Amalgam".into()));
+    }
+    RUNTIME.block_on(work)
+}
+
+/// `Native.exception` chooses the class.
+fn throw(env: &mut JNIEnv, error: &Thrown) -> jni::errors::Result<()> {
+    let (kind, text) = match error.downcast_ref() {
+        Some(Error::Aborted(abort)) => (abort.reason().word(), abort.to_string()),
+        Some(Error::Rejected(why)) => ("rejected", why.clone()),
+        Some(Error::Unknown(txn)) => ("unknown", txn.to_string()),
+        _ => ("other", error.to_string()),
+    };
+    let (kind, text) = (env.new_string(kind)?, env.new_string(text)?);
+    let signature = "(Ljava/lang/String;Ljava/lang/String;)Lamalgam/AmalgamException;";
+    let arguments = [(&kind).into(), (&text).into()];
+    let exception = env.call_static_method("amalgam/Native", "exception", signature, &arguments)?;
+    env.throw(JThrowable::from(exception.l()?))
+}
+
+fn text(env: &mut JNIEnv, string: &JString) -> jni::errors::Result<String> {
+    env.get_string(string).map(String::from)
+}
+
+/// `AmalgamTransaction.prepare` says whether the resource has changes. It keeps what it throws, for its caller.
+fn prepare(env: &mut JNIEnv, transaction: &JObject, index: usize) -> Result<Vote, Abort> {
+    let answer = env.call_method(transaction, "prepare", "(I)Z", &[(index as jint).into()]);
+    _ = env.exception_clear();
+    match answer.and_then(|it| it.z()) {
+        Ok(true) => Ok(Vote::Recoverable),
+        Ok(false) => Ok(Vote::ReadOnly),
+        Err(_) => Err(failure("an XA resource could not prepare")),
+    }
+}
+
+/// Defines native methods whose errors become exceptions.
+macro_rules! export {
+    ($(fn $name:ident($env:ident $(, $argument:ident: $type:ty)*) -> $result:ty $body:block)*) => {$(
+        #[unsafe(export_name = concat!("Java_amalgam_Native_", stringify!($name)))]
+        extern "system" fn $name<'j>(
+            mut env: JNIEnv<'j>,
+            _: JClass<'j>,
+            $($argument: $type),*
+        ) -> $result {
+            let run = |$env: &mut JNIEnv<'j>| -> Result<_, Thrown> { $body };
+            run(&mut env).unwrap_or_else(|error| {
+                if !env.exception_check().unwrap_or(true) {
+                    _ = throw(&mut env, &error);
+                }
+                Default::default()
+            })
+        }
+    )*};
+}
+
+export! {
+    fn connect(env, socket: JString) -> jlong {
+        let socket = PathBuf::from(text(env, &socket)?);
+        Ok(HOSTS.add((wait(Host::connect(&socket))?, socket)))
+    }
+
+    fn disconnect(_env, host: jlong) -> () {
+        let Some(host) = HOSTS.remove(host) else { return Ok(()) };
+        Ok(wait(host.0.disconnect().map(Ok))?)
+    }
+
+    fn host(_env, host: jlong) -> jint {
+        Ok(HOSTS.get(host)?.0.id().try_into()?)
+    }
+
+    fn resolve(env, host: jlong, txn: JString) -> jboolean {
+        let txn: TxnId = text(env, &txn)?.parse()?;
+        Ok(wait(HOSTS.get(host)?.0.resolve(txn))?.into())
+    }
+
+    fn begin(
+        env, host: jlong, timeout_ms: jlong, age: jlong, can_yield: jboolean,
+        label: JString, traceparent: JString
+    ) -> jlong {
+        let mut host = HOSTS.get(host)?.0.with_yielding(can_yield != 0);
+        if !label.is_null() {
+            host = host.with_label(text(env, &label)?);
+        }
+        if !traceparent.is_null() {
+            host = host.with_traceparent(text(env, &traceparent)?);
+        }
+        let host = host.with_timeout(Duration::from_millis(timeout_ms.try_into()?));
+        let txn = wait(host.begin_aged(age.try_into().ok()))?;
+        Ok(OWNERS.add(Owner::new(host, txn)))
+    }
+
+    fn id(env, owner: jlong) -> jstring {
+        Ok(env.new_string(OWNERS.get(owner)?.caller.id().to_string())?.into_raw())
+    }
+
+    fn age(_env, owner: jlong) -> jlong {
+        Ok(OWNERS.get(owner)?.caller.age().try_into()?)
+    }
+
+    fn call(env, owner: jlong, host: jint, service: JString, request: JByteArray) -> jbyteArray {
+        let (service, request) = (text(env, &service)?, env.convert_byte_array(&request)?);
+        let caller = &OWNERS.get(owner)?.caller;
+        let reply = match host.try_into() {
+            Ok(host) => wait(caller.call(host, &service, request))?,
+            Err(_) => wait(caller.call_service(&service, request))?,
+        };
+        Ok(env.byte_array_from_slice(&reply)?.into_raw())
+    }
+
+    fn confirm(_env, owner: jlong) -> () {
+        Ok(wait(OWNERS.get(owner)?.caller.confirm())?)
+    }
+
+    fn enlist(env, owner: jlong, resource: jlong) -> jstring {
+        let _runtime = RUNTIME.enter();
+        let global_id = OWNERS.get(owner)?.enlist(RESOURCES.get(resource)?.0.clone())?;
+        Ok(env.new_string(global_id)?.into_raw())
+    }
+
+    fn commit(env, owner: jlong, transaction: JObject) -> () {
+        Ok(wait(OWNERS.get(owner)?.commit(|index| prepare(env, &transaction, index)))?)
+    }
+
+    fn abort(_env, owner: jlong) -> () {
+        OWNERS.get(owner)?.abort();
+        Ok(())
+    }
+
+    fn release(_env, owner: jlong, is_finished: jboolean) -> () {
+        OWNERS.remove(owner).inspect(|owner| owner.release(is_finished != 0));
+        Ok(())
+    }
+
+    fn open(env, host: jlong, name: JString, resource: JObject) -> jlong {
+        let (host, socket) = HOSTS.get(host)?.as_ref().clone();
+        let (name, manager) = (text(env, &name)?, Manager::new(env, &resource)?);
+        Ok(RESOURCES.add(wait(Resource::open(host, socket, name, manager))?))
+    }
+
+    fn close(_env, resource: jlong) -> () {
+        RESOURCES.remove(resource);
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! A transaction that a Java thread owns, with the XA resources that it has enlisted.
+
+use std::{pin::pin, sync::Arc};
+
+use amalgam::{Abort, Caller, Error, Host, Result, Transaction, Vote};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinHandle,
+    time::Instant,
+};
+
+use crate::resource::{Part, Prepare, Resource, failure};
+
+pub struct Owner {
+    pub caller: Caller,
+    host: Host,
+    is_ending: watch::Sender<bool>,
+    prepares: mpsc::UnboundedSender<Prepare>,
+    resources: Mutex<Vec<Arc<Resource>>>,
+    /// Taken by the commit or the abort.
+    active: Mutex<Option<Active>>,
+}
+
+struct Active {
+    txn: Transaction,
+    prepares: mpsc::UnboundedReceiver<Prepare>,
+    joins: Vec<JoinHandle<Result<()>>>,
+}
+
+impl Owner {
+    pub fn new(host: Host, txn: Transaction) -> Self {
+        let (caller, (sender, prepares)) = (Caller::clone(&txn), mpsc::unbounded_channel());
+        Self {
+            caller,
+            host,
+            is_ending: watch::Sender::new(false),
+            prepares: sender,
+            resources: Mutex::default(),
+            active: Mutex::new(Some(Active { txn, prepares, joins: Vec::new() })),
+        }
+    }
+
+    /// Returns the global part of the Xid for its branches there. The resource joins in the background,
+    /// while the owner's first statements run.
+    pub fn enlist(&self, resource: Arc<Resource>) -> Result<String> {
+        let (mut active, mut resources) = (self.active.lock(), self.resources.lock());
+        let (active, txn) = (active.as_mut().ok_or_else(has_ended)?, self.caller.clone());
+        let global_id = resource.add_part(Part {
+            txn: txn.clone(),
+            since: Instant::now(),
+            is_ending: self.is_ending.subscribe(),
+            index: resources.len(),
+            prepares: self.prepares.clone(),
+        })?;
+        resources.push(resource.clone());
+        active.joins.push(tokio::spawn(async move {
+            let joined = txn.call(resource.host.id(), &resource.name, "").await;
+            joined.map(drop).inspect_err(|_| resource.interrupt(txn.id()))
+        }));
+        Ok(global_id)
+    }
+
+    /// `prepare` gets the index of a resource, and may block. An unknown outcome is resolved if it can be.
+    pub async fn commit(
+        &self,
+        mut prepare: impl FnMut(usize) -> Result<Vote, Abort>,
+    ) -> Result<()> {
+        let Active { txn, mut prepares, joins } = self.end().ok_or_else(has_ended)?;
+        for join in joins {
+            match join.await.map_err(|error| failure(error.to_string()))? {
+                Err(Error::Refused(why) | Error::Rejected(why)) => return Err(failure(why).into()),
+                joined => joined?,
+            }
+        }
+        let mut commit = pin!(txn.commit());
+        let outcome = loop {
+            tokio::select! {
+                biased;
+                outcome = &mut commit => break outcome,
+                Some(asked) = prepares.recv() => drop(asked.vote.send(prepare(asked.index))),
+            }
+        };
+        drop(prepares);
+        match outcome {
+            Err(Error::Unknown(id)) if self.host.resolve(id).await? => Ok(()),
+            Err(Error::Unknown(_)) => Err(failure("the host failed during the commit").into()),
+            known => known,
+        }
+    }
+
+    pub fn abort(&self) {
+        self.end();
+    }
+
+    fn end(&self) -> Option<Active> {
+        self.is_ending.send_replace(true);
+        self.active.lock().take()
+    }
+
+    /// Unless all its branches are finished, recovery takes them over.
+    pub fn release(&self, is_finished: bool) {
+        self.abort();
+        for resource in self.resources.lock().drain(..) {
+            resource.remove_part(self.caller.id(), is_finished);
+        }
+    }
+}
+
+fn has_ended() -> Error {
+    Error::Refused("the transaction has ended".into())
+}

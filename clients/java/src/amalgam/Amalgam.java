@@ -1,0 +1,173 @@
+package amalgam;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import javax.sql.DataSource;
+import javax.sql.XADataSource;
+
+/** A connection to this machine's daemon. All threads of a program share one. */
+public final class Amalgam implements AutoCloseable {
+  /**
+   * What {@link #transact} runs, perhaps more than once.
+   */
+  @FunctionalInterface
+  public interface Work<T, E extends Exception> {
+    T run(AmalgamTransaction transaction) throws E;
+  }
+
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final AmalgamTransactionManager manager;
+  private final List<Pool> pools = new CopyOnWriteArrayList<>();
+
+  private Amalgam(long host) {
+    manager = new AmalgamTransactionManager(host);
+  }
+
+  /**
+   * Connects to the socket that {@code AMALGAM_SOCKET} names, or to /run/amalgam/socket.
+   */
+  public static Amalgam connect() {
+    return connect(Path.of(System.getenv().getOrDefault("AMALGAM_SOCKET", "/run/amalgam/socket")));
+  }
+
+  /** Connects to a daemon's Unix socket, and again whenever that daemon has restarted. */
+  public static Amalgam connect(Path socket) {
+    Native.load();
+    return new Amalgam(Native.connect(socket.toString()));
+  }
+
+  /** This host's number in the cluster. */
+  public int host() {
+    return Native.host(manager.host);
+  }
+
+  /**
+   * JTA's {@code TransactionManager}, which is also its {@code UserTransaction}.
+   */
+  public AmalgamTransactionManager transactionManager() {
+    return manager;
+  }
+
+  /**
+   * The thread's transaction. Throws {@code IllegalStateException} if it has none.
+   */
+  public AmalgamTransaction current() {
+    return manager.current();
+  }
+
+  /**
+   * Runs {@code work} in a new transaction and commits it, or rolls it back if {@code work} throws.
+   * After a {@linkplain Reason#isTransient transient} abort it tries again, for up to 30 s. At most
+   * one run takes effect.
+   */
+  public <T, E extends Exception> T transact(Work<T, E> work) throws E {
+    long started = System.nanoTime();
+    long age = AmalgamTransactionManager.FIRST_TRY;
+    AmalgamTransactionManager.Description description = manager.takeDescription();
+    for (long pauseMillis = 2; ; pauseMillis = Math.min(2 * pauseMillis, 200)) {
+      try {
+        boolean canYield = System.nanoTime() - started < PATIENCE_NANOS / 2;
+        AmalgamTransaction transaction = manager.beginTry(age, canYield, description);
+        age = transaction.age;
+        return runOnce(transaction, work);
+      } catch (AbortedException abort) {
+        if (!abort.reason().isTransient()
+            || System.nanoTime() - started > PATIENCE_NANOS
+            || Thread.currentThread().isInterrupted()) {
+          throw abort;
+        }
+        age = Math.max(age, 0);
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+      }
+    }
+  }
+
+  /**
+   * Waits up to 30 s for a transaction's outcome. False means that it aborted or changed nothing.
+   *
+   * @throws OutcomeUnknownException if it is still unknown
+   */
+  public boolean resolve(String id) {
+    return Native.resolve(manager.host, Objects.requireNonNull(id));
+  }
+
+  /**
+   * Registers a database, and returns a pool whose connections join the thread's transaction. They
+   * are {@code SERIALIZABLE}. The name is as for {@link #register}.
+   */
+  public DataSource dataSource(String name, XADataSource database) throws SQLException {
+    return dataSource(name, database, Connection.TRANSACTION_SERIALIZABLE);
+  }
+
+  /** The same at another isolation level. Reads that take no locks may see half of a commit. */
+  public DataSource dataSource(String name, XADataSource database, int isolation)
+      throws SQLException {
+    Pool pool = new Pool(manager, Objects.requireNonNull(name), database, isolation);
+    manager.resources.add(pool.resource);
+    pools.add(pool);
+    return pool;
+  }
+
+  /**
+   * Registers any XA resource manager, and starts to finish what earlier runs left prepared there.
+   *
+   * @param name its name on this host, which one process has at a time. It must always stand for
+   *     the same resource manager
+   * @param connector opens a connection for recovery, and is called again after any failure
+   */
+  public Resource register(String name, Callable<Resource.Handle> connector) {
+    Objects.requireNonNull(connector);
+    Resource resource = new Resource(manager, Objects.requireNonNull(name), connector, null);
+    manager.resources.add(resource);
+    return resource;
+  }
+
+  /** Aborts the transactions that have not asked to commit, and closes all pools and resources. */
+  @Override
+  public void close() {
+    manager.resources.forEach(Resource::close);
+    pools.forEach(Pool::close);
+    Native.disconnect(manager.host);
+  }
+
+  private static <T, E extends Exception> T runOnce(AmalgamTransaction transaction, Work<T, E> work)
+      throws E {
+    boolean hasWorked = false;
+    try {
+      T result = work.run(transaction);
+      hasWorked = true;
+      transaction.commitUnchecked();
+      return result;
+    } catch (Exception error) {
+      if (!hasWorked) {
+        retryIfDoomed(transaction);
+      }
+      throw error;
+    } finally {
+      if (!hasWorked) {
+        transaction.rollback();
+      }
+    }
+  }
+
+  /** An exception that comes of an abort, or of a read whose lock was lost, is no answer. */
+  private static void retryIfDoomed(AmalgamTransaction transaction) {
+    try {
+      transaction.confirm();
+    } catch (AbortedException abort) {
+      if (abort.reason().isTransient()) {
+        throw abort;
+      }
+    } catch (AmalgamException refusal) {
+      throw AbortedException.of(Reason.OVERLOAD, refusal.getMessage(), refusal);
+    }
+  }
+}

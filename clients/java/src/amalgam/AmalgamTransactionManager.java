@@ -1,0 +1,147 @@
+package amalgam;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.transaction.HeuristicMixedException;
+import javax.transaction.InvalidTransactionException;
+import javax.transaction.NotSupportedException;
+import javax.transaction.RollbackException;
+import javax.transaction.Status;
+import javax.transaction.SystemException;
+import javax.transaction.Transaction;
+import javax.transaction.TransactionManager;
+import javax.transaction.UserTransaction;
+import javax.transaction.xa.XAResource;
+
+/** Ties transactions to threads, as JTA has it. */
+public final class AmalgamTransactionManager implements TransactionManager, UserTransaction {
+  /** What operators see of a transaction. Either part may be null. */
+  record Description(String label, String traceparent) {}
+
+  static final long FIRST_TRY = -1;
+  private static final int DEFAULT_TIMEOUT_SECONDS = 10;
+
+  final long host;
+  final List<Resource> resources = new CopyOnWriteArrayList<>();
+  private final ThreadLocal<AmalgamTransaction> current = new ThreadLocal<>();
+  private final ThreadLocal<Integer> timeoutSeconds =
+      ThreadLocal.withInitial(() -> DEFAULT_TIMEOUT_SECONDS);
+  private final ThreadLocal<Description> nextDescription =
+      ThreadLocal.withInitial(() -> new Description(null, null));
+
+  AmalgamTransactionManager(long host) {
+    this.host = host;
+  }
+
+  @Override
+  public void begin() throws NotSupportedException, SystemException {
+    try {
+      beginTry(FIRST_TRY, false, takeDescription());
+    } catch (IllegalStateException nested) {
+      throw new NotSupportedException(nested.getMessage());
+    } catch (AmalgamException error) {
+      throw AmalgamTransaction.wrap(new SystemException(error.getMessage()), error);
+    }
+  }
+
+  @Override
+  public void commit() throws RollbackException, HeuristicMixedException, SystemException {
+    current().commit();
+  }
+
+  @Override
+  public void rollback() {
+    current().rollback();
+  }
+
+  @Override
+  public void setRollbackOnly() {
+    current().setRollbackOnly();
+  }
+
+  @Override
+  public int getStatus() {
+    return current.get() == null ? Status.STATUS_NO_TRANSACTION : current().getStatus();
+  }
+
+  @Override
+  public AmalgamTransaction getTransaction() {
+    return current.get();
+  }
+
+  /** For the transactions that this thread begins from now on. Zero stands for 10 s. */
+  @Override
+  public void setTransactionTimeout(int seconds) throws SystemException {
+    if (seconds < 0) {
+      throw new SystemException("a timeout cannot be negative: " + seconds);
+    }
+    timeoutSeconds.set(seconds == 0 ? DEFAULT_TIMEOUT_SECONDS : seconds);
+  }
+
+  /** Its branches stay as they are, since each has a connection of its own. */
+  @Override
+  public AmalgamTransaction suspend() {
+    AmalgamTransaction transaction = current.get();
+    current.remove();
+    return transaction;
+  }
+
+  @Override
+  public void resume(Transaction transaction) throws InvalidTransactionException {
+    checkNoTransaction();
+    if (transaction != null && !(transaction instanceof AmalgamTransaction)) {
+      throw new InvalidTransactionException("it is another transaction manager's");
+    }
+    current.set((AmalgamTransaction) transaction);
+  }
+
+  /** Gives this thread's next transaction a label and a W3C traceparent. Either may be null. */
+  public void describeNext(String label, String traceparent) {
+    nextDescription.set(new Description(label, traceparent));
+  }
+
+  Description takeDescription() {
+    Description description = nextDescription.get();
+    nextDescription.remove();
+    return description;
+  }
+
+  AmalgamTransaction beginTry(long age, boolean canYield, Description shown) {
+    checkNoTransaction();
+    long millis = timeoutSeconds.get() * 1000L;
+    long owner = Native.begin(host, millis, age, canYield, shown.label(), shown.traceparent());
+    current.set(new AmalgamTransaction(this, owner));
+    return current.get();
+  }
+
+  AmalgamTransaction current() {
+    if (current.get() == null) {
+      throw new IllegalStateException("this thread has no transaction");
+    }
+    return current.get();
+  }
+
+  /** Another thread keeps it, or that thread's next statements would commit one by one. */
+  void forget(AmalgamTransaction transaction) {
+    if (current.get() == transaction) {
+      current.remove();
+    }
+  }
+
+  Resource resourceOf(XAResource xa) throws SystemException {
+    for (Resource resource : resources) {
+      if (resource.isManagerOf(xa)) {
+        return resource;
+      }
+    }
+    throw new SystemException(
+        "isSameRM matches no registered resource, so this one could not be recovered. "
+            + "Use Amalgam.dataSource, or Amalgam.register and Resource.enlist");
+  }
+
+  private void checkNoTransaction() {
+    if (current.get() != null) {
+      throw new IllegalStateException("this thread already has the transaction " + current.get());
+    }
+  }
+}

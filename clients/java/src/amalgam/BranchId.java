@@ -1,0 +1,43 @@
+package amalgam;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.List;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+
+/** One of our Xids. Both its parts are text, so that an operator can read them. */
+record BranchId(String global, String qualifier) implements Xid {
+  /** "AMLG" in ASCII. */
+  private static final int FORMAT = 0x414d4c47;
+
+  /** The prepared branches whose Xids have our format. */
+  static List<BranchId> preparedAt(XAResource xa) throws XAException {
+    Xid[] all = xa.recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN);
+    List<BranchId> ours = new ArrayList<>();
+    for (Xid xid : all == null ? new Xid[0] : all) {
+      if (xid.getFormatId() == FORMAT) {
+        String global = new String(xid.getGlobalTransactionId(), ISO_8859_1);
+        ours.add(new BranchId(global, new String(xid.getBranchQualifier(), ISO_8859_1)));
+      }
+    }
+    return ours;
+  }
+
+  @Override
+  public int getFormatId() {
+    return FORMAT;
+  }
+
+  @Override
+  public byte[] getGlobalTransactionId() {
+    return global.getBytes(ISO_8859_1);
+  }
+
+  @Override
+  public byte[] getBranchQualifier() {
+    return qualifier.getBytes(ISO_8859_1);
+  }
+}

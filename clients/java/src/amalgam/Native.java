@@ -1,0 +1,88 @@
+package amalgam;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** The Rust half, in native/exports.rs. Hosts, owners and resources are known by numbers. */
+final class Native {
+  private static boolean isLoaded;
+
+  private Native() {}
+
+  static synchronized void load() {
+    if (isLoaded) {
+      return;
+    }
+    String platform = System.getProperty("os.name") + "-" + System.getProperty("os.arch");
+    try (InputStream library = Native.class.getResourceAsStream(platform + ".so")) {
+      if (library == null) {
+        throw new AmalgamException("this jar was not built for " + platform);
+      }
+      Path file = Files.createTempFile("amalgam", ".so").toAbsolutePath();
+      try {
+        Files.write(file, library.readAllBytes());
+        System.load(file.toString());
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException | UnsatisfiedLinkError error) {
+      throw new AmalgamException("cannot load a library from java.io.tmpdir: " + error, error);
+    }
+    isLoaded = true;
+  }
+
+  /** Rust calls this to make what it throws. */
+  static AmalgamException exception(String kind, String text) {
+    switch (kind) {
+      case "rejected":
+        return new RejectedException(text);
+      case "unknown":
+        return new OutcomeUnknownException(text);
+      case "other":
+        return new AmalgamException(text);
+      default:
+        return new AbortedException(Reason.valueOf(kind.toUpperCase(Locale.ROOT)), text, null);
+    }
+  }
+
+  static native long connect(String socket);
+
+  static native void disconnect(long host);
+
+  static native int host(long host);
+
+  static native boolean resolve(long host, String txn);
+
+  /** A first try has a negative age. */
+  static native long begin(
+      long host, long timeoutMillis, long age, boolean canYield, String label, String traceparent);
+
+  static native String id(long owner);
+
+  static native long age(long owner);
+
+  /** With a negative host, the daemon finds the service by its name. */
+  static native byte[] call(long owner, int host, String service, byte[] request);
+
+  static native void confirm(long owner);
+
+  /** Returns the global id for the transaction's branches at this resource. */
+  static native String enlist(long owner, long resource);
+
+  /**
+   * Calls the transaction's {@code prepare} on this thread, when the daemon asks for a vote.
+   */
+  static native void commit(long owner, AmalgamTransaction transaction);
+
+  static native void abort(long owner);
+
+  /** Unless all its branches are finished, recovery takes them over. */
+  static native void release(long owner, boolean isFinished);
+
+  static native long open(long host, String name, Resource resource);
+
+  static native void close(long resource);
+}

@@ -1,0 +1,47 @@
+package amalgam;
+
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import javax.sql.XAConnection;
+import javax.sql.XADataSource;
+import javax.transaction.xa.XAResource;
+
+/** One physical connection to a database. Its key is random, so no other process has the same. */
+record Session(XAConnection physical, Connection connection, XAResource xa, long key)
+    implements AutoCloseable {
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int CHORE_TIMEOUT_MILLIS = 10_000;
+
+  static Session open(XADataSource database, int isolation) throws SQLException {
+    XAConnection physical = database.getXAConnection();
+    try {
+      Connection connection = physical.getConnection();
+      connection.setTransactionIsolation(isolation);
+      return new Session(physical, connection, physical.getXAResource(), RANDOM.nextLong());
+    } catch (SQLException | RuntimeException error) {
+      Resource.closeQuietly(physical::close);
+      throw error;
+    }
+  }
+
+  /** For background work, which must not wait for ever on a link that was cut. */
+  static Session openForChores(XADataSource database, int isolation) throws SQLException {
+    Session session = open(database, isolation);
+    try {
+      session.connection.setNetworkTimeout(Runnable::run, CHORE_TIMEOUT_MILLIS);
+    } catch (SQLFeatureNotSupportedException expected) {
+      // Such a driver has only its own settings.
+    } catch (SQLException error) {
+      session.close();
+      throw error;
+    }
+    return session;
+  }
+
+  @Override
+  public void close() {
+    Resource.closeQuietly(physical::close);
+  }
+}

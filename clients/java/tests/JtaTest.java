@@ -1,0 +1,174 @@
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertFalse;
+import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
+
+import amalgam.Amalgam;
+import amalgam.AmalgamException;
+import amalgam.Reason;
+import amalgam.RejectedException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import javax.transaction.NotSupportedException;
+import javax.transaction.RollbackException;
+import javax.transaction.Status;
+import javax.transaction.Synchronization;
+import org.junit.Test;
+import org.mariadb.jdbc.MariaDbDataSource;
+import org.springframework.jdbc.core.JdbcTemplate;
+
+/** The transaction manager and the pool, without faults. */
+public class JtaTest extends Fixture {
+  @Test
+  public void commitReachesBothAndRollbackNeither() throws Exception {
+    manager.begin();
+    addToBoth(cell);
+    var committed = amalgam.current().id();
+    manager.commit();
+    assertTrue(amalgam.resolve(committed));
+    assertEquals("1 1", Rig.both(cell));
+    manager.begin();
+    addToBoth(cell);
+    var aborted = amalgam.current().id();
+    manager.rollback();
+    assertFalse(amalgam.resolve(aborted));
+    assertEquals("1 1", Rig.both(cell));
+  }
+
+  @Test
+  public void markedTransactionCannotCommit() throws Exception {
+    manager.begin();
+    addToBoth(cell);
+    manager.setRollbackOnly();
+    assertEquals(Status.STATUS_MARKED_ROLLBACK, manager.getStatus());
+    assertEquals(Reason.REQUESTED, reason(assertThrows(RollbackException.class, manager::commit)));
+    assertEquals(Status.STATUS_NO_TRANSACTION, manager.getStatus());
+    assertEquals("0 0", Rig.both(cell));
+  }
+
+  @Test
+  public void mistakesAreRefusedAndTheTransactionGoesOn() throws Exception {
+    assertThrows(IllegalStateException.class, manager::commit);
+    manager.begin();
+    var txn = amalgam.current();
+    assertThrows(NotSupportedException.class, manager::begin);
+    assertThrows(RejectedException.class, () -> txn.call(1, "inventory", "take " + cell + " 1"));
+    assertThrows(AmalgamException.class, () -> txn.call(1, "inventory", new byte[2 << 20]));
+    assertThrows(IllegalArgumentException.class, () -> txn.call(-1, "inventory", ""));
+    assertThrows(SQLException.class, () -> pool.getConnection().commit());
+    assertThrows(SQLException.class, () -> Biller.sql(pool, "INSERT cells VALUES (?, 0)", cell));
+    addToBoth(cell);
+    manager.commit();
+    assertThrows(IllegalStateException.class, () -> txn.call(1, "inventory", "count x"));
+    assertEquals("1 1", Rig.both(cell));
+  }
+
+  @Test
+  public void badSetupIsExplained() throws Exception {
+    var nowhere = Rig.DIRECTORY.resolve("nowhere");
+    Exception error = assertThrows(AmalgamException.class, () -> Amalgam.connect(nowhere));
+    assertTrue(error.getMessage(), error.getMessage().contains(nowhere.toString()));
+    error =
+        assertThrows(AmalgamException.class, () -> amalgam.dataSource("inventory", Rig.mariadb()));
+    assertTrue(error.getMessage(), error.getMessage().contains("inventory"));
+    Rig.sql("CREATE USER weak@localhost");
+    var weak = new MariaDbDataSource(Rig.url().replace("root", "weak"));
+    error = assertThrows(SQLException.class, () -> amalgam.dataSource("weak", weak));
+    assertTrue(error.getMessage(), error.getMessage().contains("needs the PROCESS privilege"));
+  }
+
+  @Test
+  public void synchronizationCanStillWorkAndHearsTheOutcome() throws Exception {
+    var heard = new ArrayList<Integer>();
+    var flush =
+        new Synchronization() {
+          @Override
+          public void beforeCompletion() {
+            new JdbcTemplate(pool).update("UPDATE cells SET n = 7 WHERE name = ?", cell);
+          }
+
+          @Override
+          public void afterCompletion(int status) {
+            heard.add(status);
+          }
+        };
+    manager.begin();
+    amalgam.current().registerSynchronization(flush);
+    manager.commit();
+    assertEquals(List.of(Status.STATUS_COMMITTED), heard);
+    assertEquals("7 0", Rig.both(cell));
+  }
+
+  @Test
+  public void deadlineFreesRowsOfIdleOwnerAndNoLaterStatementCommits() throws Exception {
+    manager.setTransactionTimeout(2);
+    manager.begin();
+    var unwrapped = pool.getConnection().getMetaData().getConnection();
+    addToBoth(cell);
+    Rig.add(Rig.mariadb(), cell);
+    var update = "UPDATE cells SET n = 9 WHERE name = '" + cell + "'";
+    assertThrows(SQLException.class, () -> unwrapped.createStatement().execute(update));
+    assertEquals(Reason.TIMEOUT, reason(assertThrows(SQLException.class, () -> addToBoth(cell))));
+    assertEquals(Reason.TIMEOUT, reason(assertThrows(RollbackException.class, manager::commit)));
+    assertEquals("1 0", Rig.both(cell));
+  }
+
+  @Test
+  public void rollbackByAnotherThreadLetsNoStatementCommitAlone() throws Exception {
+    manager.begin();
+    addToBoth(cell);
+    var other = new Thread(amalgam.current()::rollback);
+    other.start();
+    other.join();
+    assertThrows(SQLException.class, () -> Rig.add(pool, cell));
+    assertThrows(RollbackException.class, manager::commit);
+    assertEquals("0 0", Rig.both(cell));
+  }
+
+  @Test
+  public void connectionIsReusedWithNothingOfItsLastTransaction() throws Exception {
+    manager.begin();
+    var kept = pool.getConnection().createStatement();
+    final var session = Biller.sql(pool, "SELECT CONNECTION_ID()");
+    manager.commit();
+    manager.begin();
+    assertThrows(SQLException.class, () -> kept.execute("SELECT 1"));
+    assertEquals(session, Biller.sql(pool, "SELECT CONNECTION_ID()"));
+    pool.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+    manager.commit();
+    assertEquals(List.of("SERIALIZABLE"), Biller.sql(pool, "SELECT @@tx_isolation"));
+  }
+
+  @Test
+  public void plainSelectKeepsWritersOut() throws Exception {
+    manager.begin();
+    Biller.sql(pool, "SELECT n FROM cells WHERE name = ?", cell);
+    var lock = "SELECT n FROM cells WHERE name = ? FOR UPDATE NOWAIT";
+    assertThrows(SQLException.class, () -> Rig.sql(lock, cell));
+    manager.commit();
+    assertEquals(List.of("0"), Rig.sql(lock, cell));
+  }
+
+  @Test
+  public void serviceIsCalledByItsName() throws Exception {
+    Rig.command("service", "add", "stock", "--is", "inventory@3");
+    assertEquals("5", amalgam.transact(txn -> txn.callService("stock", "add " + cell + " 5")));
+    assertEquals("5", amalgam.transact(txn -> txn.call(3, "inventory", "count " + cell)));
+    assertThrows(AmalgamException.class, () -> amalgam.transact(txn -> txn.callService("no", "")));
+  }
+
+  @Test
+  public void labelIsShownForOneTransaction() throws Exception {
+    manager.describeNext("checkout 🛒", null);
+    assertTrue(amalgam.transact(txn -> Rig.command("txn", txn.id())).contains("checkout 🛒"));
+    assertFalse(amalgam.transact(txn -> Rig.command("txn", txn.id())).contains("checkout"));
+  }
+
+  @Test
+  public void rowsOfOldSessionsAreDeleted() throws Exception {
+    Rig.sql("INSERT amalgam_sessions VALUES (1, 1, '0.1.1', UTC_TIMESTAMP() - INTERVAL 1 HOUR)");
+    Rig.eventually(() -> Rig.sql("SELECT id FROM amalgam_sessions WHERE id = 1").isEmpty());
+  }
+}

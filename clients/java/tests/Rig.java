@@ -1,0 +1,209 @@
+import static org.junit.Assert.assertEquals;
+
+import amalgam.Amalgam;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import org.mariadb.jdbc.MariaDbDataSource;
+
+/** Four hosts with the example's stores, and a MariaDB server. They end with this JVM. */
+final class Rig {
+  static final int HOSTS = 4;
+  static final Path DIRECTORY = Path.of(System.getProperty("rig.directory"));
+  private static final String BINARY = System.getProperty("rig.binary");
+  private static final AtomicInteger NAMES = new AtomicInteger();
+
+  private static int port;
+  private static Process database;
+
+  static {
+    Runtime.getRuntime().addShutdownHook(new Thread(Rig::stop));
+    try {
+      start();
+    } catch (Exception error) {
+      throw new IllegalStateException(error);
+    }
+  }
+
+  private static void start() throws Exception {
+    command("init", "--hosts", "" + HOSTS);
+    // Frequent checkpoints for the tests, and the default for the benchmark.
+    if (!Boolean.getBoolean("rig.defaults")) {
+      var config = socket(0).resolveSibling("amalgam.toml");
+      var settings = "[settings]\ncheckpoint_bytes = 2000\n";
+      Files.writeString(config, Files.readString(config).replace("[settings]\n", settings));
+    }
+    spawn("up", BINARY, "up", "--foreground", "--dir", DIRECTORY.resolve("c"));
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    var data = "--datadir=" + DIRECTORY.resolve("data");
+    var login = "--auth-root-authentication-method=normal";
+    assertEquals(0, spawn("install", "mariadb-install-db", "--no-defaults", data, login).waitFor());
+    startDatabase();
+    sql("CREATE TABLE cells (name VARCHAR(64) PRIMARY KEY, n BIGINT NOT NULL)");
+    eventually(() -> Files.readString(DIRECTORY.resolve("up.log")).endsWith("\n\n"));
+  }
+
+  private static void stop() {
+    var children = ProcessHandle.current().descendants().toList();
+    children.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  static void startDatabase() throws Exception {
+    database =
+        spawn(
+            "mariadb",
+            "mariadbd",
+            "--no-defaults",
+            "--user=" + System.getProperty("user.name"),
+            "--datadir=" + DIRECTORY.resolve("data"),
+            "--socket=" + DIRECTORY.resolve("mariadb.socket"),
+            "--bind-address=127.0.0.1",
+            "--port=" + port);
+    eventually(() -> !sql("SELECT 1").isEmpty());
+  }
+
+  static void killDatabase() throws InterruptedException {
+    database.destroyForcibly().waitFor();
+  }
+
+  static void killDaemon(int host) throws Exception {
+    signalDaemon(host, "KILL");
+  }
+
+  static void signalDaemon(int host, String signal) throws Exception {
+    var config = "host-" + host + "/amalgam.toml";
+    var daemons =
+        ProcessHandle.current()
+            .descendants()
+            .filter(it -> it.info().commandLine().orElse("").contains(config));
+    var kill = "kill -" + signal + " " + daemons.findAny().orElseThrow().pid();
+    assertEquals(0, spawn("kill", "bash", "-c", kill).waitFor());
+  }
+
+  /** A daemon does not start while its dying predecessor still has the log. */
+  static Process startDaemon(int host) throws Exception {
+    Process[] daemon = {null};
+    eventually(
+        () -> {
+          if (daemon[0] == null || !daemon[0].isAlive()) {
+            var config = socket(host).resolveSibling("amalgam.toml");
+            daemon[0] = spawn("daemon", BINARY, "daemon", config);
+          }
+          try (var amalgam = connect(host)) {
+            return amalgam.transact(txn -> txn.call(host, "inventory", "count x")) != null;
+          }
+        });
+    return daemon[0];
+  }
+
+  /** Runs one of the operator's commands, and returns what it printed. */
+  static String command(String... arguments) throws Exception {
+    var command = new ArrayList<>(List.of(BINARY));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--dir", DIRECTORY.resolve("c").toString()));
+    var process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    var output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertEquals(output, 0, process.waitFor());
+    return output;
+  }
+
+  static Path socket(int host) {
+    return DIRECTORY.resolve("c/host-" + host + "/socket");
+  }
+
+  static Amalgam connect(int host) {
+    return Amalgam.connect(socket(host));
+  }
+
+  static String url() {
+    return "jdbc:mariadb://127.0.0.1:" + port + "/test?user=root";
+  }
+
+  static MariaDbDataSource mariadb() {
+    return new MariaDbDataSource(url());
+  }
+
+  /** A name that no test has used, with a row of its own in MariaDB. */
+  static String newCell() throws SQLException {
+    var name = "cell" + NAMES.incrementAndGet();
+    sql("INSERT INTO cells VALUES (?, 0)", name);
+    return name;
+  }
+
+  static void add(DataSource pool, String cell) throws SQLException {
+    Biller.sql(pool, "UPDATE cells SET n = n + 1 WHERE name = ?", cell);
+  }
+
+  /** Runs a statement in a session that has nothing to do with Amalgam. */
+  static List<String> sql(String text, Object... values) throws SQLException {
+    return Biller.sql(mariadb(), text, values);
+  }
+
+  /** The cell's committed value in MariaDB, and that in host 1's store. */
+  static String both(String cell) throws SQLException {
+    try (var amalgam = connect(2)) {
+      return sql("SELECT n FROM cells WHERE name = ?", cell).get(0)
+          + " "
+          + amalgam.transact(txn -> txn.call(1, "inventory", "count " + cell));
+    }
+  }
+
+  static void awaitNothingPrepared() throws InterruptedException {
+    eventually(() -> sql("XA RECOVER").isEmpty());
+  }
+
+  /** Starts a JVM, whose output is added to NAME.log. */
+  static Process biller(int host, String name, String... task) throws IOException {
+    var command = new ArrayList<Object>(List.of("java", "-XX:TieredStopAtLevel=1", "-cp"));
+    command.addAll(List.of(System.getProperty("java.class.path"), "Biller"));
+    command.addAll(List.of(socket(host), url(), name));
+    command.addAll(List.of(task));
+    return spawn(name, command.toArray());
+  }
+
+  static <T> Future<T> inBackground(Callable<T> work) {
+    var task = new FutureTask<>(work);
+    var thread = new Thread(task);
+    thread.setDaemon(true);
+    thread.start();
+    return task;
+  }
+
+  /** An exception counts as false. */
+  static void eventually(Callable<Boolean> condition) throws InterruptedException {
+    Exception last = null;
+    for (long start = System.nanoTime(); System.nanoTime() - start < 60e9; Thread.sleep(20)) {
+      try {
+        if (condition.call()) {
+          return;
+        }
+      } catch (Exception error) {
+        last = error;
+      }
+    }
+    throw new AssertionError("it never happened", last);
+  }
+
+  private static Process spawn(String log, Object... command) throws IOException {
+    return new ProcessBuilder(Arrays.stream(command).map(String::valueOf).toList())
+        .directory(DIRECTORY.toFile())
+        .redirectOutput(Redirect.appendTo(DIRECTORY.resolve(log + ".log").toFile()))
+        .redirectError(Redirect.appendTo(DIRECTORY.resolve(log + ".err").toFile()))
+        .start();
+  }
+}
