@@ -154,6 +154,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Names](names.md) | What if addresses change? | Names are kept, looked up on other threads, and remembered on disk |
 | [Going on without hosts](going-on-without-hosts.md) | How does an operator go on without hosts that do not answer? | With most of the fleet, and only after shutting those hosts out |
 | [Traces](tracing.md) | Who makes the spans? | The daemons, with ids that need no state |
+| [Rolling upgrades](rolling-upgrades.md) | When may a host write a new version? | After two decrees |
 | [The upgrade](upgrade-gate.md) | When may a log be converted? | Not until the whole fleet can follow |
 | [Two binaries](two-binaries.md) | Why is the lab a second binary? | The daemon's package does without it. The entry says what that gained |
 | [Seeing](seeing.md) | How does one command see every host? | The local daemon passes the question on, and the command draws the conclusions |

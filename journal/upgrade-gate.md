@@ -20,7 +20,7 @@ the old binary refused the new log. The host was down until the whole fleet had 
 
 ## Versions from now on
 The TLS protocol name had the version in it, so no build could offer a range without its predecessor knowing of it. The name is now fixed, and the greeting has the lowest and highest version that a daemon understands,
-and the one that it sends. Only 8 exists, so nothing rolls yet.
+and the one that it sends. [Rolling upgrades](rolling-upgrades.md) build on that.
 
 ## Measured
 Eight hosts on one busy machine were killed on an old build, and started on the new one, with their services running on. A transaction across two of them committed again

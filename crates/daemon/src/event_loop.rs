@@ -88,7 +88,9 @@ fn serve<S: Storage + Clone + Send + 'static>(
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
 
-    if let Some(format) = format_of(&mut files)?.filter(|&format| format < FORMAT) {
+    if let Some(format) =
+        format_of(&mut files)?.filter(|&format| format < FORMAT && !config.cluster.can_roll())
+    {
         config.ensure_log_is_usable().with_context(|| format!("cannot start from {log}"))?;
         let links = Links::listen(&config, DIAL_TIME_UPGRADING, Box::new(()), &turn.poller)?;
         if !upgrade::wait_for_fleet(&config, format, links, &mut turn, &mut stop)? {

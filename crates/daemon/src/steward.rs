@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, fs, io, sync::Arc, time::Duration};
 
 use amalgam_core::{Host, Input, Intake, Time};
 use amalgam_wire::{
-    HostId,
+    HostId, PEER_VERSION,
     fleet::{Action, Answer, Decrees, Order, Readiness, Renew, Replica, State},
     local::Status,
 };
@@ -198,6 +198,7 @@ impl Steward {
             upgrade_awaits: Vec::new(),
             backup: None,
             services: host.service_states(),
+            protocol: Some(PEER_VERSION),
             logs_with_losses: host.logs_with_losses().into_iter().collect(),
             open: status.open,
             standing: status.standing,

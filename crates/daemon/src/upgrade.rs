@@ -1,4 +1,5 @@
-//! A daemon that finds a log of an earlier format writes nothing until the fleet can follow it.
+//! The upgrade that cannot roll, since the fleet uses a version that this build no longer speaks. A daemon that
+//! finds such a log writes nothing until the fleet can follow it.
 //!
 //! Earlier builds speak another protocol, and refuse a converted log. So one host that converted
 //! alone could neither serve nor go back. Instead it reads its log, listens, and asks all hosts
@@ -28,6 +29,9 @@ use crate::{
     stop::Stop,
     supervisor,
 };
+
+// Labels must not keep the previous release out before an upgrade is finalized. The map does so afterwards.
+const _: () = assert!(FORMAT == amalgam_wire::PEER_VERSION_MIN);
 
 const ASK_INTERVAL: Duration = Duration::from_millis(200);
 /// An answer counts for this long. Its host may have gone back to the earlier build since.

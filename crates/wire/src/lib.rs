@@ -38,10 +38,11 @@ pub type Lsn = u64;
 /// The version of the local protocol. `docs/protocol.md` says when it must change.
 pub const VERSION: u32 = 1;
 
-/// The version of the protocol between daemons, which no client sees.
+/// The latest version of what daemons send each other and write to their logs, which no client sees.
+/// `CONTRIBUTING.md` says how a release raises it.
 pub const PEER_VERSION: u32 = 10;
 
-/// The earliest version of it that this build can speak.
+/// The earliest version that this build can send and write.
 pub const PEER_VERSION_MIN: u32 = 10;
 
 /// The age that a retry passes if none of its earlier tries got as far as having one.

@@ -20,6 +20,7 @@ mod old_logs;
 mod oversize;
 mod package;
 mod pods;
+mod releases;
 mod removal;
 mod reopen;
 mod rescue;

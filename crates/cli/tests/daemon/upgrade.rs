@@ -11,7 +11,7 @@ use crate::{
     fleet::{fleet, refused},
 };
 
-fn files(cluster: &Fixture, host: HostId) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files(cluster: &Fixture, host: HostId) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(cluster.layout().log(host)).unwrap().map(|it| it.unwrap().path());
     let paths = paths.chain([cluster.marker(host).unwrap()]);
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
@@ -91,4 +91,19 @@ fn a_host_with_an_empty_disk_does_not_make_another_convert() {
     start(&cluster, &mut down[..2]);
     wait_until_it_misses(&cluster, 1, "2, 3");
     assert!(files(&cluster, 1) == before);
+}
+
+#[test]
+fn a_daemon_refuses_a_fleet_that_a_later_release_has_made() {
+    let cluster = Fixture::plain(1);
+    assert_says(
+        &fleet(cluster.directory(), "upgrade --finalize")["message"],
+        "The fleet uses protocol",
+    );
+    let _stopped = cluster.terminate(0).unwrap();
+    let (before, map) = (files(&cluster, 0), cluster.layout().host(0).join("cluster.toml"));
+    fs::write(&map, format!("protocol = 99\n{}", fs::read_to_string(&map).unwrap())).unwrap();
+    let (succeeded, said) = amalgam(cluster.directory(), &["daemon", "host-0/amalgam.toml"]);
+    assert_says(said, "upgraded to protocol 99");
+    assert!(!succeeded && files(&cluster, 0) == before);
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use amalgam_core::{Placement, Seal, Site};
-use amalgam_wire::{HostId, fleet::State};
+use amalgam_wire::{HostId, PEER_VERSION, PEER_VERSION_MIN, fleet::State};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub struct Cluster {
     /// In order of id, with those that were removed.
     pub hosts: Vec<Member>,
     pub(super) founders: Vec<Member>,
+    /// The version that it began with, if the release that made it knew more than one.
+    pub(super) first_protocol: Option<u32>,
     /// In the order of their arrival.
     pub(super) decrees: Vec<Entry>,
 }
@@ -55,12 +57,14 @@ pub struct Member {
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 struct ClusterFile<H> {
+    protocol: Option<u32>,
     host: Vec<H>,
 }
 
 impl Cluster {
     pub(crate) fn found(hosts: Vec<Member>) -> Self {
-        Self { founders: hosts.clone(), hosts, decrees: Vec::new() }
+        let first_protocol = (PEER_VERSION != PEER_VERSION_MIN).then_some(PEER_VERSION);
+        Self { founders: hosts.clone(), first_protocol, hosts, decrees: Vec::new() }
     }
 
     /// Reads and checks a cluster file, and the changes and the authority that are kept beside it.
@@ -74,6 +78,8 @@ impl Cluster {
         let file: ClusterFile<Spanned<Member>> = document.parse()?;
         let offsets: Vec<usize> = file.host.iter().map(|member| member.span().start).collect();
         let mut cluster = Self::found(file.host.into_iter().map(Spanned::into_inner).collect());
+        cluster.first_protocol = file.protocol;
+        cluster.check_protocol()?;
         let ids = cluster.ids();
         for (host, offset) in (0..).zip(offsets) {
             cluster.check(host, &ids).map_err(|why| document.error(offset, why))?;
@@ -108,7 +114,10 @@ impl Cluster {
     }
 
     pub(crate) fn to_toml(&self) -> Result<String> {
-        let hosts = toml::to_string(&ClusterFile { host: self.founders.iter().collect() })?;
+        let hosts = toml::to_string(&ClusterFile {
+            protocol: self.first_protocol,
+            host: self.founders.iter().collect(),
+        })?;
         Ok(format!(
             "# The founders, numbered from 0. Never edit it: `amalgam fleet` makes changes.\n\n{hosts}"
         ))
@@ -137,6 +146,7 @@ impl Cluster {
             .with_reopenings(self.reopenings().filter(|it| it.next.is_none()).cloned().collect())
             .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
+            .with_protocol(self.active_protocol())
             .with_changes(self.changes())
             .with_services(self.services())
     }

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use prost::Message;
 use rustc_hash::FxHashSet;
 
-use super::{Cluster, Member};
+use super::{Cluster, Member, protocol::Outdated};
 use crate::{
     certificate::{self, Der},
     durably,
@@ -213,7 +213,12 @@ impl Cluster {
                 if let Decree::Trust(trust) = &entry.decree {
                     signers.push((trust.generation, trust.certificate.to_vec().into()));
                 }
+                let is_upgrade = matches!(entry.decree, Decree::Upgrade(_));
                 next.decrees.push(entry);
+                // Those that follow it may be of kinds that this build cannot read.
+                if is_upgrade {
+                    next.check_protocol()?;
+                }
             }
         }
         next.fold()?;
@@ -244,7 +249,10 @@ impl Cluster {
             let (_, body) = (rest.split_first_chunk().filter(is_intact))
                 .context("it is damaged; copy it from any other host")?;
             let later = self.with(Decrees::decode(body)?, &first_authority()?);
-            later.context("it is not this cluster's; copy it from any other host")
+            later.map_err(|error| match error.is::<Outdated>() {
+                true => error,
+                false => error.context("it is not this cluster's; copy it from any other host"),
+            })
         };
         if let Some(later) = load().with_context(|| format!("cannot read {}", path.display()))? {
             *self = later;
@@ -264,7 +272,7 @@ impl Cluster {
                 Decree::Restate(restate) => restates.push(restate),
                 Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
                 Decree::Bid(_) | Decree::Reopen(_) | Decree::Trust(_) | Decree::Retire(_) => {}
-                Decree::Seal(_) => {}
+                Decree::Upgrade(_) | Decree::Seal(_) => {}
                 Decree::NameService(it) => {
                     candidates.extend(it.candidates.iter().chain([&it.first]))
                 }

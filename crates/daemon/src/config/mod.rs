@@ -8,6 +8,7 @@ mod decrees;
 #[cfg(test)]
 mod fuzz;
 mod limits;
+mod protocol;
 mod settings;
 
 use std::{

@@ -84,9 +84,10 @@ impl Links {
             .write(&mut why)
             .map_err(io::Error::other)?;
         self.due.push(id);
+        let greeting = Greeting { run: 0, losses: 0, versions: self.versions };
         let connection = self.connection(id);
         connection.stage = Stage::ShutOut;
-        connection.greet(Greeting::new(0, 0))?;
+        connection.greet(greeting)?;
         connection.encrypt(&why)
     }
 
@@ -124,6 +125,7 @@ impl Links {
         let refused: Vec<_> =
             refused.filter_map(|(&id, it)| Some((id, self.check(it.identity?).err()?))).collect();
         refused.into_iter().for_each(|(id, error)| self.fail(id, &error, turn));
+        self.require(cluster.required_protocol(), turn);
         self.announce_soon(turn);
         Ok(())
     }

@@ -21,7 +21,6 @@ use amalgam_wire::{
 use super::{
     ConnectionId, Links,
     connection::{Greeting, Stage, invalid},
-    versions::Versions,
 };
 use crate::poller::Turn;
 
@@ -49,6 +48,7 @@ impl Links {
                     }
                     // Until gossip has brought its admission, it has nothing else to say.
                     Some(_) if host as usize >= self.cluster.hosts.len() => {}
+                    Some(_) if self.is_ahead(host) => {}
                     Some(message) => turn.inputs.push(Input::Message(host, message)),
                     None => return Ok(()),
                 },
@@ -86,7 +86,7 @@ impl Links {
         turn: &mut Turn,
     ) -> io::Result<()> {
         let chooses = self.host < host;
-        if let Err(why) = Versions::OURS.agree_with(greeting.versions) {
+        if let Err(why) = self.versions.agree_with(greeting.versions) {
             if chooses {
                 // So that it can say why too.
                 self.greet(id, host)?;
@@ -122,7 +122,11 @@ impl Links {
     }
 
     fn greet(&mut self, id: ConnectionId, host: HostId) -> io::Result<()> {
-        let greeting = Greeting::new(self.run, self.peers[host as usize].losses);
+        let greeting = Greeting {
+            run: self.run,
+            losses: self.peers[host as usize].losses,
+            versions: self.versions,
+        };
         self.due.push(id);
         self.connection(id).greet(greeting)
     }

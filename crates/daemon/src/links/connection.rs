@@ -60,10 +60,6 @@ pub struct Greeting {
 
 impl Greeting {
     const BYTES: usize = 28;
-
-    pub fn new(run: u64, losses: u64) -> Self {
-        Self { run, losses, versions: Versions::OURS }
-    }
 }
 
 pub struct Connection {

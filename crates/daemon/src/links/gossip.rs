@@ -11,7 +11,7 @@ use amalgam_wire::{
 };
 use bytes::BytesMut;
 
-use super::{ConnectionId, Links, Timer, versions::Versions};
+use super::{ConnectionId, Links, Timer};
 use crate::poller::Turn;
 
 /// The operator tells all hosts at once. After this pause, gossip finds only those that it missed.
@@ -76,7 +76,7 @@ impl Links {
     }
 
     pub(super) fn on_order(&mut self, id: ConnectionId, order: Order) {
-        match Versions::OURS.admit(order.version()) {
+        match self.versions.admit(order.version()) {
             Ok(()) => self.mail.push(Mail::Order(id, order)),
             Err(why) => self.answer(id, &Answer { refusal: Some(why), ..Answer::default() }),
         }

@@ -46,6 +46,7 @@ use queue::Queue;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
 pub(crate) use tls::{Credentials, explain};
+use versions::Versions;
 
 use crate::{
     Cluster, HostConfig, clock,
@@ -91,6 +92,7 @@ pub(crate) struct Links {
     /// The handshakes of these connections may have begun with other credentials.
     opened_before_change: ConnectionId,
     cluster: Cluster,
+    versions: Versions,
     pub mail: Vec<Mail>,
     tap: Box<dyn Tap>,
     listener: Listener,
@@ -153,6 +155,7 @@ impl Links {
             credentials: Credentials::load(config)?,
             opened_before_change: 0,
             cluster: config.cluster.clone(),
+            versions: Versions::of(&config.cluster),
             mail: Vec::new(),
             tap,
             listener: Listener::bind(&config.listen.into(), Source::LinkListener, poller)

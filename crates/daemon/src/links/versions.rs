@@ -3,20 +3,28 @@
 //! The name in the TLS handshake never changes, and each greeting has its sender's versions. So a later
 //! build can speak two versions, and link with both its predecessor and its own kind.
 
-use amalgam_wire::{PEER_VERSION, PEER_VERSION_MIN};
+use amalgam_wire::{HostId, PEER_VERSION, PEER_VERSION_MIN};
+
+use super::{Links, connection::invalid};
+use crate::{Cluster, poller::Turn};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Versions {
     /// The range that a daemon understands.
     pub lowest: u32,
     pub highest: u32,
-    /// The one in which it sends.
+    /// The latest that it may send. It speaks the one before until all hosts require this one.
     pub active: u32,
 }
 
 impl Versions {
-    pub const OURS: Self =
-        Self { lowest: PEER_VERSION_MIN, highest: PEER_VERSION, active: PEER_VERSION };
+    pub fn of(cluster: &Cluster) -> Self {
+        Self {
+            lowest: PEER_VERSION_MIN,
+            highest: PEER_VERSION,
+            active: cluster.required_protocol(),
+        }
+    }
 
     /// Each must understand what the other sends. Both ends come to the same verdict.
     pub fn agree_with(self, theirs: Self) -> Result<(), String> {
@@ -31,6 +39,30 @@ impl Versions {
                  versions {lowest} to {highest}"
             )
         })
+    }
+}
+
+impl Links {
+    /// Whether the peer has heard of an upgrade that this host has not. Its messages are dropped until then,
+    /// since this host could pass their records on to a host of the previous release.
+    pub(super) fn is_ahead(&self, peer: HostId) -> bool {
+        self.peers[peer as usize]
+            .link
+            .is_some_and(|(_, it)| it.versions.active > self.versions.active)
+    }
+
+    /// From now on, links only with hosts that know this version.
+    pub(super) fn require(&mut self, version: u32, turn: &mut Turn) {
+        let before = std::mem::replace(&mut self.versions.active, version);
+        let links = self.peers.iter().filter_map(|peer| peer.link).filter(|_| version > before);
+        for (id, greeting) in Vec::from_iter(links) {
+            if let Err(why) = self.versions.agree_with(greeting.versions) {
+                self.fail(id, &invalid(why), turn);
+            } else if greeting.versions.active > before {
+                // Both cores must hear that messages were lost.
+                self.fail(id, &std::io::Error::other("it heard of the upgrade first"), turn);
+            }
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, PEER_VERSION,
+    HostId, PEER_VERSION_MIN,
     fleet::{Answer, Order},
     frame::Framed,
 };
@@ -119,7 +119,10 @@ pub fn granted(answer: io::Result<Answer>, address: &Address) -> Result<Answer> 
 
 pub fn exchange(line: &mut Line, order: Order) -> io::Result<Answer> {
     let (mut bytes, mut chunk) = (BytesMut::new(), [0; 16 << 10]);
-    Order { version: Some(PEER_VERSION), ..order }.write(&mut bytes).map_err(io::Error::other)?;
+    // During an upgrade, hosts of the previous release must take it too.
+    Order { version: Some(PEER_VERSION_MIN), ..order }
+        .write(&mut bytes)
+        .map_err(io::Error::other)?;
     line.write_all(&bytes.split())?;
     loop {
         if let Some(answer) = Answer::read(&mut bytes).map_err(io::Error::other)? {

@@ -159,11 +159,14 @@ pub(super) enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// Say which hosts an upgrade waits for, or let it go ahead without some; exits 1 while it waits
+    /// Say how far an upgrade has come, or finish it; exits 1 while it is unfinished
     Upgrade {
         /// A host that stays down. The others then convert their logs, and the earlier version starts on none of them again. May be repeated
         #[arg(long, value_name = "HOST")]
         without: Vec<HostId>,
+        /// End a rolling upgrade: all hosts use the new protocol, and none can go back to the previous release
+        #[arg(long, conflicts_with = "without")]
+        finalize: bool,
     },
     /// Destroy a copy of a log that a host has set aside, and that may be the last of some commits
     Discard {

@@ -113,7 +113,8 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             done(format!("Host {on} has discarded what it kept of the log of host {host}."))
         }
         Command::AcceptLoss { accept_data_loss } => losses::accept(fleet, accept_data_loss)?,
-        Command::Upgrade { without } => upgrade::go_ahead(fleet, &without)?,
+        Command::Upgrade { finalize: true, .. } => upgrade::finalize(fleet)?,
+        Command::Upgrade { without, .. } => upgrade::go_ahead(fleet, &without)?,
         Command::Add { address, failure_domain, edge, no_lookup, config } => {
             if !no_lookup {
                 address.look_up()?;

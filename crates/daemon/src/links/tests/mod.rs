@@ -2,6 +2,7 @@
 
 mod admission;
 mod fuzz;
+mod versions;
 
 use std::{fs, path::Path, time::Instant};
 
