@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     process::ExitCode,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
 };
 
 use amalgam_daemon::{
@@ -11,10 +12,13 @@ use amalgam_daemon::{
     setup::{self, Layout, REPLICAS_SAFE, Site},
 };
 use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
 
-use crate::text::count;
+use crate::text::{self, count};
 
 pub(super) const PORT_DEFAULT: u16 = 7400;
+/// Progress is shown each time that so many more hosts are ready.
+const PROGRESS_HOSTS: u32 = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,6 +44,9 @@ pub struct Args {
     /// Copies of each host's log [default: 6, or 4 with fewer than six failure domains]
     #[arg(long)]
     replicas: Option<u32>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -62,10 +69,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ensure_room_for_default(&sites)?;
     }
     let layout = Layout(args.dir);
-    let cluster = setup::init(&layout, &sites, args.replicas, &Settings::default())?;
+    let ready = AtomicU32::new(0);
+    let cluster =
+        setup::init_counting(&layout, &sites, args.replicas, &Settings::default(), || {
+            let ready = ready.fetch_add(1, Relaxed) + 1;
+            if ready.is_multiple_of(PROGRESS_HOSTS) {
+                eprintln!("prepared {ready} of {hosts} hosts");
+            }
+        })?;
+    let replicas = cluster.hosts[0].guardians.len() as u32 + 1;
+    if args.json {
+        let hosts =
+            (0..).zip(&sites).map(|(host, site)| host_as_json(&layout, host, &site.address));
+        text::print_json(&json!({ "replicas": replicas, "hosts": Vec::from_iter(hosts) }))?;
+        return Ok(ExitCode::SUCCESS);
+    }
 
     println!("Made a cluster of {} in {}.", count(hosts, "host"), layout.0.display());
-    println!("{}", explain_replicas(cluster.hosts[0].guardians.len() as u32 + 1));
+    println!("{}", explain_replicas(replicas));
     if !args.machines.is_empty() {
         println!("Copy each host's directory to its machine, and keep authority.key safe:");
         for share in cluster.hosts.chunk_by(|a, b| a.failure_domain == b.failure_domain) {
@@ -75,6 +96,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     println!("Start each host like this: amalgam daemon {}", layout.config(0).display());
     Ok(ExitCode::SUCCESS)
+}
+
+/// One host of a new cluster.
+pub(super) fn host_as_json(layout: &Layout, host: u32, address: &Address) -> Value {
+    json!({ "host": host, "directory": layout.host(host).display().to_string(), "address": address })
 }
 
 /// Fewer than four replicas give up a promise, so the user must ask for them.

@@ -6,8 +6,9 @@ use amalgam_core::replica::Rescued;
 use amalgam_daemon::setup::{Layout, Remains, Site};
 use amalgam_wire::HostId;
 use anyhow::Result;
+use serde_json::{Value, json};
 
-use super::init::{PORT_DEFAULT, check_machines, explain_replicas, machine_sites};
+use super::init::{PORT_DEFAULT, check_machines, explain_replicas, host_as_json, machine_sites};
 use crate::text::{self, count};
 
 #[derive(clap::Args)]
@@ -37,10 +38,13 @@ pub struct Args {
     /// Do it. Otherwise this only says what would happen, and exits 1
     #[arg(long)]
     accept_data_loss: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let remains = Remains::read(&args.directories)?;
+    let remains = Remains::read(&args.directories, |news| eprintln!("{news}"))?;
     let mut sites = remains.sites();
     if !args.machines.is_empty() {
         let mut moved = machine_sites(&args.machines, sites.len(), args.port)?;
@@ -50,39 +54,52 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let replicas = args.replicas.unwrap_or(remains.replicas());
     let cluster = remains.place(&sites, replicas)?;
     let logs = remains.logs();
-    logs.iter().for_each(|(host, log)| println!("{}", describe(*host, log.as_ref())));
+    let mut lines = Vec::from_iter(logs.iter().map(|(host, log)| describe(*host, log.as_ref())));
     if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(|it| it.is_whole)) {
-        println!(
+        lines.push(
             "Transactions that were told \"committed\" may vanish from those hosts, and stay on the \
              others that took part. Name every directory that is left."
+                .into(),
         );
     }
-    if !(args.accept_data_loss && args.old_cluster_is_off) {
-        println!(
-            "Every machine of the old cluster must be off, or its daemon stopped for good. One that \
-             runs on behind a cut commits what the new cluster never sees.\nNothing was changed. To \
-             go ahead, say --old-cluster-is-off --accept-data-loss."
-        );
-        return Ok(ExitCode::FAILURE);
-    }
-
-    let addresses = Vec::from_iter(cluster.hosts.iter().map(|it| it.address.clone()));
-    let hosts = remains.found(&args.into, cluster, args.configs.as_deref())?;
-    let layout = Layout(args.into);
-    println!(
-        "Made a new cluster of {} in {}.",
-        count(hosts.len() as u32, "host"),
-        layout.0.display()
-    );
-    println!("{}", explain_replicas(replicas));
-    for (host, config) in &hosts {
-        println!("{} is for {}. {config}", layout.host(*host).display(), addresses[*host as usize]);
-    }
-    println!(
+    let (done, mut listed) = (args.accept_data_loss && args.old_cluster_is_off, Vec::new());
+    let advice = if done {
+        let addresses = Vec::from_iter(cluster.hosts.iter().map(|it| it.address.clone()));
+        let hosts = remains.found(&args.into, cluster, args.configs.as_deref())?;
+        let (layout, size) = (Layout(args.into), count(hosts.len() as u32, "host"));
+        lines.push(format!("Made a new cluster of {size} in {}.", layout.0.display()));
+        lines.push(explain_replicas(replicas));
+        for (host, config) in hosts {
+            let address = &addresses[host as usize];
+            lines.push(format!("{} is for {address}. {config}", layout.host(host).display()));
+            listed.push(host_as_json(&layout, host, address));
+        }
         "Move each directory to its machine, and start `amalgam daemon` on all of them. Keep the new \
          authority.key safe, and never start an old directory again."
-    );
-    Ok(ExitCode::SUCCESS)
+    } else {
+        "Every machine of the old cluster must be off, or its daemon stopped for good. One that \
+         runs on behind a cut commits what the new cluster never sees.\nNothing was changed. To \
+         go ahead, say --old-cluster-is-off --accept-data-loss."
+    };
+    let message = format!("{}\n{advice}", lines.join("\n"));
+    if args.json {
+        let logs = Vec::from_iter(logs.iter().map(|(host, log)| log_as_json(*host, log.as_ref())));
+        text::print_json(
+            &json!({ "done": done, "message": message, "logs": logs, "hosts": listed }),
+        )?;
+    } else {
+        println!("{message}");
+    }
+    Ok(if done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn log_as_json(host: HostId, log: Option<&Rescued>) -> Value {
+    json!({
+        "host": host,
+        "from": log.map(|it| it.from),
+        "has_every_commit": log.is_some_and(|it| it.is_whole && it.witness.is_none()),
+        "incomplete_servers": log.map(|it| &it.incomplete_servers),
+    })
 }
 
 /// A host at the edge stays there.

@@ -14,6 +14,7 @@ mod fleet;
 mod floods;
 mod gate;
 mod greed;
+mod interrupted;
 mod last_resort;
 mod monitors;
 mod old_logs;

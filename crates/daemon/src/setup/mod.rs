@@ -1,6 +1,7 @@
 //! Makes a new cluster: its authority, the choice of guardians, and a directory for each host.
 
 mod authority;
+mod draft;
 mod layout;
 pub(crate) mod options;
 mod rescue;
@@ -93,21 +94,33 @@ pub fn init(
     replicas: Option<u32>,
     settings: &Settings,
 ) -> Result<Cluster> {
+    init_counting(layout, sites, replicas, settings, || ())
+}
+
+/// The same, and calls `on_host` each time that a host's directory is ready.
+pub fn init_counting(
+    layout: &Layout,
+    sites: &[Site],
+    replicas: Option<u32>,
+    settings: &Settings,
+    on_host: impl Fn() + Sync,
+) -> Result<Cluster> {
     let directory = &layout.0;
     ensure!(!sites.is_empty(), "a cluster needs a host");
     ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
     let key = layout.authority_key();
     ensure!(!key.exists(), "{} may be the only key of another cluster", key.display());
     let cluster = plan(sites, replicas.unwrap_or(replicas_default(room_for_replicas(sites))))?;
-    let authority = make_authority(layout, &cluster)?;
-
-    let placement = cluster.placement();
-    let prepare = |&host: &HostId| {
-        init_host(layout, host, &authority, &placement, settings)
-            .with_context(|| format!("cannot prepare {}", layout.host(host).display()))
+    let fill = |layout: &Layout| {
+        let (authority, placement) = (make_authority(layout, &cluster)?, cluster.placement());
+        in_parallel(&Vec::from_iter(0..placement.hosts()), |&host| {
+            init_host(layout, host, &authority, &placement, settings)
+                .with_context(|| format!("cannot prepare {}", layout.host(host).display()))
+                .map(|()| on_host())
+        })?;
+        Ok(File::open(&layout.0)?.sync_all()?)
     };
-    in_parallel(&Vec::from_iter(0..placement.hosts()), prepare)?;
-    File::open(directory)?.sync_all()?;
+    if directory.exists() { fill(layout) } else { draft::make(directory, fill) }?;
     Ok(cluster)
 }
 

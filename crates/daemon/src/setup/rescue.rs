@@ -25,7 +25,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustls::{CertificateError, time_provider::DefaultTimeProvider};
 
 use super::{
-    Authority, Layout, Options, Site, VALID_DAYS_DEFAULT, equip, host_name, make_authority,
+    Authority, Layout, Options, Site, VALID_DAYS_DEFAULT, draft, equip, host_name, make_authority,
     options::Consensus,
 };
 use crate::{
@@ -38,9 +38,6 @@ use crate::{
 
 /// For an answer from an old host's address.
 const PATIENCE: Duration = Duration::from_secs(3);
-
-/// The file that shows a directory to be a draft, which the next attempt may delete.
-const DRAFT_MARK: &str = "draft";
 
 /// Where the logs of the new cluster come from: old disks, or a backup.
 pub trait Logs {
@@ -56,25 +53,32 @@ pub trait Logs {
     fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()>;
 }
 
-impl Logs for Rescue<ReadOnly> {
+/// The logs in the directories of old hosts.
+pub struct Disks {
+    rescue: Rescue<ReadOnly>,
+    narrate: fn(&str),
+}
+
+impl Logs for Disks {
     fn has(&self, host: HostId) -> bool {
-        self.plan(host).is_some()
+        self.rescue.plan(host).is_some()
     }
 
     fn replicas(&self) -> Option<usize> {
-        Some(self.replicas_max())
+        Some(self.rescue.replicas_max())
     }
 
     fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()> {
-        hosts.iter().try_for_each(|(config, log)| {
-            let written = Rescue::write(self, config, &mut Files::open(log)?);
+        (1..).zip(hosts).try_for_each(|(nth, (config, log))| {
+            (self.narrate)(&format!("writing log {nth} of {}", hosts.len()));
+            let written = self.rescue.write(config, &mut Files::open(log)?);
             written.with_context(|| format!("cannot make {}", log.display()))
         })
     }
 }
 
 /// What is left of a cluster.
-pub struct Remains<L = Rescue<ReadOnly>> {
+pub struct Remains<L = Disks> {
     /// All that its directories know of its map.
     cluster: Cluster,
     /// Where each host's own `amalgam.toml` would be.
@@ -86,7 +90,7 @@ pub struct Remains<L = Rescue<ReadOnly>> {
 
 impl Remains {
     /// Reads these directories of hosts. It fails if a daemon of their cluster is found to run.
-    pub fn read(paths: &[PathBuf]) -> Result<Self> {
+    pub fn read(paths: &[PathBuf], narrate: fn(&str)) -> Result<Self> {
         let first = paths.first().context("there is no directory to rescue from")?;
         let not_a_host = |path: &Path| format!("{} is not the directory of a host", path.display());
         let authority = certificate::read(&first.join("authority.pem"));
@@ -115,6 +119,7 @@ impl Remains {
                 path.join("log"),
                 Settings::default().core_config(name, host, cluster.placement()),
             );
+            narrate(&format!("reading {}", log.display()));
             let mut storage = ReadOnly::new(&log);
             let read = disk::name::check(&log, &mut storage, name)
                 .and_then(|()| Ok(logs.read(&config, storage)?));
@@ -122,12 +127,18 @@ impl Remains {
             ensure!(has_log, "{} holds no log; leave that directory out", log.display());
         }
         let configs = directories.into_iter().map(|(host, it)| (host, it.join("amalgam.toml")));
-        Ok(Self { cluster, configs: configs.collect(), logs, _locks: locks })
+        Ok(Self {
+            cluster,
+            configs: configs.collect(),
+            logs: Disks { rescue: logs, narrate },
+            _locks: locks,
+        })
     }
 
     /// What is left of each log. That of a removed host is listed only if it has a replica.
     pub fn logs(&self) -> Vec<(HostId, Option<Rescued>)> {
-        let logs = (0..self.cluster.hosts.len() as HostId).map(|host| (host, self.logs.plan(host)));
+        let logs =
+            (0..self.cluster.hosts.len() as HostId).map(|host| (host, self.logs.rescue.plan(host)));
         logs.filter(|(host, log)| log.is_some() || !self.is_removed(*host)).collect()
     }
 }
@@ -188,15 +199,8 @@ impl<L: Logs> Remains<L> {
         configs: Option<&Path>,
     ) -> Result<Vec<(HostId, String)>> {
         ensure!(!fs::exists(directory)?, "{} exists; name a new directory", directory.display());
-        let layout = Layout(directory.components().as_path().with_added_extension("unfinished"));
         let options = self.options(&cluster, configs)?;
-        let draft = begin_draft(&layout.0)?;
-        let made = self.fill(&layout, cluster, &options);
-        made.inspect_err(|_| _ = fs::remove_dir_all(&layout.0))?;
-        draft.sync_all()?;
-        fs::rename(&layout.0, directory)?;
-        fs::remove_file(directory.join(DRAFT_MARK))?;
-        File::open(directory.join(".."))?.sync_all()?;
+        draft::make(directory, |layout| self.fill(layout, cluster, &options))?;
         Ok(options.into_iter().map(|(host, (_, account))| (host, account)).collect())
     }
 
@@ -283,24 +287,6 @@ impl<L: Logs> Remains<L> {
     fn is_removed(&self, host: HostId) -> bool {
         self.member(host).state == State::Removed
     }
-}
-
-/// Makes and locks the directory in which a cluster is put together. It clears what an interrupted command has left.
-fn begin_draft(directory: &Path) -> Result<File> {
-    let (shown, mark) = (directory.display(), directory.join(DRAFT_MARK));
-    fs::create_dir_all(directory).with_context(|| format!("cannot make {shown}"))?;
-    let lock = File::open(directory)?;
-    lock.try_lock().with_context(|| format!("another command is writing to {shown}"))?;
-    for entry in fs::read_dir(directory)? {
-        ensure!(mark.exists(), "{shown} is in the way; delete it");
-        match entry?.path() {
-            path if path == mark => {}
-            path if path.is_dir() => fs::remove_dir_all(path)?,
-            path => fs::remove_file(path)?,
-        }
-    }
-    File::create(mark)?;
-    Ok(lock)
 }
 
 /// The host whose directory this is.

@@ -94,7 +94,7 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
     for ((host, _), site) in hosts.into_iter().zip(sites) {
         let directory = layout.host(host).display().to_string();
         lines.push(format!("{directory} is for {}.", site.address));
-        listed.push(json!({ "host": host, "directory": directory, "address": site.address }));
+        listed.push(crate::operate::init::host_as_json(&layout, host, &site.address));
     }
     lines.push(
         "Move each directory to its machine, and start `amalgam daemon` on all of them. Keep the \
