@@ -5,3 +5,7 @@ On one machine 40 hosts share a disk, and [that disk is their limit](commit-roof
 
 1. With real round trips and a disk for every four hosts, how far is p99 from the bare pattern, with four replicas, with six, and with counters? What do the slowest 1% wait for? Twelve machines are the fewest that hold two copysets of six.
 2. Once that is clean: do 400 hosts carry 60,000 a second, also beside faults and 20,000 waits, and do 1,000? That takes 100 machines.
+
+The first twelve machines raised a third question. A round trip took twice as long under our load as under that of `7223469`, and each machine sends all its packets through one thread.
+
+3. Is that thread the limit? The same cores for each host, as 24 machines of two cores with one host each, have four times as many.
