@@ -20,6 +20,9 @@ pub struct Args {
     trace: Option<PathBuf>,
     #[command(flatten)]
     workload: Workload,
+    /// Make the updates bumps of counters, as `bench --counters` does
+    #[arg(long)]
+    bumps: bool,
     /// How many replicas each log has [default: 6, or 4 with fewer hosts]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     replicas: Option<u32>,
@@ -66,13 +69,12 @@ struct Row {
     bystanders: Vec<u64>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    args.workload.counters = args.bumps;
     let trace = match &args.trace {
         Some(path) => Trace::read(BufReader::new(File::open(path)?))?,
         None => args.workload.trace().collect(),
     };
-    let mut all_ops = trace.transactions.iter().flat_map(|it| ops(&it.steps));
-    anyhow::ensure!(!all_ops.any(|op| op.is_bump), "the simulator has no counters: use `replay`");
     let ms = |ms: f64| Duration::try_from_secs_f64(ms / 1000.0);
     let conditions = Conditions {
         replicas: args.replicas.unwrap_or(replicas_default(trace.header.hosts.into())),

@@ -18,7 +18,14 @@ pub enum Kind {
     Sequence(Range<StepId>),
     All(Range<StepId>),
     Sleep(Duration),
-    Op { host: u16, service: u16, key: Box<str>, writes: bool, then: Option<StepId> },
+    Op { host: u16, service: u16, key: Box<str>, access: Access, then: Option<StepId> },
+}
+
+pub enum Access {
+    Read,
+    Write,
+    /// An add to a counter. Its floor is left out.
+    Bump(i64),
 }
 
 impl Plan {
@@ -53,8 +60,13 @@ impl Plan {
                     if let Some(then) = then {
                         self.0[then as usize].1 = self.group(then, &op.then, Kind::Sequence);
                     }
-                    let (key, writes) = (op.key.as_str().into(), op.delta.is_some());
-                    Kind::Op { host: op.host, service: op.service, key, writes, then }
+                    let access = match op.delta {
+                        None => Access::Read,
+                        Some(delta) if op.is_bump => Access::Bump(delta),
+                        Some(_) => Access::Write,
+                    };
+                    let key = op.key.as_str().into();
+                    Kind::Op { host: op.host, service: op.service, key, access, then }
                 }
             };
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use amalgam::{
     locks::Mode,
     server::Offer,
-    store::{Durability, Hurdle, Machine, Operation, Step},
+    store::{Addition, Durability, Hurdle, Machine, Operation, Step},
 };
 use amalgam_wire::{
     Abort, Answer, Reason, TxnId,
@@ -13,7 +13,7 @@ use amalgam_wire::{
 };
 use bytes::{Buf, Bytes};
 
-use super::plan::{Kind, Plan, StepId, Walk, service_name};
+use super::plan::{Access, Kind, Plan, StepId, Walk, service_name};
 use crate::actors::{Actor, Context};
 
 /// The timer of the lock table, which names no walk.
@@ -58,14 +58,23 @@ impl Server {
 
     fn access(&mut self, id @ (txn, _): (TxnId, u32), cx: &mut Context) {
         let Some(task) = self.tasks.get_mut(&id) else { return };
-        let Kind::Op { key, writes, then, .. } = self.plan.kind(task.step) else { unreachable!() };
+        let Kind::Op { key, access, then, .. } = self.plan.kind(task.step) else { unreachable!() };
         let key = Bytes::copy_from_slice(key.as_bytes());
-        let operation = match writes {
-            true => Operation::Write(key, Some(VALUE)),
-            false => Operation::Read(key, Mode::Shared),
+        let now = clock(cx);
+        let step = match *access {
+            Access::Read => self.store.execute(now, txn, &Operation::Read(key, Mode::Shared)),
+            Access::Write => self.store.execute(now, txn, &Operation::Write(key, Some(VALUE))),
+            Access::Bump(delta) => {
+                let addition = Addition { delta, floor: i64::MIN, ceiling: i64::MAX };
+                match self.store.add(now, txn, &key, addition) {
+                    Step::Wait(hurdle) => Step::Wait(hurdle),
+                    Step::Aborted(abort) => Step::Aborted(abort),
+                    Step::Done(_) => Step::Done(None),
+                }
+            }
         };
         task.hurdle = None;
-        match (self.store.execute(clock(cx), txn, &operation), *then) {
+        match (step, *then) {
             (Step::Wait(hurdle), _) => task.hurdle = Some(hurdle),
             (Step::Aborted(abort), _) => self.reply(id, Answer::Aborted(abort), cx),
             (Step::Done(_), Some(then)) => task.walk.start(&self.plan, then, cx),
