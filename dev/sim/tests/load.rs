@@ -508,3 +508,37 @@ fn shares_past_the_limit(retries: u32, seed: u64) -> [[usize; 2]; 2] {
     };
     [shares(10, 16), shares(17, 19)]
 }
+
+/// The p99 in milliseconds, and how many tries ended in a deadlock. Every transaction must commit.
+fn p99_and_deadlocks(workload: Workload, round_trip_ms: u64, tail_ms: u64) -> (u64, usize) {
+    let trace: Trace = workload.trace().collect();
+    let [round_trip, tail, drain] = [round_trip_ms, tail_ms, 20_000].map(Duration::from_millis);
+    let (stories, _) = play(&trace, Conditions { round_trip, tail, drain, ..wide(None) }, 1);
+    let latency = |(it, story): (&Transaction, &Story)| match story.end {
+        Some((at_us, Ending::Done)) => (at_us - it.at_us) / 1000,
+        _ => panic!("{}: {story:?}", it.id),
+    };
+    let mut latencies = Vec::from_iter(trace.transactions.iter().zip(&stories).map(latency));
+    latencies.sort_unstable();
+    let aborts = stories.iter().flat_map(|story| &story.aborts);
+    (latencies[latencies.len() * 99 / 100], aborts.filter(|it| it.1 == Reason::Deadlock).count())
+}
+
+#[test]
+fn hosts_that_lose_half_of_their_processor_time_do_not_hold_their_owners_back() {
+    let slices = [(0, 3), (8, 12), (27, 6), (41, 40), (90, 9)];
+    let pauses = (500..4000).step_by(110).flat_map(|start_ms| {
+        slices.map(|(at, length)| format!("pause@{}ms+{length}ms:3-5", start_ms + at))
+    });
+    let faults = pauses.map(|it| it.parse().unwrap()).collect();
+    let workload = Workload { hottest_rate: 5.0, faults, ..Workload::new(12, 6, 1800.0, 4.0, 1) };
+    let (p99, _) = p99_and_deadlocks(workload, 5, 10);
+    assert!(p99 < 300, "{p99} ms");
+}
+
+#[test]
+fn hot_counters_that_are_also_read_do_not_tie_the_fleet_in_a_knot() {
+    let workload = Workload { counters: true, ..Workload::new(12, 10, 4800.0, 2.5, 1) };
+    let (_, deadlocks) = p99_and_deadlocks(workload, 9, 20);
+    assert!(deadlocks < 50, "{deadlocks} deadlocks");
+}

@@ -83,6 +83,11 @@ impl Demand {
         }
     }
 
+    /// Whether waiters may hold locks that others want.
+    pub fn may_spread(&self, now: Duration) -> bool {
+        now < self.spreads_until
+    }
+
     pub fn tidy(&mut self, now: Duration) {
         let passed = now.saturating_sub(self.tidied_at);
         if passed >= MEMORY {

@@ -15,6 +15,9 @@ use super::{Marks, Mode, Ticket, reports::Reports};
 
 /// A reader looks so far into a queue for another.
 const FRONT: usize = 16;
+/// At a counter a turn weighs as much as so many others, and so many waiters weigh one more.
+const SHARED_TURN: usize = 3;
+const SHARERS_PER_TURN: usize = 8;
 /// A blocker counts as this much older than it is. So it goes first, and yet nobody is passed for ever.
 const HEAD_START_US: u64 = 10_000_000;
 
@@ -99,6 +102,14 @@ impl Lock {
             Mode::Add | Mode::Exclusive => None,
         };
         sharer.map(|(place, _)| place)
+    }
+
+    /// What so many turns weigh, if adders and readers take this lock in turn. Each of those turns lasts until the
+    /// slowest of many has ended, and any number can join one. So the queue can be long although it has only two.
+    pub fn weigh(&self, turns: usize, mode: Mode) -> usize {
+        let has_adders =
+            mode == Mode::Add || self.adders > 0 || self.holders.back().is_some_and(Claim::adds);
+        if has_adders { turns * SHARED_TURN + self.queue.len() / SHARERS_PER_TURN } else { turns }
     }
 
     pub fn has_backlog(&self) -> bool {

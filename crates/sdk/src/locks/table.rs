@@ -127,7 +127,9 @@ impl LockTable {
         }
         self.demand.note_request(now, marks);
         let Some(lock) = lock else { return false };
+        let may_spread = self.demand.may_spread(now);
         lock.turns_before(mode)
+            .map(|turns| if may_spread { lock.weigh(turns, mode) } else { turns })
             .is_some_and(|turns| self.demand.turns_away(now, key, turns, lock.has_backlog(), marks))
     }
 
