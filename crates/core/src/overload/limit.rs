@@ -112,7 +112,7 @@ impl Limit {
         median > 2 * *self.usual_call.insert(usual.unwrap_or(median)) + DELAY_MAX
     }
 
-    fn running(&self) -> usize {
+    pub fn running(&self) -> usize {
         self.young.iter().map(FxHashSet::len).sum()
     }
 }

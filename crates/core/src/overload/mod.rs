@@ -9,9 +9,12 @@
 //! | network | queueing delay, late peers | a [`slow_start`], which paces begins |
 //! | locks | aborts | backoff and a budget for [`retries`] |
 //!
+//! Mere slowness holds nobody back: the first two leave a busy host a [`floor`].
+//!
 //! Lock queues are capped by the servers themselves, which read the [`marks`] on each call.
 
 mod brake;
+mod floor;
 mod limit;
 mod marks;
 mod pings;
@@ -30,6 +33,7 @@ use amalgam_wire::{
 
 use self::{
     brake::Brake,
+    floor::Floor,
     limit::{EPOCH, Limit},
     pings::Pings,
     queue::{Queue, Request},
@@ -48,6 +52,7 @@ pub(crate) struct Admission {
     queue: Queue,
     limit: Limit,
     brake: Brake,
+    floor: Floor,
     slow_start: SlowStart,
     retries: Retries,
     pings: Pings,
@@ -81,6 +86,7 @@ impl Admission {
         let (queue, limit, slow_start, pings) = Default::default();
         Self {
             brake: Default::default(),
+            floor: Floor::default(),
             queue,
             limit,
             slow_start,
@@ -110,7 +116,7 @@ impl Admission {
         }
         if pause.until > now {
             out.count("retries_paused");
-        } else if !self.limit.has_room(1.0) || now < self.slow_start.next_at() {
+        } else if !self.has_room(now, 1.0) {
             out.count("begins_delayed");
         }
         self.queue.push(pause.until.clamp(now, request.pause_ends_by()), request);
@@ -130,6 +136,7 @@ impl Admission {
 
     /// Another host has answered a call of a transaction that has met no lock wait.
     pub fn handle_return(&mut self, took: Duration, served_us: u32) {
+        self.floor.note_call(took);
         self.limit.note_call(took, Duration::from_micros(served_us.into()));
     }
 
@@ -145,6 +152,7 @@ impl Admission {
     /// A transaction that was born here has ended.
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.limit.note_end(txn);
+        self.floor.note_end(abort);
         if abort.is_some_and(|it| it.reason() == Reason::Overload) {
             self.brake.note_overload(now);
         }
@@ -157,11 +165,8 @@ impl Admission {
 
     /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
     pub fn poll(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
-        while self.limit.has_room(1.0)
-            && now >= self.slow_start.next_at()
-            && !self.brake.holds_all(now)
-        {
-            let has_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
+        while self.has_room(now, 1.0) && !self.brake.holds_all(now) {
+            let has_spare = self.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
             let (request, is_backlog) =
                 self.queue.pop(now, has_spare, self.brake.holds_backlog(now))?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
@@ -183,6 +188,12 @@ impl Admission {
             }
         }
         None
+    }
+
+    /// Whether another may begin now, within the floor or within this share of the limit.
+    fn has_room(&self, now: Time, share: f64) -> bool {
+        self.limit.running() < self.floor.places()
+            || self.limit.has_room(share) && now >= self.slow_start.next_at()
     }
 
     /// The host has begun what [`Self::poll`] gave it.
@@ -209,6 +220,7 @@ impl Admission {
             out.count("slow_start_rounds");
         }
         if self.limit.tick(now, signals.is_strained, signals.lull, self.queue.is_crowded(now)) {
+            self.floor.tick(now);
             self.queue.backlog_begun = 0;
             for request in self.queue.extract(|it| now.since(it.since) >= it.wait_max()) {
                 let abort = match request.wait_max() == request.timeout() {

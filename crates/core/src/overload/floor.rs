@@ -1,0 +1,79 @@
+//! The load that a busy host has been carrying, which neither the limit nor the slow start holds back.
+//!
+//! Both act on delay. But a host that is merely slow works mostly for other hosts' transactions, so it would keep
+//! its own owners waiting for seconds to save them milliseconds. The floor gives way only when the delay does *harm*:
+//! calls take as long as a request may wait to begin, or full lock queues turn many tries away.
+
+use std::{mem, time::Duration};
+
+use amalgam_wire::{Abort, Reason};
+
+use super::{limit::FEW, queue::FRESH};
+use crate::Time;
+
+/// The floor has a place for each commit of this time, and so many at most.
+const SPAN: Duration = Duration::from_millis(200);
+const PLACES_MAX: usize = 64;
+/// About how far the averages look back: that of commits, and those of the signs of harm.
+const LONG: Duration = Duration::from_secs(1);
+const SHORT: Duration = Duration::from_millis(250);
+/// It is harm if this share of the tries is turned away, or this share of the calls is slow.
+const REFUSED_MAX: f64 = 0.3;
+const SLOW_MAX: f64 = 0.5;
+/// The floor is back so long after the last harm.
+const HARM_MEMORY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Floor {
+    places: usize,
+    commits: f64,
+    refused: Share,
+    slow: Share,
+    ticked_at: Time,
+    harmful_until: Time,
+}
+
+/// Two counts that decay together.
+#[derive(Default)]
+struct Share {
+    some: f64,
+    all: f64,
+}
+
+impl Floor {
+    /// So many young transactions may be under way in any case.
+    pub fn places(&self) -> usize {
+        self.places
+    }
+
+    pub fn note_end(&mut self, abort: Option<&Abort>) {
+        self.commits += f64::from(abort.is_none());
+        self.refused.note(abort.is_some_and(|it| it.reason() == Reason::Overload));
+    }
+
+    pub fn note_call(&mut self, took: Duration) {
+        self.slow.note(took >= FRESH);
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let passed = now.since(mem::replace(&mut self.ticked_at, now));
+        let decay = |over| (-passed.div_duration_f64(over)).exp();
+        self.commits *= decay(LONG);
+        for (share, max) in [(&mut self.refused, REFUSED_MAX), (&mut self.slow, SLOW_MAX)] {
+            if share.some > max * share.all.max(FEW as f64) {
+                self.harmful_until = now + HARM_MEMORY;
+            }
+            *share = Share { some: share.some * decay(SHORT), all: share.all * decay(SHORT) };
+        }
+        let places = (self.commits * SPAN.div_duration_f64(LONG)) as usize;
+        let applies = places > FEW && now >= self.harmful_until;
+        self.places = if applies { places.min(PLACES_MAX) } else { 0 };
+    }
+}
+
+impl Share {
+    fn note(&mut self, counts: bool) {
+        self.some += f64::from(counts);
+        self.all += 1.0;
+    }
+}
