@@ -3,14 +3,16 @@
 use std::fs;
 
 use amalgam::{
-    Error, HostId,
+    Error, HostId, Outcome,
     store::{self, Durability},
 };
+use amalgam_daemon::Probe;
 use amalgam_lab::faults::Fault;
+use amalgam_wire::local::{Begin, Call, Commit, Notice};
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
-use crate::fleet::{Fleet, amalgam, eventually, obey};
+use crate::fleet::{Fleet, LIMIT, amalgam, eventually, obey};
 
 impl Fleet {
     /// What the command has printed, or its error.
@@ -178,4 +180,39 @@ async fn a_removal_moves_the_hosts_service_away_and_it_can_still_fail_over() {
     fleet.operate("fleet show --wait --timeout 60").await.unwrap();
     fleet.cluster.apply(Fault::Kill, &[2]).unwrap();
     assert_eq!(fleet.stock(0, "count tea").await, "6");
+}
+
+#[tokio::test]
+async fn a_dead_host_is_removed_with_only_the_service_that_had_no_standby() {
+    let fleet = Fleet::start_with(5, &["inventory", "billing"], |_| {}).await;
+    fleet.service("add stock --is inventory@4 --standby 2").await;
+    fleet.service("add money --is billing@4").await;
+    fleet.stock(0, "add tea 5").await;
+    fleet.cluster.apply(Fault::Kill, &[4]).unwrap();
+    assert!(fleet.operate("fleet remove 4 --dead --yes").await.unwrap_err().contains("money"));
+    fleet.operate("fleet remove 4 --dead --yes --accept-data-loss --timeout 60").await.unwrap();
+    fleet.bounce(Fault::Kill, &[2]);
+    assert_eq!(fleet.stock(0, "count tea").await, "5");
+    assert_eq!(fleet.service("list").await["name"], "stock");
+}
+
+#[tokio::test]
+async fn a_commit_does_not_overtake_a_call_that_waits_for_its_service() {
+    let fleet = Fleet::start(&[]).await;
+    let process = fleet.start_process(1);
+    fleet.wait_for_server(1, "shelf").await;
+    fleet.service("add stock --is shelf@1").await;
+    process.abort();
+    fleet.wait_for(1, |status| status.servers.is_empty()).await;
+    let mut owner = Probe::connect(&fleet.cluster.socket(0), LIMIT).unwrap();
+    let begun = owner.ask(Begin { tag: 1, timeout_ms: 60_000, ..Begin::default() }).unwrap();
+    let Notice::Begun(begun) = begun else { panic!("{begun:?}") };
+    owner
+        .send(Call { tag: 2, txn: begun.txn, service: "stock".into(), ..Call::default() })
+        .unwrap();
+    let answers =
+        [owner.ask(Commit { tag: 3, txn: begun.txn }), owner.receive()].map(Result::unwrap);
+    let is_abort =
+        |it: &Notice| matches!(it, Notice::Finished(it) if it.outcome() == Outcome::Aborted);
+    assert!(answers.iter().any(is_abort), "{answers:?}");
 }

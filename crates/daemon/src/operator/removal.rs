@@ -72,7 +72,7 @@ impl Fleet {
                  or give their seats to others with `amalgam fleet move`"
             );
         }
-        self.check_emptying(host)?;
+        self.check_emptying(removal)?;
         // What a host that answers needs from another that runs is only a matter of time.
         let is_hopeless = is_dead || !self.silent_besides(host).is_empty();
         match self.need_for(host).filter(|_| !own_too && is_hopeless && !accepts_loss) {
@@ -94,7 +94,7 @@ impl Fleet {
         };
         let mut last = None;
         if self.state(host)? != State::Removed {
-            self.empty(host)?;
+            self.empty(removal)?;
             if !is_dead {
                 self.close(host)?;
                 self.wait(need)?;

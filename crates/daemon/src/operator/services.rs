@@ -11,7 +11,7 @@ use amalgam_wire::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
-use super::{Fleet, list};
+use super::{Fleet, Removal, list};
 
 /// Every candidate's group must answer before a service opens, so more of them make it less available.
 const CANDIDATES_MAX: usize = 5;
@@ -52,7 +52,7 @@ impl ServiceView {
 impl Fleet {
     /// From the last answers, in order of name.
     pub fn services(&self) -> Vec<ServiceView> {
-        self.cluster.services().iter().map(|it| self.service_view(it)).collect()
+        self.living_services().iter().map(|it| self.service_view(it)).collect()
     }
 
     /// Names a running server, or gives a named one these standbys. Returns once they could take over.
@@ -109,23 +109,27 @@ impl Fleet {
     }
 
     /// The named services that a host must give up before it is removed.
-    pub fn services_of(&self, host: HostId) -> Vec<Service> {
+    pub fn services_of(&self, Removal { host, accepts_loss, .. }: Removal) -> Vec<Service> {
         let is_forced =
             |it: &Service| self.owner(it).is_some_and(|(_, it)| it.candidates.contains(&host));
         let may_be_forced = |it: &Service| it.hosts.contains(&host) && self.owner(it).is_none();
-        let mut services = self.cluster.services();
+        let mut services = self.living_services();
+        services.retain(|it| !accepts_loss || it.candidates != [host]);
         services.retain(|it| it.candidates.contains(&host) || is_forced(it) || may_be_forced(it));
         services
     }
 
     /// Fails unless [`Self::empty`] has a place for each of them.
-    pub(super) fn check_emptying(&self, host: HostId) -> Result<()> {
-        self.services_of(host).iter().try_for_each(|it| self.place_besides(it, host).map(drop))
+    pub(super) fn check_emptying(&self, removal: Removal) -> Result<()> {
+        self.services_of(removal)
+            .iter()
+            .try_for_each(|it| self.place_besides(it, removal.host).map(drop))
     }
 
     /// Moves the host's named services away, and takes it off their lists.
-    pub(super) fn empty(&mut self, host: HostId) -> Result<()> {
-        for service in self.services_of(host) {
+    pub(super) fn empty(&mut self, removal: Removal) -> Result<()> {
+        let host = removal.host;
+        for service in self.services_of(removal) {
             let to = self.place_besides(&service, host)?;
             if self.owner(&service).is_none_or(|(owner, _)| owner != to) {
                 self.move_service(&service.name, to)?;
@@ -157,6 +161,9 @@ impl Fleet {
             "a service may have {} standbys at most",
             CANDIDATES_MAX - 1
         );
+        let is_alive = service.candidates.is_empty()
+            || self.living_services().iter().any(|it| it.name == name);
+        ensure!(is_alive, "{name} was removed with its only host; choose another name");
         if candidates != service.candidates {
             for (at, &host) in candidates.iter().enumerate() {
                 ensure!(!candidates[..at].contains(&host), "host {host} is named twice");
@@ -206,6 +213,13 @@ impl Fleet {
             "host {host} is drained; see `amalgam fleet resume`"
         );
         Ok(())
+    }
+
+    /// Without those that were removed together with their only host.
+    fn living_services(&self) -> Vec<Service> {
+        let mut services = self.cluster.services();
+        services.retain(|it| it.candidates.iter().any(|&it| self.ensure_present(it).is_ok()));
+        services
     }
 
     fn service(&self, name: &str) -> Result<Service> {

@@ -118,7 +118,9 @@ impl Fleet {
             ));
         }
         problems.extend(self.findings.iter().cloned());
-        problems.extend(self.services().iter().filter_map(|service| service.outage()));
+        // One whose processes were all stopped is no trouble of the fleet's.
+        let wanted = self.services().into_iter().filter(|it| it.standbys.iter().any(|it| it.ready));
+        problems.extend(wanted.filter_map(|service| service.outage()));
         for group in groups.iter().filter(|group| group.sound != group.members) {
             let missing = group.members.iter().filter(|host| !group.sound.contains(host));
             let missing = list(&Vec::from_iter(missing.copied()));

@@ -58,7 +58,8 @@ pub(super) enum Command {
         /// Do it. Otherwise this only says what would happen, and exits 1
         #[arg(long)]
         yes: bool,
-        /// For a log with no other replica: give up what other hosts may still need from it
+        /// Give up its named services that have no standby, and what other hosts may still need from
+        /// its log if that has no other replica
         #[arg(long)]
         accept_data_loss: bool,
     },

@@ -267,7 +267,7 @@ fn unaware(fleet: &Fleet, host: HostId) -> String {
 fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> {
     fleet.check_removal(removal)?;
     let host = removal.host;
-    let named = fleet.services_of(host);
+    let named = fleet.services_of(removal);
     let mut services = fleet.survey().hosts.swap_remove(host as usize).services;
     services.retain(|server| named.iter().all(|it| it.server != *server));
     let (moved, other) = match list(named.iter().map(|it| &it.name)) {
