@@ -149,10 +149,11 @@ public class ResourceTest extends Fixture {
     manager.commit();
     stuck = prepared.iterator().next();
     trouble = verb -> {};
-    for (int i = 0; i < 100; i++) {
+    // The daemon asks for a checkpoint after 500 votes.
+    for (int i = 0; i < 600; i++) {
       commitOnMock();
     }
-    assertTrue(records() > 100);
+    assertTrue(records() > 600);
     stuck = null;
     Rig.eventually(() -> commitOnMock() && records() < 50);
   }
