@@ -32,7 +32,7 @@ A rollback from another thread would put the connection back into auto-commit, u
 - **Whose session is it?** InnoDB shows no Xid, and gives every transaction that has not written the number 0. One write to a table of ours at the start of each branch solves both, also across hosts.
   Without it, 16 owners committed 2,448 and 2,664 a second, in place of 2,395 and 2,371. Marking only slow transactions would be free, but cannot mark one whose connection is blocked.
 - **Is the view fresh?** InnoDB renews it only after 100 ms without a reader, so two pollers can freeze it for each other. All our processes therefore read at the same 125 ms ticks of the database's clock.
-  A look counts only if the view has that look's own query in it.
+  A look counts only if the view has that look's own query in it. Without that check, our test lost an innocent transaction as a deadlock's victim.
 - **The daemon believes in a wait only during a call.** A call around each statement would cost three local round trips. So a call is opened only once a wait has been seen.
   The price is that no daemon checks a statement's result, so a transaction that aborts may have seen a mix.
 
@@ -57,5 +57,5 @@ A profile put over 60% of the JVM's time in the kernel, mostly in waking threads
 | also `XA END` and `XA PREPARE` | 2,529, 3,054, 1,332 | 421, 349, 402 | no |
 
 We had guessed that the merged statements would gain most. They gained nothing, and [their code](java-merged-statements.patch) is kept only here.
-In a fourth round the first two rows fell to 26 and 121 a second, and the other two gave 2,688 and 3,656. We did not find the cause; other work shared the disk.
+In a fourth round the first two rows fell to 26 and 121 a second, and the other two gave 2,688 and 3,656. Other work shared the disk. A later run fell in the same way, plain XA too, while a probe's fsyncs took 100 to 480 ms.
 With the machine's load average over 100, the final version gave 778 to 1,437 from Rust, 1,099 to 1,920 from Java, 1,966 to 6,011 for plain XA and 815 to 1,134 through Amalgam.
