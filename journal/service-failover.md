@@ -1,6 +1,6 @@
 # Services that fail over
 
-**This is not built yet.** Only the design and its model, `dev/models/src/failover`, exist. No time has been measured.
+The code is `core/src/failover`, and its model is `dev/models/src/failover`.
 
 ## The problem
 A dead host's services stay away until an operator replaces the host, although its guardians hold their records. A standby on another host should take over by itself.
@@ -17,7 +17,7 @@ Only the last was modelled. We rejected the others by reading the code.
 | **A host claims the service from all other hosts that may run it, and imports the newest copy** | **Chosen.** Each host writes only its own log. A start, a failover, a planned move and a move back are one procedure |
 
 ## The rules
-A service has a fixed list of two or three *candidates*: the hosts that may run it. Each may have a *copy* of its records in its own log. A whole copy has a *number*, which grows with each move.
+A service has a short list of *candidates*: the hosts that may run it. Each may have a *copy* of its records in its own log. A whole copy has a *number*, which grows with each move.
 A candidate *yields* when it answers another's claim. Its *epoch* is its term and the count of its yields, and both are in its ledger.
 
 Two candidates cannot both serve. Each asks the other only after its own claim has begun, and each answer ends the epoch in which the other had claimed.
@@ -42,11 +42,34 @@ The names in brackets are the model's 22 switches. Each has a counter-example wh
 Rules 4, 7 and 9 reuse code: `confirm_takeover`, the birth host's side of a fence, and `Ledgers::settle`. The import is that of a restore.
 No lock moves, since the fence settles every transaction that held one. A claim needs no record, and any host may claim at any time. So timeouts, and the choice among standbys, do not bear on safety.
 
+### Changing the list
+Decrees spread unevenly, so the map only says which candidates the operator wants. The list that counts is part of the copy. `failover/lists.rs` models rules 13 to 17.
+
+| | rule |
+| --- | --- |
+| 13 | `Adopted` holds the list, an import keeps it, and each answer shows it |
+| 14 | Only the host that serves changes it, by an `Adopted` with the next number |
+| 15 | A claim needs an answer from each host on the list of the highest number that it has heard, and the claimer must be on that list |
+| 16 | A discarded copy keeps its number and its list, which lead a claim to the newer one |
+| 17 | The first host gives its records the number 1. From then on its ledger keeps the server closed in a new term, even under a map that lacks the service |
+| 18 | No import replaces records that belong to some other server of the same name |
+
+Our other design let the list only grow: each candidate logged it, and an answer counted only if it named the claimer. It could never drop a standby whose group was lost, so we did not model it.
+
+### When to claim
+A standby with a process asks the others for their roles ten times a second. It claims when the link to the serving host breaks, or when nobody has served for `patience_ms`.
+A host that can serve refuses any claim but a planned one, so a standby with a bad link costs nothing. Of two claims, a planned one goes first, then that of the newer copy, then the list's order.
+Guardians pass a claim on, so one cut link cannot keep a service closed.
+
+A planned move first imports while the host goes on serving, then asks all other groups, and asks that host last. So it stops the service only when nothing else can hold it up.
+Transactions that have joined the service get 50 ms to end.
+A host that is elected again keeps its process if its copy is still the newest, so an election costs no replay.
+
 ## The price
 - A service with standbys opens only when every candidate's group has a majority, even at an ordinary restart. The first design needed only the owner's group. A service without standbys pays nothing.
-- A move needs an answer from every birth group, as a restart after a power loss does.
+- A failover needs an answer from every birth group, as a restart after a power loss does.
 - Each new term of its host closes the service for a round trip and a force. If a standby is dead, it also waits for that host's guardians to elect a leader.
-- The whole copy is imported before the service opens. [A restore](backups.md) of 1 GB took 7 to 16 s, so a large service needs a standby that imports ahead of time.
+- The whole copy is imported before the service opens. [A restore](backups.md) of 1 GB took 7 to 16 s, so the standbys of a large service import ahead of time.
 
 ## The model
 It takes the replicated log as given: a group has a term, a proved ledger and a forced one. The service has one lock, and each transaction has its own birth host.
@@ -80,11 +103,25 @@ Random seeds play three candidates with up to three transactions, eight claims, 
 
 The seeds are weak. An early mistake in the model logged collected redo without its ballot's name. Four small scenarios found that at once, and 2,000 seeds did not.
 
-## What it leaves out
-- **News.** A standby must learn the source's news, its new term and the news of each fence's answer before it opens. Otherwise a doomed reader could see a mix on a third host. This is reasoned only.
-- **Standbys that import ahead of time.** Collected redo gets new LSNs, so two copies may differ under one LSN. Such a standby must keep only decided records of one numbered copy. The model always imports afresh, and its counter-example appends a whole copy to the leftovers. So it does not show that a careful resumption is wrong.
-- **Changes to the list of candidates**, the removal of a host, and a group that is lost for good. Decrees spread unevenly, so two hosts could claim from different lists. That needs a model of its own.
-- Records are read in one step here, and in pages in the daemon. Checkpoints, several locks, several calls of one transaction, chained transactions and transactions born on a candidate are missing too.
-- A host that is rolled back past a proved entry always restarts here, even if its group has lost that entry. The `one_force` model has the logs' own faults.
-- Backups taken during a move, state outside the log as in PostgreSQL, and how callers find the service.
-- Progress while claims race. Two claims can end each other, so the daemon needs an order among them.
+## What the model leaves out
+- News. A standby learns the source's news, its new term and the news of each fence's answer before it opens. Otherwise a doomed reader could see a mix on a third host.
+- Pages, checkpoints, several locks, several calls of one transaction, chained transactions, and transactions born on a candidate.
+- A host that is rolled back past a proved entry always restarts there, even if its group has lost that entry. The `one_force` model has the logs' own faults.
+- Vetoes, how callers find the service, and progress while claims race.
+
+## The stories and the simulator
+Those run the real code, and cover what the model leaves out. `amalgam sim --failover` adds one store with standbys to any kind of run, and the judges take it for one store wherever it runs.
+Nothing that a process does may commit once a process has attached to a later copy.
+
+No seed lost a commit or showed a wrong value. They, and reading the code beside them, found these faults:
+
+| fault | found by | fix |
+| --- | --- | --- |
+| A paused host woke, and its handler vetoed on a stale value. The host was elected again, forced the abort in its new term, and the owner heard the veto. Without standbys nobody else can write between two terms, so that had been sound | reading, then a story | A veto that rests on a closed term is reported as a failure |
+| A call that brought the news of the takeover to the former host still reached its handler, which could then see a mix | reading, then a story | A service refuses calls once it has heard that its term is closed |
+| Two hosts that were no longer on the list claimed in turn for ever. Each counted as "about to serve" while it asked, so the real candidates kept waiting | one seed in 1,500 | Asking does not count, and a claim that fails by itself waits twice as long as those who yielded to it |
+| A route kept "the service is missing", or a former host, for 3 s, and failed calls when all was well | 14 seeds in 3,200 | An unused route expires after a second |
+| A first host whose log had lost the copy's number would have served at once, beside the real copy | a review | It asks the others first, as in any claim |
+| A planned move stopped the service for the whole import | real processes | It imports ahead |
+
+The simulator's store is named from the start, so only stories name a running server.

@@ -14,7 +14,7 @@ use amalgam_wire::{
 
 use super::{
     Epoch, Origin, Transfers, Want,
-    policy::{self, Policy},
+    policy::{self, PLAN_TIME_MAX, Policy},
     service_of,
 };
 use crate::{
@@ -30,8 +30,6 @@ const DRAIN_TIME: Duration = Duration::from_millis(50);
 /// A group that has not answered is asked again after a quarter of the time so far, within these bounds.
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const ASK_INTERVAL_MAX: Duration = Duration::from_millis(200);
-/// A planned move that waits for so long is given up, or it might happen hours after the operator has left.
-const PLAN_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Candidate {
     server: String,
@@ -137,10 +135,11 @@ impl Candidate {
             let (server, host) = (&self.server, cx.config.host);
             return Err(format!("no process has attached as {server:?} on host {host}; start one"));
         }
-        if let Role::Asking(claim) = &mut self.role {
-            claim.is_planned = true;
-        } else if self.may_claim(cx) {
-            self.claim(cx, true);
+        match &mut self.role {
+            Role::Standby => self.policy.plan(cx.now),
+            // With an owner, this claim is about to be refused, and the move must catch up first.
+            Role::Asking(claim) => claim.is_planned |= self.policy.owner().is_none(),
+            _ => {}
         }
         Ok(())
     }
@@ -151,12 +150,18 @@ impl Candidate {
             && (self.yielded <= cx.replicas.forced() || planted!("claim-in-an-unforced-epoch"))
     }
 
+    fn epoch(&self, cx: &Context) -> Epoch {
+        let ledger = cx.replicas.own_ledger();
+        (ledger.term(), ledger.copies().yields(&self.server))
+    }
+
     fn claim(&mut self, cx: &mut Context, is_planned: bool) {
         let ledger = cx.replicas.own_ledger();
-        let epoch = (ledger.term(), ledger.copies().yields(&self.server));
+        let epoch = self.epoch(cx);
         let answers =
             [(cx.config.host, (ledger.term(), ledger.copy(&self.server).cloned()))].into();
         cx.out.count("service_claims");
+        self.policy.end_plan();
         self.enter(
             cx,
             Role::Asking(Claim {
@@ -201,7 +206,7 @@ impl Candidate {
     pub fn flush(&mut self, cx: &mut Context, txns: &Table, is_stopping: bool) {
         self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
         if self.policy.poll(cx, &self.server, self.may_claim(cx)) {
-            self.claim(cx, false);
+            self.claim(cx, self.policy.is_planned(cx.now));
         }
         match self.role {
             Role::Asking(_) => self.ask(cx),
@@ -285,17 +290,24 @@ impl Candidate {
             Role::Importing(origin, _) => Some(Want::Claim(origin)),
             Role::Standby if cx.servers[self.id].is_held() && self.may_claim(cx) => {
                 let own = cx.replicas.own_ledger().copy(&self.server).map(|it| it.number);
-                self.policy.owner().filter(|it| it.number > own).map(|it| Want::Follow(it.host))
+                let owner = self.policy.owner().filter(|it| it.number > own)?.host;
+                Some(if self.policy.is_planned(cx.now) {
+                    Want::CatchUp(owner)
+                } else {
+                    Want::Follow(owner)
+                })
             }
             _ => None,
         }
     }
 
     pub fn handle_transferred(&mut self, cx: &mut Context, is_imported: bool) {
-        let Role::Importing(Origin { epoch, .. }, ref copy) = self.role else { return };
         if !is_imported {
             return self.give_up(cx);
         }
+        let Role::Importing(Origin { epoch, .. }, ref copy) = self.role else {
+            return self.claim(cx, true);
+        };
         cx.out.count("services_imported");
         let force = self.adopt(cx, epoch, copy.clone());
         self.enter(cx, Role::Adopting(epoch, force));
@@ -324,6 +336,7 @@ impl Candidate {
         let wanted = service.candidates.iter().copied().chain(own);
         let old = cx.replicas.own_ledger().copy(&self.server);
         if force <= cx.replicas.forced()
+            && epoch == self.epoch(cx)
             && old.is_none_or(|it| wanted.clone().ne(it.candidates.iter().copied()))
         {
             let number = old.map_or(1, |it| it.number.saturating_add(1));

@@ -40,6 +40,8 @@ pub(crate) enum Want {
     Claim(Origin),
     /// Those that this host commits while it serves, so that a later claim has little left to import.
     Follow(HostId),
+    /// The same, at once and whatever their size, since a planned move waits for them.
+    CatchUp(HostId),
 }
 
 /// The newest copy, as a claim has found it.
@@ -141,7 +143,7 @@ impl Failover {
             .collect()
     }
 
-    /// All records of a [`Want::Claim`] are written, or they cannot be had.
+    /// The records of a [`Want::Claim`] or a [`Want::CatchUp`] are written, or they cannot be had.
     pub fn handle_transferred(&mut self, cx: &mut Context, server: &str, is_imported: bool) {
         if let Some(candidate) = self.candidates.get_mut(server) {
             candidate.handle_transferred(cx, is_imported);

@@ -12,6 +12,8 @@ use crate::{Time, context::Context, replica::Standing};
 
 /// A standby with a process asks the other candidates for their roles this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A planned move that waits for so long is given up, or it might happen hours after the operator has left.
+pub(super) const PLAN_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// The host that last said that it serves.
 pub(super) struct Owner {
@@ -25,6 +27,8 @@ pub(super) struct Policy {
     owner: Option<Owner>,
     /// A standby claims then, unless it hears again that another host serves or is about to.
     claim_at: Time,
+    /// Until then an operator wants the service here.
+    planned_until: Time,
     /// None while this host could not claim.
     poll_at: Option<Time>,
     /// Since when no process has held the server's name.
@@ -37,7 +41,14 @@ impl Policy {
     pub fn new(cx: &Context, server: &str) -> Self {
         let has_copy = cx.replicas.own_ledger().copy_number(server).is_some();
         let claim_at = if has_copy { cx.now } else { cx.now + cx.config.patience };
-        Self { owner: None, claim_at, poll_at: None, vacant_since: None, is_stopping: false }
+        Self {
+            owner: None,
+            claim_at,
+            planned_until: Time(0),
+            poll_at: None,
+            vacant_since: None,
+            is_stopping: false,
+        }
     }
 
     pub fn owner(&self) -> Option<&Owner> {
@@ -48,6 +59,19 @@ impl Policy {
         self.owner = None;
     }
 
+    /// While another host serves, the claim waits until this one has nearly all of its records.
+    pub fn plan(&mut self, now: Time) {
+        self.planned_until = now + PLAN_TIME_MAX;
+    }
+
+    pub fn is_planned(&self, now: Time) -> bool {
+        now < self.planned_until
+    }
+
+    pub fn end_plan(&mut self) {
+        self.planned_until = Time(0);
+    }
+
     /// Gives another host time to open the service, or to say that it still serves.
     pub fn wait(&mut self, cx: &Context) {
         self.claim_at = cx.now + cx.config.patience;
@@ -56,6 +80,7 @@ impl Policy {
     /// This host's claim has failed by itself. The hosts that yielded to it get their turn before it tries again.
     pub fn back_off(&mut self, cx: &Context) {
         self.claim_at = cx.now + 2 * cx.config.patience;
+        self.end_plan();
     }
 
     pub fn note_gone(&mut self, now: Time, host: HostId) {

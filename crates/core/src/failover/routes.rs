@@ -1,6 +1,6 @@
 //! Finds the host that runs a named service, for the calls that are made on this host.
 //!
-//! A caller's host asks the service's candidates, and asks again every second while it has calls. Each candidate
+//! A caller's host asks the service's candidates, and asks again twice a second while it has calls. Each candidate
 //! answers, and tells recent askers at once when it starts or stops serving. A call waits while nobody serves.
 //!
 //! A route is only a hint. A host that does not serve aborts the call, so a stale route costs a retry.
@@ -20,11 +20,12 @@ use super::Failover;
 use crate::{Service, SessionId, State, Time, context::Context, txn::Manager};
 
 /// How often a host that uses a route asks again.
-const REFRESH: Duration = Duration::from_secs(1);
+const REFRESH: Duration = Duration::from_millis(500);
 /// How often it asks while calls wait, in case a message was lost.
 const REPEAT: Duration = Duration::from_millis(100);
-/// How long after a question a candidate tells the asker of changes. A route expires with that.
-const SUBSCRIPTION: Duration = Duration::from_secs(3);
+/// How long after a question a candidate tells the asker of changes. A route expires with that, since
+/// the candidate may have restarted, or its word been lost.
+const SUBSCRIPTION: Duration = Duration::from_secs(1);
 /// Calls wait until a service has been missing for so long, and then fail at once, since they may hold locks.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
@@ -64,9 +65,7 @@ impl Route {
     fn ask(&mut self, cx: &mut Context, service: &Service, interval: Duration) {
         match self.asked_at.map(|at| cx.now.since(at)) {
             Some(age) if age < interval => return,
-            Some(age) if age < REFRESH => {}
-            // No call has waited lately, so the service may be back on a host that has not heard the question.
-            Some(age) if age < SUBSCRIPTION => (self.last, self.missing_since) = (None, None),
+            Some(age) if age < SUBSCRIPTION => {}
             _ => (self.serving, self.last, self.missing_since) = Default::default(),
         }
         self.asked_at = Some(cx.now);

@@ -351,9 +351,9 @@ fn a_host_neither_answers_nor_claims_until_its_yield_is_forced() {
         from == 4 && matches!(it, Message::ClaimAnswer(_) | Message::ClaimService(_))
     });
     play.take(8);
-    play.restart_evicted(4);
-    play.take(4);
     play.stage.pass_ms(10);
+    play.restart_evicted(4);
+    play.stage.pass_ms(2000);
     assert_eq!(play.stage.lost, []);
 }
 
@@ -437,4 +437,34 @@ fn a_standby_that_the_dead_host_had_not_listed_yet_lets_another_take_over() {
     play.stage.give_map(map_with(&CANDIDATES), &[8, 12]);
     play.kill(4);
     assert_eq!(play.open(12), [txn]);
+}
+
+#[test]
+fn a_former_host_runs_no_handler_for_a_caller_that_knows_of_the_takeover() {
+    let mut play = Play::new();
+    let front = play.stage.styled_server(4, "front", Style::Stateless);
+    play.stage.lose(|from, to, it| {
+        (from == 4 || to == 4)
+            && !matches!(it, Message::Call(_) | Message::AskNews(_) | Message::News(_))
+    });
+    play.open(8);
+    let txn = play.stage.work(play.owner, &[play.stores[&8]], Vote::ReadOnly);
+    play.stage.send_call(play.owner, None, txn, front);
+    let call = hears!(play.stage, front, Invoke).call;
+    play.stage.send_call(front, Some(call), txn, play.stores[&4]);
+    assert_eq!(play.stage.next(play.stores[&4]), None);
+    assert_eq!(play.stage.returned(front), Err(Reason::Failure));
+}
+
+#[test]
+fn the_host_goes_on_serving_until_the_target_of_a_planned_move_has_its_records() {
+    let mut play = Play::new();
+    let first = play.commit_at(4);
+    play.stage.pass_ms(1000);
+    play.stage.lose(|_, _, it| matches!(it, Message::CopyPage(_)));
+    play.take(8);
+    play.stage.pass_ms(500);
+    let second = play.commit_at(4);
+    play.stage.heal();
+    assert_eq!(play.open(8), [first, second]);
 }

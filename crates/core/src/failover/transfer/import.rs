@@ -50,6 +50,7 @@ impl Import {
         holder: HostId,
         (outline, excerpt): (&CopyOutline, &Ledger),
         settlement: Option<Settlement>,
+        is_awaited: bool,
     ) -> Self {
         let server = &outline.question.server;
         let source = excerpt.stream(server).cloned().unwrap_or_default();
@@ -85,6 +86,7 @@ impl Import {
             .unwrap_or(source.next);
         let (until, pages) = match settlement {
             Some(_) => (source.next, PAGES_OF_A_CLAIM),
+            None if is_awaited => (decided, PAGES_OF_A_CLAIM),
             None if is_worth_following(cx, &source) => (decided, PAGES_OF_A_FOLLOWER),
             None => (first, 0),
         };

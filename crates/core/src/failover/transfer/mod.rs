@@ -41,6 +41,8 @@ use crate::{
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a standby that follows looks for new records.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
+/// Each round before a planned move imports what was committed during the last.
+const CATCH_UP_ROUNDS: u32 = 3;
 
 /// The copies that this host imports, and those that it supplies.
 #[derive(Default)]
@@ -58,6 +60,8 @@ struct Transfer {
     /// That of a claim.
     fence: Option<Collection>,
     stage: Stage,
+    /// How many imports it has finished.
+    rounds: u32,
 }
 
 enum Stage {
@@ -156,11 +160,11 @@ impl Transfer {
             Want::Claim(Origin { host, term, .. }) => {
                 (host, term, Some(Collection::new(cx, host, term, cx.now)))
             }
-            Want::Follow(host) => (host, 0, None),
+            Want::Follow(host) | Want::CatchUp(host) => (host, 0, None),
         };
         let question = AskOutline { group, server: server.into(), term, ..AskOutline::default() };
         let stage = if fence.is_some() { Stage::Fencing } else { Stage::asking_at(cx.now) };
-        Self { want, question, force: cx.replicas.force(), fence, stage }
+        Self { want, question, force: cx.replicas.force(), fence, stage, rounds: 0 }
     }
 
     /// Some once a claim's transfer is over, as in [`Transfers::flush`].
@@ -200,7 +204,9 @@ impl Transfer {
         }
         if let Stage::Importing(import) = &mut self.stage {
             let is_done = import.flush(cx);
-            if is_done && self.fence.is_some() {
+            let is_awaited = !matches!(self.want, Want::Follow(_));
+            self.rounds += u32::from(is_done && is_awaited);
+            if is_done && self.fence.is_some() || self.rounds == CATCH_UP_ROUNDS {
                 return Some(true);
             }
             let lacks_room = !is_done && import.lacks_room(cx);
@@ -208,7 +214,7 @@ impl Transfer {
                 cx.out.count("imports_short_of_room");
                 // Guardians say how much room they have when they answer a poll.
                 cx.replicas.confirm();
-                if self.fence.is_some() {
+                if is_awaited {
                     tracing::warn!(
                         server = self.question.server,
                         "this host's log has no room for the service"
@@ -217,7 +223,7 @@ impl Transfer {
                 }
             }
             if is_done || lacks_room || import.download.has_failed(cx) {
-                let pause = if lacks_room { FOLLOW_INTERVAL } else { self.interval() };
+                let pause = if is_done && is_awaited { Duration::ZERO } else { self.interval() };
                 (self.force, self.stage) = (cx.replicas.force(), Stage::asking_at(cx.now + pause));
             }
         }
@@ -226,7 +232,7 @@ impl Transfer {
     }
 
     fn interval(&self) -> Duration {
-        if self.fence.is_some() { ASK_INTERVAL } else { FOLLOW_INTERVAL }
+        if matches!(self.want, Want::Follow(_)) { FOLLOW_INTERVAL } else { ASK_INTERVAL }
     }
 
     /// A standby that follows asks only the host, and starts no election.
@@ -272,10 +278,10 @@ impl Transfer {
         };
         let has_records =
             cx.replicas.own_ledger().stream(server).is_some_and(|it| it.tail < it.next);
-        let has_work = settlement.is_some()
-            || has_records
-            || import::is_worth_following(cx, excerpt.stream(server)?);
-        has_work.then(|| Import::begin(cx, holder, (outline, excerpt), settlement))
+        let is_awaited = !matches!(self.want, Want::Follow(_));
+        let has_work =
+            is_awaited || has_records || import::is_worth_following(cx, excerpt.stream(server)?);
+        has_work.then(|| Import::begin(cx, holder, (outline, excerpt), settlement, is_awaited))
     }
 }
 

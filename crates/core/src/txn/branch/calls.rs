@@ -216,7 +216,11 @@ impl Branch {
                 format!("{:?} is moving away from host {host}", server.name),
             ));
         }
-        server.ready().map(drop).ok_or_else(|| lost_its_part(host))
+        // The caller may have seen what a standby has committed since.
+        let is_former = server.duty != Duty::Plain
+            && cx.replicas.own_ledger().term() < cx.news.table().term(host)
+            && !planted!("former-host-ignores-news");
+        server.ready().filter(|_| !is_former).map(drop).ok_or_else(|| lost_its_part(host))
     }
 
     /// The transaction may have failed while the call was held.
