@@ -45,6 +45,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .type_attribute(".amalgam.deadlock.QueueId", ordered)
         .type_attribute(".amalgam.deadlock.Precedence", ordered)
         .type_attribute(".amalgam.deadlock.Rank", ordered)
+        .type_attribute(
+            ".amalgam.fleet.NameService",
+            "#[derive(serde::Deserialize, serde::Serialize)]",
+        )
         .type_attribute("Letter.kind", from)
         .type_attribute("ToDetector.kind", from)
         .type_attribute("FromDetector.kind", from)

@@ -2,6 +2,7 @@
 //!
 //! `cargo bench --bench bulk` needs 15 GB under TMPDIR, which should be a real disk. With `-- backups` it measures
 //! a backup and a restore instead, and needs 6 GB. The backup goes under BACKUP_DIR, or else TMPDIR.
+//! With `-- failovers` it measures how long a service is away when a standby takes it over, and needs 20 GB.
 
 use std::{
     path::Path,
@@ -41,12 +42,27 @@ const FILE_BYTES: usize = 100_000_000;
 const ROWS: u32 = 5_000_000;
 const ROW_BYTES: usize = 200;
 const ROWS_PER_CALL: u32 = 1000;
+/// With a socket in this variable, the program is the store `rows`.
+const SERVE_AT: &str = "BULK_SERVE_AT";
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     // `cargo test --all-targets` runs this too, without the flag.
     let is_given = |word| std::env::args().any(|argument| argument == word);
-    if is_given("--bench") && is_given("backups") {
+    if let Some(socket) = std::env::var_os(SERVE_AT) {
+        store::serve(socket, "rows", Durability::Recoverable, rows).await?;
+    } else if is_given("--bench") && is_given("failovers") {
+        let shapes = [
+            ("small", ROWS / 100, ROW_BYTES),
+            ("wide", 16_000, 62_500),
+            ("narrow", ROWS, ROW_BYTES),
+        ];
+        for (name, rows, row_bytes) in shapes {
+            if is_given(name) || !shapes.iter().any(|it| is_given(it.0)) {
+                failovers(rows, row_bytes).await?;
+            }
+        }
+    } else if is_given("--bench") && is_given("backups") {
         backups().await?;
     } else if is_given("--bench") {
         large_files().await?;
@@ -122,27 +138,73 @@ async fn small_rows() -> Result<()> {
         anyhow::Ok(runtime.block_on(store::serve(socket, "rows", Durability::Recoverable, rows))?)
     });
     while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
-    let fill = async {
-        for first in (0..ROWS).step_by(ROWS_PER_CALL as usize) {
-            let fill = |txn: amalgam::Caller| async move {
-                txn.call(LADEN, "rows", first.to_string()).await
-            };
-            bench.host.transact(fill).await?;
-        }
-        Ok(())
-    };
-    bench.measure("filling", LADEN, fill).await?;
-    bench.crash_and_wipe("rows", "last").await
+    bench.measure("filling", LADEN, bench.fill(ROWS, ROW_BYTES)).await?;
+    bench.crash_and_wipe("rows", &(ROWS - 1).to_string()).await
 }
 
-/// Writes a run of rows, scattered over the keys, or reads the last.
+/// The service goes from host 0 to a standby that has nothing, then to one that has followed it, and then back.
+async fn failovers(rows: u32, row_bytes: usize) -> Result<()> {
+    println!("{rows} rows of {row_bytes} bytes");
+    let bench = Bench::start(Some(1 << 40)).await?;
+    let serve = |host| {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.env(SERVE_AT, bench.cluster.socket(host)).kill_on_drop(true).spawn()
+    };
+    let service = async |line: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_amalgam"));
+        command.arg("service").args(line.split(' ')).arg("--dir").arg(bench.cluster.directory());
+        ensure!(command.output().await?.status.success(), "`service {line}` has failed");
+        Ok(())
+    };
+    let read = async || {
+        let call = |txn: amalgam::Caller| async move {
+            txn.call_service("table", (rows - 1).to_string()).await
+        };
+        // Without a pause that grows, which would be in the figure.
+        let impatient = bench.host.clone().with_patience(Duration::ZERO);
+        loop {
+            match impatient.transact(call).await {
+                Ok(row) if row.is_empty() => anyhow::bail!("the data is gone"),
+                Ok(_) => return Ok(()),
+                Err(_) => sleep(SMALL_GAP).await,
+            }
+        }
+    };
+    let mut process = serve(LADEN)?;
+    while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
+    bench.fill(rows, row_bytes).await?;
+    service("add table --is rows@0 --standby 2,3").await?;
+
+    let applied = bench.cluster.apply(Fault::Kill, &[LADEN])?;
+    process.start_kill()?;
+    process = serve(2)?;
+    bench.measure("cold", 2, read()).await?;
+    bench.cluster.heal(applied)?;
+    let _follower = serve(3)?;
+    bench.measure("catching up", 3, bench.wait_until_quiet(3, "records_imported")).await?;
+
+    let applied = bench.cluster.apply(Fault::Kill, &[2])?;
+    process.start_kill()?;
+    bench.measure("warm", 3, read()).await?;
+    bench.cluster.heal(applied)?;
+    let _follower = serve(LADEN)?;
+    bench.wait_until_quiet(LADEN, "records_imported").await?;
+    let planned = async { service("move table --to 0").await.and(read().await) };
+    bench.measure("planned", LADEN, planned).await
+}
+
+/// `FIRST BYTES` writes a run of rows, scattered over the keys. `ROW` reads one.
 async fn rows(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
     let key = |row: u32| u64::from(row).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
-    let Ok(first) = String::from_utf8_lossy(&request).parse::<u32>() else {
-        return Ok(txn.get(key(ROWS - 1)).await?.unwrap_or_default());
+    let request = String::from_utf8_lossy(&request);
+    let mut numbers = request.split(' ').map_while(|it| it.parse::<u32>().ok());
+    let first = numbers.next().unwrap_or_default();
+    let Some(bytes) = numbers.next() else {
+        return Ok(txn.get(key(first)).await?.unwrap_or_default());
     };
+    let value = vec![7; bytes as usize - 8];
     for row in first..first + ROWS_PER_CALL {
-        txn.put(key(row), [7; ROW_BYTES - 8]).await?;
+        txn.put(key(row), &value).await?;
     }
     Ok(Bytes::new())
 }
@@ -162,6 +224,16 @@ impl Bench {
         })
     }
 
+    async fn fill(&self, rows: u32, row_bytes: usize) -> Result<()> {
+        for first in (0..rows).step_by(ROWS_PER_CALL as usize) {
+            let fill = |txn: amalgam::Caller| async move {
+                txn.call(LADEN, "rows", format!("{first} {row_bytes}")).await
+            };
+            self.host.transact(fill).await?;
+        }
+        Ok(())
+    }
+
     async fn upload_files(&self) -> Result<()> {
         let content = &vec![7; FILE_BYTES];
         for name in &(0..FILES).map(|file| file.to_string()).collect::<Vec<_>>() {
@@ -174,7 +246,7 @@ impl Bench {
     /// Times each fault until this request is answered with data.
     async fn crash_and_wipe(&self, service: &str, request: &str) -> Result<()> {
         for (name, fault) in [("a restart", Fault::Kill), ("a rebuild", Fault::Wipe)] {
-            self.wait_until_quiet().await?;
+            self.wait_until_quiet(LADEN, "records").await?;
             let applied = self.cluster.apply(fault, &[LADEN])?;
             let comeback = async {
                 let cluster = self.cluster.clone();
@@ -190,9 +262,9 @@ impl Bench {
         self.cluster.check()
     }
 
-    /// Lets a checkpoint that is under way finish.
-    async fn wait_until_quiet(&self) -> Result<()> {
-        let written = || anyhow::Ok(self.cluster.status(LADEN)?.counters.get("records").copied());
+    /// Lets a checkpoint or an import that is under way finish.
+    async fn wait_until_quiet(&self, host: HostId, counter: &str) -> Result<()> {
+        let written = || anyhow::Ok(self.cluster.status(host)?.counters.get(counter).copied());
         loop {
             let before = written()?;
             sleep(Duration::from_secs(1)).await;

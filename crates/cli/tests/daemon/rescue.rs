@@ -27,7 +27,7 @@ fn rescue_is_refused(old: &Fixture, left: &[HostId], more: &str, why: &str) {
 }
 
 /// Stops all hosts, rescues from those that are left, and starts the new cluster. Returns what was said too.
-fn rescue(old: &Fixture, left: &[HostId], more: &str) -> (Fixture, String) {
+pub fn rescue(old: &Fixture, left: &[HostId], more: &str) -> (Fixture, String) {
     let _for_good = old.apply(Fault::Kill, &old.hosts()).unwrap();
     let (succeeded, said) = eventually(|| {
         let (succeeded, said) = try_rescue(old, left, &format!("{CONSENT} {more}"));

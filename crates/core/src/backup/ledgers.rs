@@ -29,6 +29,23 @@ impl Ledgers {
         self.0.values().map(Ledger::term).chain(heard).max().unwrap_or(0)
     }
 
+    /// The host with the newest copy of the service that began as this server of `first`.
+    pub fn home(&self, first: HostId, server: &str) -> HostId {
+        let copies = self.0.iter().filter_map(|(&host, it)| Some((host, it.copy(server)?)));
+        let newest = copies.filter(|(_, it)| it.first == first).max_by_key(|(_, it)| it.number);
+        newest.map_or(first, |(host, _)| host)
+    }
+
+    /// Whether this server has records, and those are neither a part of a service's copy nor an old one.
+    pub fn has_newest(&self, host: HostId, server: &str) -> bool {
+        let Some(ledger) = self.0.get(&host) else { return false };
+        let is_newest = match ledger.copy(server) {
+            Some(copy) => copy.is_whole && self.home(copy.first, server) == host,
+            None => !ledger.copies().contains(server),
+        };
+        is_newest && ledger.stream(server).is_some_and(|it| it.tail < it.next)
+    }
+
     /// Ends the server's open transactions as their birth hosts' ledgers say. None if there is no such server, or
     /// its host has yet to collect the redo of a format before 8.
     pub fn settle(&self, host: HostId, server: &str) -> Option<Settlement> {

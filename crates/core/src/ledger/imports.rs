@@ -19,6 +19,13 @@ impl Stream {
 }
 
 impl Ledger {
+    /// For a backup, which need not hold what a standby can import again.
+    pub fn drop_followed_records(&mut self) {
+        for stream in self.streams.values_mut().filter(|it| it.follows.is_some()) {
+            *stream = Stream { tail: stream.next, next: stream.next, ..Stream::default() };
+        }
+    }
+
     /// A whole copy gets records of its own.
     pub(super) fn adopt(&mut self, adopted: &Adopted) {
         self.copies.adopt(adopted, self.term);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use amalgam_wire::{HostId, Lsn};
+use amalgam_wire::{HostId, Lsn, fleet::NameService};
 use anyhow::{Result, ensure};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -20,6 +20,9 @@ pub struct Manifest {
     pub replicas: u32,
     /// One for each service that keeps state outside the log.
     pub restore_points: Vec<RestorePoint>,
+    /// The decrees that name services.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) services: Vec<NameService>,
 }
 
 /// Where a service's outside state, such as a database, must be restored to.

@@ -52,10 +52,16 @@ impl<'a> Cut<'a> {
         &self.manifest
     }
 
-    /// The hosts on which a server of this name has records.
-    pub fn hosts_of(&self, server: &str) -> Vec<HostId> {
-        let has_it = |it: &Ledger| it.stream(server).is_some_and(|it| it.tail < it.next);
-        self.ledgers.0.iter().filter(|(_, it)| has_it(it)).map(|(&host, _)| host).collect()
+    /// The servers with records that a name may mean, by host. A service that fails over counts once, with its newest
+    /// copy, and goes by its own name or by its server's.
+    pub fn find(&self, name: &str) -> BTreeMap<HostId, String> {
+        let service =
+            self.manifest.services.iter().filter(|it| it.name == name).min_by_key(|it| it.clock);
+        let named = service.map(|it| (self.ledgers.home(it.first, &it.server), it.server.as_str()));
+        let plain = self.ledgers.0.keys().map(|&host| (host, name));
+        let found =
+            plain.chain(named).filter(|&(host, server)| self.ledgers.has_newest(host, server));
+        found.map(|(host, server)| (host, server.into())).collect()
     }
 
     /// Reads all that a restore would.
@@ -74,7 +80,12 @@ impl<'a> Cut<'a> {
             is_unsettled: it.is_unsettled,
             ..it.member.clone()
         });
-        Ok(Remains::new(Cluster::found(members.collect()), self.configs()?, self))
+        Ok(Remains::new(
+            Cluster::found(members.collect()),
+            self.configs()?,
+            self.manifest.services.clone(),
+            self,
+        ))
     }
 
     fn configs(&self) -> Result<BTreeMap<HostId, PathBuf>> {

@@ -13,7 +13,7 @@ use std::{
 
 use amalgam_core::Service;
 use amalgam_wire::fleet::{
-    Admit, Decree, DecreeFrame, Decrees, Held, Readdress, Reopen, Seal, Signed, State,
+    Admit, Decree, DecreeFrame, Decrees, Held, NameService, Readdress, Reopen, Seal, Signed, State,
 };
 use anyhow::{Context, Result, ensure};
 use prost::Message;
@@ -82,12 +82,17 @@ impl Cluster {
         })
     }
 
-    /// The named services, in order of name.
-    pub fn services(&self) -> Vec<Service> {
-        let mut decrees = Vec::from_iter(self.decrees().filter_map(|decree| match decree {
+    /// The decrees that name services.
+    pub(crate) fn namings(&self) -> impl Iterator<Item = &NameService> {
+        self.decrees().filter_map(|decree| match decree {
             Decree::NameService(it) => Some(it),
             _ => None,
-        }));
+        })
+    }
+
+    /// The named services, in order of name.
+    pub fn services(&self) -> Vec<Service> {
+        let mut decrees = Vec::from_iter(self.namings());
         decrees.sort_by_key(|it| (it.clock, &it.server, it.first, &it.candidates));
         let mut services = BTreeMap::new();
         for decree in decrees {

@@ -18,7 +18,7 @@ use amalgam_core::{
 };
 use amalgam_wire::{
     HostId,
-    fleet::{Decree, Decrees, Renew, Reopen, Restate, State},
+    fleet::{Decree, Decrees, NameService, Renew, Reopen, Restate, State},
     replica::Roster,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -83,6 +83,7 @@ pub struct Remains<L = Disks> {
     cluster: Cluster,
     /// Where each host's own `amalgam.toml` would be.
     configs: BTreeMap<HostId, PathBuf>,
+    services: Vec<NameService>,
     logs: L,
     /// No daemon can start from these directories while they are held.
     _locks: Vec<File>,
@@ -128,6 +129,7 @@ impl Remains {
         }
         let configs = directories.into_iter().map(|(host, it)| (host, it.join("amalgam.toml")));
         Ok(Self {
+            services: cluster.namings().cloned().collect(),
             cluster,
             configs: configs.collect(),
             logs: Disks { rescue: logs, narrate },
@@ -144,8 +146,13 @@ impl Remains {
 }
 
 impl<L: Logs> Remains<L> {
-    pub(crate) fn new(cluster: Cluster, configs: BTreeMap<HostId, PathBuf>, logs: L) -> Self {
-        Self { cluster, configs, logs, _locks: Vec::new() }
+    pub(crate) fn new(
+        cluster: Cluster,
+        configs: BTreeMap<HostId, PathBuf>,
+        services: Vec<NameService>,
+        logs: L,
+    ) -> Self {
+        Self { cluster, configs, services, logs, _locks: Vec::new() }
     }
 
     /// Where the hosts were that had not been removed, in order of id.
@@ -212,9 +219,9 @@ impl<L: Logs> Remains<L> {
     ) -> Result<()> {
         let authority = make_authority(layout, &cluster)?;
         let first = certificate::read(&layout.authority())?;
-        let removals = self.removals().into_iter().map(|decree| authority.sign(decree));
-        let removals = Decrees::from(removals.collect::<Result<Vec<_>>>()?);
-        let cluster = cluster.with(removals, &first)?.unwrap_or(cluster);
+        let decrees = self.removals().into_iter().chain(self.services.drain(..).map(Decree::from));
+        let decrees = decrees.map(|decree| authority.sign(decree)).collect::<Result<Vec<_>>>()?;
+        let cluster = cluster.with(Decrees::from(decrees), &first)?.unwrap_or(cluster);
         cluster.save(&layout.cluster_file())?;
         let mut hosts = Vec::new();
         for (&host, (options, _)) in options {

@@ -105,7 +105,8 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
 }
 
 fn restore_service(args: &Args, cut: &Cut, old: &str, new: &str) -> Result<(String, Value)> {
-    let old_host = match (args.host, &cut.hosts_of(old)[..]) {
+    let servers = cut.find(old);
+    let old_host = match (args.host, &Vec::from_iter(servers.keys().copied())[..]) {
         (_, []) => bail!("this cut has no records of a service {old:?}"),
         (None, &[host]) => host,
         (Some(host), hosts) if hosts.contains(&host) => host,
@@ -115,7 +116,7 @@ fn restore_service(args: &Args, cut: &Cut, old: &str, new: &str) -> Result<(Stri
     };
     let host = args.onto.unwrap_or(old_host);
     let fleet = Fleet::open(Layout(args.dir.clone()), PATIENCE, narrate)?;
-    fleet.restore_server(cut, (old_host, old), (host, new))?;
+    fleet.restore_server(cut, (old_host, &servers[&old_host]), (host, new))?;
     let words = format!(
         "{new:?} on host {host} has what {old:?} on host {old_host} had committed. Start the \
          service under that name."

@@ -2,6 +2,7 @@
 
 mod books;
 mod commands;
+mod services;
 mod under_load;
 
 use std::{path::Path, thread};
@@ -47,8 +48,19 @@ fn restore(directory: &Path, cut: impl std::fmt::Display) -> Fixture {
 
 /// Starts a store under this name, and reads one key of it.
 fn value_in(cluster: &Fixture, host: HostId, name: &str, key: &str) -> String {
-    let (socket, (_stop, stopped)) = (cluster.socket(host), tokio::sync::oneshot::channel::<()>());
-    let get = |txn: Access, key: Bytes| async move { Ok(txn.get(key).await?.unwrap_or_default()) };
+    let _store = start_store(cluster, host, name);
+    eventually(|| cluster.begin(host)?.call(host, name, key))
+}
+
+/// It takes `KEY` and `KEY=VALUE`, until the result is dropped.
+fn start_store(cluster: &Fixture, host: HostId, name: &str) -> impl Drop + use<> {
+    let (socket, (stop, stopped)) = (cluster.socket(host), tokio::sync::oneshot::channel::<()>());
+    let get = |txn: Access, key: Bytes| async move {
+        if let Some(at) = key.iter().position(|&it| it == b'=') {
+            txn.put(&key[..at], &key[at + 1..]).await?;
+        }
+        Ok(txn.get(key).await?.unwrap_or_default())
+    };
     let server = name.to_owned();
     thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -59,5 +71,5 @@ fn value_in(cluster: &Fixture, host: HostId, name: &str, key: &str) -> String {
             }
         });
     });
-    eventually(|| cluster.begin(host)?.call(host, name, key))
+    stop
 }

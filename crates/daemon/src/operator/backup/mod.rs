@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use amalgam_core::backup::Ledgers;
+use amalgam_core::{backup::Ledgers, ledger::Ledger};
 use amalgam_wire::{
     HostId,
     backup::{Arm, BackupReply, Confirm, Release, Take},
@@ -105,7 +105,9 @@ impl Backup {
         // A host that does not hear this gives the cut up by itself.
         _ = on_each(&mut sources, |it| it.ask(Release {}));
         let (logs, restore_points) = copied?;
-        let manifest = Manifest { hosts, logs, replicas: self.replicas(), restore_points };
+        let services = fleet.cluster.namings().cloned().collect();
+        let manifest =
+            Manifest { hosts, logs, replicas: self.replicas(), restore_points, services };
         let is_present = |host| sources.iter().any(|it| it.host == host && it.has_own_log());
         Ok(Taken {
             name: self.writer.finish(&manifest, time)?,
@@ -154,8 +156,19 @@ impl Backup {
             let (host, witness) = (loss.lacking.host, loss.witness);
             bail!(Spoiled(format!("host {witness} has seen more of host {host} than the cut has")));
         }
+        let map = self.fleet.cluster.placement();
+        for (&host, ledger) in &ledgers.0 {
+            if let Some(server) = ledger
+                .copies()
+                .servers()
+                .find(|it| ledger.copy_number(it).is_some() && map.service_at(host, it).is_none())
+            {
+                bail!(Spoiled(format!("the map lacks the service of {server:?} on host {host}")));
+            }
+        }
         let points = restore_points(&ledgers, &replies.into_iter().collect());
         ledgers.0.extend(removed);
+        ledgers.0.values_mut().for_each(Ledger::drop_followed_records);
         Ok((ledgers, points))
     }
 
