@@ -13,7 +13,7 @@ use amalgam::{
 use amalgam_wire::{
     Answer, CallResult,
     frame::{FrameError, Framed},
-    local::{End, Interrupt, Notice, Reply, Request},
+    local::{End, Interrupt, Notice, Preview, Reply, Request, Scanned},
 };
 use bytes::BytesMut;
 use prost::Message;
@@ -199,8 +199,10 @@ impl Store {
     }
 
     fn take(&mut self, mut notice: Notice, events: &Bound<PyList>) -> PyResult<()> {
-        if let Notice::Scanned(page) = &mut notice {
-            for record in page.records.iter_mut().filter(|record| !record.aborted) {
+        if let Notice::Scanned(Scanned { records, .. }) | Notice::Preview(Preview { records, .. }) =
+            &mut notice
+        {
+            for record in records.iter_mut().filter(|record| !record.aborted) {
                 let foreign = || format!("record {} is not a Python store's", record.lsn);
                 record.data =
                     records::open(&record.data).ok_or_else(|| Unrecoverable::new_err(foreign()))?;

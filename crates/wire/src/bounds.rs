@@ -71,6 +71,7 @@ impl Request {
             | Self::Scan(_)
             | Self::MoveTail(_)
             | Self::AskStatus(_)
+            | Self::Previewed(_)
             | Self::Reload(_) => {}
         }
         Ok(())

@@ -27,7 +27,13 @@ fn rescue_is_refused(old: &Fixture, left: &[HostId], more: &str, why: &str) {
 }
 
 /// Stops all hosts, rescues from those that are left, and starts the new cluster. Returns what was said too.
-pub fn rescue(old: &Fixture, left: &[HostId], more: &str) -> (Fixture, String) {
+fn rescue(old: &Fixture, left: &[HostId], more: &str) -> (Fixture, String) {
+    let (new, said) = rescue_without_waiting(old, left, more);
+    fleet(new.directory(), "show --wait");
+    (new, said)
+}
+
+pub fn rescue_without_waiting(old: &Fixture, left: &[HostId], more: &str) -> (Fixture, String) {
     let _for_good = old.apply(Fault::Kill, &old.hosts()).unwrap();
     let (succeeded, said) = eventually(|| {
         let (succeeded, said) = try_rescue(old, left, &format!("{CONSENT} {more}"));
@@ -40,7 +46,6 @@ pub fn rescue(old: &Fixture, left: &[HostId], more: &str) -> (Fixture, String) {
     let spec = Spec { hosts: Hosts::Existing(hosts), ..Spec::new(BINARY, &new, 0) };
     let spec = spec.service("billing", ["freight", "billing"]);
     let cluster = LocalCluster::start(spec.service("files", ["freight", "files"])).unwrap();
-    fleet(&new, "show --wait");
     (Fixture::around(cluster), said)
 }
 

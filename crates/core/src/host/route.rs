@@ -187,6 +187,7 @@ impl Host {
             Request::Follow(follow) => self.succession.ask(cx, session, follow),
             Request::Reload(reload) => cx.refuse(session, reload.tag, "that is for the driver"),
             Request::CutMarked(marked) => self.backups.handle_marked(session, marked),
+            Request::Previewed(_) => streams.handle_previewed(session),
             Request::Ready(_) => streams.ready(cx, session)?,
             Request::Write(write) => streams.write(cx, txns, session, write)?,
             Request::Force(force) => streams.force(cx, session, force.tag)?,

@@ -1,5 +1,6 @@
 //! The servers of this host: who holds each recovery name, and whether it takes calls yet.
 
+mod previews;
 mod quota;
 mod streams;
 mod succession;
@@ -36,6 +37,7 @@ pub(crate) struct Server {
     pub can_interrupt: bool,
     pub coordinator_log: bool,
     pub marks_cuts: bool,
+    takes_previews: bool,
     pub prepares_when_asked: bool,
     pub duty: Duty,
     presence: Presence,
@@ -217,7 +219,7 @@ impl Servers {
         (server.can_bequeath, server.can_interrupt) =
             (attach.can_bequeath(), attach.can_interrupt());
         server.coordinator_log = attach.coordinator_log() && server.style == Style::TwoPhase;
-        server.marks_cuts = attach.marks_cuts();
+        (server.marks_cuts, server.takes_previews) = (attach.marks_cuts(), attach.takes_previews());
         server.prepares_when_asked = attach.prepares_when_asked();
         server.presence = Presence::Claimed(session);
         self.by_session.insert(session, id);

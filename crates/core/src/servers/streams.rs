@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use amalgam_wire::{
     Abort, Lsn, Reason, TxnId,
-    local::{Attach, Attached, CheckpointWanted, Forced, LogRecord, Scan, Scanned, Seize, Write},
+    local::{Attach, Attached, CheckpointWanted, Forced, Scan, Scanned, Seize, Write},
     record::{Data, Enrolled, Tail},
 };
 use rustc_hash::FxHashMap;
 
-use super::{Duty, Servers, quota::Quota};
+use super::{
+    Duty, Servers,
+    previews::{self, Previews},
+    quota::Quota,
+};
 use crate::{
     SessionId, Time,
     context::{Awaiting, Context, Violation},
@@ -87,6 +91,7 @@ pub(crate) struct Streams {
     is_short_of_room: bool,
     scans: FxHashMap<u64, (SessionId, Scan)>,
     last_scan: u64,
+    previews: Previews,
     quota: Quota,
     /// The quota that each server was closed for going over, until it moves its tail.
     outgrown: FxHashMap<String, u64>,
@@ -144,6 +149,9 @@ impl Streams {
         };
         for (session, tag) in Vec::from_iter(self.waiting.extract_if(.., may_start)) {
             self.settle(cx, txns, session, tag);
+        }
+        for &(session, _) in self.waiting.iter().filter(|_| txns.has_opened()) {
+            self.previews.flush(cx, session, &mut self.last_scan);
         }
         if cx.replicas.least_room_on_guardians() < cx.config.segment_bytes.into() {
             for (&session, cursor) in &mut self.cursors {
@@ -372,9 +380,10 @@ impl Streams {
                     let (tail, next) = (cursor.tail, cursor.next);
                     cursor.in_doubt_from =
                         in_doubt.iter().map(|&(txn, first)| (txn, first.unwrap_or(next))).collect();
-                    let in_doubt = in_doubt.into_iter().map(|(txn, _)| txn).collect();
+                    let in_doubt = Vec::from_iter(in_doubt.into_iter().map(|(txn, _)| txn));
                     let (tail, next) = (tail - cursor.shift, next - cursor.shift);
                     self.cursors.insert(session, cursor);
+                    self.previews.finish(cx, session, !in_doubt.is_empty());
                     cx.notify(session, Attached { tag, tail, next, in_doubt });
                 }
             }
@@ -383,7 +392,9 @@ impl Streams {
     }
 
     pub fn handle_read(&mut self, cx: &mut Context, token: u64, found: Vec<Data>) {
-        let Some((session, scan)) = self.scans.remove(&token) else { return };
+        let Some((session, scan)) = self.scans.remove(&token) else {
+            return self.previews.handle_read(cx, token, found);
+        };
         let Some(cursor) = self.cursors.get_mut(&session) else { return };
         cursor.scans -= 1;
         let stream = stream(cx, &cursor.server).expect("attaching made the stream");
@@ -393,16 +404,18 @@ impl Streams {
             .filter(|record| record.lsn >= stream.tail)
             .map(|record| Data { txn: cursor.txn_shown_for(&record), ..record })
             .filter(|record| scan.txn.is_none() || record.txn == scan.txn)
-            .map(|Data { lsn, txn, data, .. }| {
-                let aborted = stream.aborted.contains(&lsn);
-                LogRecord { lsn: stream.shown(lsn), txn, data, aborted }
-            })
+            .map(|record| previews::show(stream, record))
             .collect();
         let next = next.map(|it| stream.shown(it));
         cx.notify(session, Scanned { tag: scan.tag, records, next });
     }
 
+    pub fn handle_previewed(&mut self, session: SessionId) {
+        self.previews.handle_previewed(session);
+    }
+
     pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.previews.handle_disconnected(session);
         self.cursors.remove(&session);
         self.forces.retain(|&(waiting, _)| waiting != session);
         self.waiting.retain(|&(waiting, _)| waiting != session);

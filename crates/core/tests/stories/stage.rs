@@ -67,6 +67,7 @@ pub struct Stage {
     pub contended: Vec<Process>,
     /// The size of the records that servers write.
     pub redo_bytes: usize,
+    pub takes_previews: bool,
     /// This host may stop because its log is overruled, and is then started again.
     pub may_be_overruled: Option<HostId>,
     clogged: Vec<Process>,
@@ -107,6 +108,7 @@ impl Stage {
             readers: Vec::new(),
             contended: Vec::new(),
             redo_bytes: 4,
+            takes_previews: false,
             may_be_overruled: None,
             clogged: Vec::new(),
             hung: BTreeMap::new(),
@@ -517,6 +519,7 @@ impl Stage {
             prepares_when_asked: (name != DATABASE).then_some(true),
             can_interrupt: Some(name.starts_with(STORE)),
             marks_cuts: None,
+            takes_previews: Some(self.takes_previews),
         };
         self.ask(server, attach);
         server

@@ -1,7 +1,11 @@
 //! A service's records move between hosts 4, 8 and 12, whose groups share no replica. Its callers are on host 0.
 
 use amalgam_core::Service;
-use amalgam_wire::{HostId, Lsn, Outcome, Style, TxnId, Vote, local, peer::Message};
+use amalgam_wire::{
+    HostId, Lsn, Outcome, Style, TxnId, Vote,
+    local::{self, Notice},
+    peer::Message,
+};
 
 use crate::stage::{Process, Stage, hears};
 
@@ -334,4 +338,50 @@ fn a_standby_keeps_nothing_that_an_overtaken_claim_has_collected() {
     assert!(plot.stage.host(4).service_states()[0].serves);
     plot.stage.crash(4);
     assert_eq!(plot.assert_takes_over(standby).last(), Some(&(LARGE as Lsn + 1)));
+}
+
+/// The LSNs that a standby has been shown by the time that it attaches, or after a few seconds.
+fn watch_previews(
+    stage: &mut Stage,
+    standby: Process,
+    shown: &mut Vec<Lsn>,
+) -> Option<local::Attached> {
+    for _ in 0..400 {
+        match stage.next(standby) {
+            None => stage.pass_ms(10),
+            Some(Notice::Attached(attached)) => return Some(attached),
+            Some(Notice::Preview(preview)) => {
+                shown.retain(|_| !preview.begins);
+                shown.extend(preview.records.iter().map(|it| it.lsn));
+                stage.ask(standby, local::Previewed {});
+            }
+            Some(other) => panic!("{other:?}"),
+        }
+    }
+    None
+}
+
+#[test]
+fn what_a_standby_has_been_shown_when_it_attaches_is_the_beginning_of_its_records() {
+    for (tail, keeps_up) in [(0, true), (0, false), (10, true), (10, false)] {
+        let mut plot = Plot::large();
+        plot.move_to(8);
+        plot.stage.takes_previews = true;
+        let (standby, mut shown) = (plot.standby(4), Vec::new());
+        assert_eq!(watch_previews(&mut plot.stage, standby, &mut shown), None);
+        assert_eq!(shown, Vec::from_iter(0..LARGE as Lsn));
+        plot.commit(1);
+        plot.stage.pass_ms(2000);
+        plot.stage.ask(plot.store, local::MoveTail { lsn: tail });
+        plot.stage.pass_ms(100);
+        if keeps_up {
+            watch_previews(&mut plot.stage, standby, &mut shown);
+        }
+        plot.stage.crash(8);
+        plot.stage.pass_ms(3000);
+        let attached = watch_previews(&mut plot.stage, standby, &mut shown).unwrap();
+        assert_eq!((attached.tail, attached.next), (tail, LARGE as Lsn + 1));
+        let end = if keeps_up || tail == 0 { attached.next } else { tail };
+        assert_eq!(shown, Vec::from_iter(tail..end));
+    }
 }

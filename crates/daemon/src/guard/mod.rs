@@ -147,7 +147,8 @@ impl Guard {
         }
         let user = self.user(client);
         client.account.settle(user, notice);
-        if let (Notice::Attached(_), Role::Holder(_)) = (notice, &client.role) {
+        if let (Notice::Attached(_) | Notice::Preview(_), Role::Holder(_)) = (notice, &client.role)
+        {
             client.account.set(user, Resource::BufferBytes, 0);
             client.server_buffer_bytes = Some(0);
         }

@@ -59,6 +59,7 @@ impl Guard {
         let effort = match request {
             Request::AskStatus(_) | Request::Reload(_) => EFFORT_OF_A_SURVEY,
             Request::Attach(_) | Request::Seize(_) | Request::Scan(_) => EFFORT_OF_A_SURVEY,
+            Request::Previewed(_) => EFFORT_OF_A_SURVEY,
             Request::MoveTail(_) | Request::Follow(_) | Request::Inspect(_) => EFFORT_OF_A_SURVEY,
             Request::Deadlock(_) => 1 + frame_bytes / 32,
             _ => 1 + frame_bytes / 1024,

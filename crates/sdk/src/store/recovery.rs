@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use amalgam_wire::{
     Lsn, TxnId,
-    local::{Attached, LogRecord},
+    local::{Attached, LogRecord, Preview},
 };
 use bytes::Bytes;
 
@@ -43,6 +43,7 @@ struct Gathered {
 pub(super) struct Recovery {
     pub values: Values,
     pub in_doubt: BTreeMap<TxnId, InDoubt>,
+    /// Where the records end, as far as it has been told.
     pub next: Lsn,
     /// Fetched, and not yet replayed.
     pub backlog: Vec<LogRecord>,
@@ -65,19 +66,37 @@ pub(super) struct InDoubt {
 }
 
 impl Recovery {
-    pub fn new(attached: &Attached) -> Self {
+    pub fn new(tail: Lsn) -> Self {
         Self {
             values: Values::default(),
-            in_doubt: attached.in_doubt.iter().map(|&txn| (txn, InDoubt::default())).collect(),
-            next: attached.next,
+            in_doubt: BTreeMap::new(),
+            next: tail,
             backlog: Vec::new(),
             checkpoint_wanted: false,
-            tail: attached.tail,
+            tail,
             gathered: Gathered::default(),
             unfinished: None,
             deleted: HashSet::new(),
             early_adds: BTreeMap::new(),
         }
+    }
+
+    /// A standby that has caught up leaves nothing gathered, which would only prolong a takeover.
+    pub fn take_preview(&mut self, preview: &Preview) -> Result<()> {
+        self.replay_backlog()?;
+        self.backlog.clone_from(&preview.records);
+        self.next = self.next.saturating_add(preview.records.len() as u64);
+        if !preview.has_more {
+            self.replay_backlog()?;
+            self.apply_gathered()?;
+        }
+        Ok(())
+    }
+
+    /// Gives the first record that no preview has brought.
+    pub fn attach(&mut self, attached: &Attached) -> Lsn {
+        self.in_doubt = attached.in_doubt.iter().map(|&txn| (txn, InDoubt::default())).collect();
+        std::mem::replace(&mut self.next, attached.next)
     }
 
     pub fn replay_backlog(&mut self) -> Result<()> {

@@ -1,28 +1,27 @@
 //! A service that has moved, in a cluster that is restored or rescued.
 
 use amalgam_lab::faults::Fault;
-use amalgam_wire::HostId;
 
 use super::{restore, run, start_store, value_in};
-use crate::{fixture::*, rescue::rescue};
+use crate::{fixture::*, rescue::rescue_without_waiting};
 
 /// It has been on hosts 1 and 2, and is on host 3 for the second time.
 fn cluster_with_a_moved_service() -> Fixture {
     let cluster = Fixture::rigged(4);
     let mut _store = start_store(&cluster, 1, "shelf");
     ask(&cluster, "first=1");
-    run(cluster.directory(), "service add stock --is shelf@1 --standby 2,3 --dir .");
+    service(&cluster, "add stock --is shelf@1 --standby 2,3");
     for (turn, host) in [2, 3, 1, 3].into_iter().enumerate() {
         let standby = start_store(&cluster, host, "shelf");
-        move_to(&cluster, host);
+        service(&cluster, &format!("move stock --to {host}"));
         _store = standby;
         ask(&cluster, &format!("turn={turn}"));
     }
     cluster
 }
 
-fn move_to(cluster: &Fixture, host: HostId) {
-    let line = format!("service move stock --to {host} --dir .");
+fn service(cluster: &Fixture, command: &str) {
+    let line = format!("service {command} --dir .");
     eventually(|| match amalgam(cluster.directory(), &Vec::from_iter(line.split(' '))) {
         (true, _) => Ok(()),
         (false, said) => anyhow::bail!(said),
@@ -60,5 +59,5 @@ fn a_backup_restores_the_newest_copy_of_a_service_and_its_standbys() {
 #[test]
 fn a_rescue_keeps_a_service_and_its_standbys() {
     let old = cluster_with_a_moved_service();
-    assert_fails_over(&rescue(&old, &[0, 1, 2], "").0);
+    assert_fails_over(&rescue_without_waiting(&old, &[0, 1, 2], "").0);
 }

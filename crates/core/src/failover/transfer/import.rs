@@ -104,6 +104,10 @@ impl Import {
             && let Some(records) = self.download.take()
         {
             cx.out.add("records_imported", records.len() as u64);
+            cx.out.add(
+                "records_followed",
+                if self.settlement.is_none() { records.len() as u64 } else { 0 },
+            );
             for mut record in records {
                 if self.settlement.as_ref().is_some_and(|it| it.is_aborted(&record))
                     && !planted!("import-commits-doubts")

@@ -15,7 +15,10 @@ use std::{
 
 use amalgam_wire::{
     Abort, Lsn, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote,
-    local::{Attach, Attached, Ballot, Bequeath, Invoke, Notice, Ready, Request, Scan, Scanned},
+    local::{
+        Attach, Attached, Ballot, Bequeath, Invoke, Notice, Preview, Previewed, Ready, Request,
+        Scan, Scanned,
+    },
 };
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -145,6 +148,7 @@ impl Machine {
             prepares_when_asked: Some(true),
             can_interrupt: Some(coordinator_log),
             marks_cuts: None,
+            takes_previews: Some(durability == Durability::Recoverable),
         };
         Self {
             durability,
@@ -168,6 +172,7 @@ impl Machine {
     pub fn handle_notice(&mut self, notice: &Notice) -> Result<()> {
         match notice {
             Notice::Attached(attached) => self.attach(attached)?,
+            Notice::Preview(preview) => self.take_preview(preview)?,
             Notice::Scanned(page) => self.take_page(page)?,
             Notice::Invoke(invoke) => self.join(invoke),
             Notice::Prepare(prepare) => self.vote(prepare.txn, prepare.keep_locks()),
@@ -282,8 +287,25 @@ impl Machine {
         if has_records && self.durability == Durability::Volatile {
             return Err(Error::Unrecoverable("a volatile store's name has records".into()));
         }
-        self.phase = Phase::Recovering(Recovery::new(attached).into());
-        self.scan_or_serve(has_records.then_some(attached.tail))
+        let mut recovery = match std::mem::replace(&mut self.phase, Phase::Attaching) {
+            Phase::Recovering(previewed) => previewed,
+            _ => Recovery::new(attached.tail).into(),
+        };
+        let from = recovery.attach(attached);
+        self.phase = Phase::Recovering(recovery);
+        self.scan_or_serve(Some(from).filter(|&it| it < attached.next))
+    }
+
+    fn take_preview(&mut self, preview: &Preview) -> Result<()> {
+        if preview.begins {
+            let recovery = preview.records.first().map(|it| Recovery::new(it.lsn).into());
+            self.phase = recovery.map_or(Phase::Attaching, Phase::Recovering);
+        }
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.take_preview(preview)?;
+            self.requests.push_back(Previewed {}.into());
+        }
+        Ok(())
     }
 
     fn take_page(&mut self, page: &Scanned) -> Result<()> {

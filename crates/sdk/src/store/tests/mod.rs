@@ -96,6 +96,9 @@ impl Rig {
             let next = self.log.len() as Lsn;
             match request {
                 Request::Attach(local::Attach { tag, .. }) => {
+                    if next % 2 == 1 && self.voted.is_empty() {
+                        self.preview();
+                    }
                     let in_doubt = self.voted.keys().copied().collect();
                     self.tell(Attached { tag, tail: self.tail, next, in_doubt });
                 }
@@ -116,6 +119,19 @@ impl Rig {
                 Request::MoveTail(tail) => self.tail = tail.lsn,
                 Request::Ballot(ballot) => _ = self.voted.insert(ballot.txn, ballot.vote()),
                 _ => {}
+            }
+        }
+    }
+
+    /// As to a standby: all of the log from an earlier tail, and then some from the present one.
+    fn preview(&mut self) {
+        for (tail, count) in [(0, self.log.len()), (self.tail as usize, self.log.len() % 7)] {
+            for (at, record) in self.log.clone().into_iter().skip(tail).take(count).enumerate() {
+                self.tell(local::Preview {
+                    begins: at == 0,
+                    records: vec![record],
+                    has_more: at % 3 > 0,
+                });
             }
         }
     }

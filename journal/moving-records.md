@@ -1,0 +1,52 @@
+# Moving a service's records
+
+## The problem
+A host that [takes a service over](service-failover.md) must get its records from another host's log into its own. A service of 10 MB should be back in 2 s, and one of 1 GB in 5 s.
+The code is in `core/src/failover/transfer`.
+
+## LSNs after a move back
+A store's checkpoint names the LSN at which it began, so the store must find its records under the same LSNs on the new host. But every replica relies on a server's name and an LSN standing for the same bytes for ever:
+the index, the cleaner, backfill, salvage and incremental backups all do. A service that moves back breaks that, since redo that was collected after a failure gets new LSNs.
+
+| option | verdict, by reading the code |
+| --- | --- |
+| Let a stream start again | Five mechanisms would need a generation in each record's name |
+| A fresh internal stream name for each import, which was the plan | Votes, parts, fences, backups and `amalgam log` all name servers, and each would have to map them |
+| **Go on from the stream's end, and shift the LSNs that the server sees** | **Chosen.** One number for each stream, used only where the daemon talks to the server. No replica code changed |
+
+Imported records keep their transactions, which a checkpoint of counters names. A restore used to follow each with an `Ended` record, and so had to wait while that transaction was live on the importing host.
+A failover would meet that often. Now the record itself says that it is committed.
+
+## Reading without pins
+The plan was to pin the source's log, as a backup does, and to give pins owners. That turned out to be needless. A committed record never changes, so any replica can supply it, and keeps nothing for the reader.
+If a tail passes the reader, which takes a former host that has come back with its process, the reader asks again and goes on from the new tail.
+
+The *outline* that starts an import is an excerpt of the source's ledger, and must fit one message. So it lists neither the aborted records nor all the records of open transactions.
+A replica marks the aborted ones as it sends them, and may answer only if its ledger has come as far as the outline's.
+
+An outline must be from after the fence. A counter in the question would not show that, since a rollback repeats counters. The question carries a digest of the claim and of what the fence has collected.
+An old answer with the same digest followed a fence with the same result, and is as good as a new one.
+
+## Whom to fence
+Our first version fenced every birth host that the source's log knew, as the model does. A planned move then waited for any group that was down, with the service already stopped.
+Now it does so only if that log has a [gap](../docs/commit.md#after-a-power-loss). Otherwise it fences the birth hosts of the open transactions that name the server, and after a planned move there are none.
+The host's own recovery relies on the same fact: a log without a gap shows every vote that may count. This step is reasoned, and not in the model.
+
+## Standbys that follow
+A standby with a process imports the decided records of a large service twice a second. Its stream is marked with the copy that it follows, and a claim goes on from there. An interrupted claim resumes in the same way.
+This writes each record once more for each standby, to all of that host's replicas. So it begins only at eight segments, which is 32 MiB.
+
+`dev/models/src/following.rs` has three transactions, a source that loses its memory or keeps it, a third host, and claims that are overtaken unawares. All 38,078 states pass, and each rule has a counter-example:
+
+| rule | without it |
+| --- | --- |
+| Follow only up to the first undecided record | An aborted write is served |
+| Read only from a replica that has come as far as the outline | The same |
+| Remove the mark before the first record that only the claim's fence has settled | A claim that was overtaken takes a later commit for an abort, and the next claim keeps that |
+| Remove it before collected redo | The former host comes back with its memory, and has that redo under another LSN. It is applied twice |
+| The mark names the copy | Records of two copies are joined at an LSN where they differ |
+
+We first named the copy by its number. But a change of the standbys raises the number, and would have made each of them start again. The mark is now the source's host, its log's generation and its stream's shift.
+
+The standby's store also replays those records ahead of time, from *previews* (`servers/previews.rs`). It starts again whenever the tail moves, so it replays exactly what an ordinary start would, and recovery needed no new rule.
+The price is that a failover within a few seconds of a checkpoint's end finds the replay unfinished. A custom server gets no previews from the SDK, and replays everything when it takes over.
