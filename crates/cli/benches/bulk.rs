@@ -174,21 +174,25 @@ async fn failovers(rows: u32, row_bytes: usize) -> Result<()> {
     while !bench.cluster.status(LADEN)?.servers.contains(&"rows".into()) {}
     bench.fill(rows, row_bytes).await?;
     service("add table --is rows@0 --standby 2,3").await?;
+    // Standbys claim nothing that has only just been named.
+    idle(2).await?;
 
-    let applied = bench.cluster.apply(Fault::Kill, &[LADEN])?;
-    process.start_kill()?;
-    process = serve(2)?;
-    bench.measure("cold", 2, read()).await?;
-    bench.cluster.heal(applied)?;
-    let _follower = serve(3)?;
-    bench.measure("catching up", 3, bench.wait_until_quiet(3, "records_imported")).await?;
-
-    let applied = bench.cluster.apply(Fault::Kill, &[2])?;
-    process.start_kill()?;
-    bench.measure("warm", 3, read()).await?;
-    bench.cluster.heal(applied)?;
+    for (name, from, to) in [("cold", LADEN, 2), ("warm", 2, 3)] {
+        let (mut standby, mut applied) = (None, None);
+        if name == "warm" {
+            standby = Some(serve(to)?);
+            bench.measure("catching up", to, bench.wait_until_quiet(to, "previews")).await?;
+        }
+        let failover = async {
+            applied = Some(bench.cluster.apply(Fault::Kill, &[from])?);
+            process = standby.map_or_else(|| serve(to), Ok)?;
+            read().await
+        };
+        bench.measure(name, to, failover).await?;
+        applied.map_or(Ok(()), |it| bench.cluster.heal(it))?;
+    }
     let _follower = serve(LADEN)?;
-    bench.wait_until_quiet(LADEN, "records_imported").await?;
+    bench.wait_until_quiet(LADEN, "previews").await?;
     let planned = async { service("move table --to 0").await.and(read().await) };
     bench.measure("planned", LADEN, planned).await
 }
@@ -335,7 +339,7 @@ fn report(name: &str, took: Duration, target: HostId, mut waits: Vec<Duration>) 
     let ms = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_secs_f64() * 1e3;
     let ([p50, p99, max], seconds) = ([50, 99, 100].map(ms), took.as_secs_f64());
     println!(
-        "  {name:<12}{seconds:>5.1} s; small commits on host {target}: \
+        "  {name:<12}{seconds:>6.2} s; small commits on host {target}: \
          p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms"
     );
 }

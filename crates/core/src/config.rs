@@ -234,6 +234,9 @@ pub struct Config {
     pub force_pace: Duration,
     /// A server is asked to checkpoint when its records have doubled, and grown by this much.
     pub checkpoint_bytes: u64,
+    /// Standbys import a service's records ahead of time from this size on. That writes them once more for each
+    /// standby, and a smaller service is imported in a moment anyway. See `journal/moving-records.md`.
+    pub follow_bytes: u64,
     /// A peer that leaves a ping unanswered for this long counts as down.
     pub patience: Duration,
     /// How many transactions may be born here and unfinished at once.
@@ -278,6 +281,7 @@ impl Config {
             scrub_interval: Duration::from_secs(6 * 3600),
             force_pace: Duration::from_micros(250),
             checkpoint_bytes: 256 << 10,
+            follow_bytes: 32 << 20,
             patience: Duration::from_secs(1),
             transactions_max: 4096,
             outcome_retention: Duration::from_secs(24 * 3600),

@@ -107,6 +107,9 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
         }
         if seed & FAILOVER != 0 {
             mix.add_roaming_store(&mut dice);
+            if !seed.is_multiple_of(3) {
+                mix.config.follow_bytes = 0;
+            }
         }
         mix.config.disks_are_never_restored = (seed % 4 == 3) != (seed & TWIN != 0);
         mix.workload.has_last_calls = seed & LAST_CALLS != 0;

@@ -13,7 +13,13 @@ fn a_store_that_fails_over_breaks_no_promise() {
         if let Some((seed, violation)) = campaign.violations.first_key_value() {
             panic!("seed {seed}: {violation}");
         }
-        for path in ["services_imported", "claims_yielded_to", "claims_answered_by_takeover"] {
+        for path in [
+            "services_imported",
+            "records_followed",
+            "previews",
+            "claims_yielded_to",
+            "claims_answered_by_takeover",
+        ] {
             assert!(campaign.reached[path] > SEEDS / 10, "few seeds reached {path}");
         }
     }

@@ -23,7 +23,8 @@ struct Plot {
 
 impl Plot {
     fn new() -> Self {
-        let mut stage = Stage::with(HOSTS, |config| config.checkpoint_bytes = 1 << 30);
+        let mut stage =
+            Stage::with(HOSTS, |it| (it.checkpoint_bytes, it.follow_bytes) = (1 << 30, 500_000));
         let (owner, store) = (stage.owner(0), stage.server(4, "store"));
         let (name, server, hosts) = ("stock".into(), "store".into(), vec![4, 8, 12]);
         let service = Service { name, server, first: 4, candidates: hosts.clone(), hosts };

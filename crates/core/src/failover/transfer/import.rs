@@ -87,7 +87,7 @@ impl Import {
         let (until, pages) = match settlement {
             Some(_) => (source.next, PAGES_OF_A_CLAIM),
             None if is_awaited => (decided, PAGES_OF_A_CLAIM),
-            None if is_worth_following(cx, &source) => (decided, PAGES_OF_A_FOLLOWER),
+            None if source.bytes >= cx.config.follow_bytes => (decided, PAGES_OF_A_FOLLOWER),
             None => (first, 0),
         };
         let download = Download::new(holder, outline.end, &server(), first..until, pages);
@@ -147,9 +147,4 @@ impl Import {
             (self.source.shown(record.lsn).saturating_add(shift), record.txn.map(|_| !record.void));
         cx.replicas.write(Data { server: server.clone(), lsn, is_committed, ..record }.into());
     }
-}
-
-/// Following writes all of a service's records once more for each standby. A small one is imported in no time anyway.
-pub(super) fn is_worth_following(cx: &Context, source: &Stream) -> bool {
-    source.bytes >= 8 * u64::from(cx.config.segment_bytes)
 }

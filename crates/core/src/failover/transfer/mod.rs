@@ -280,7 +280,7 @@ impl Transfer {
             cx.replicas.own_ledger().stream(server).is_some_and(|it| it.tail < it.next);
         let is_awaited = !matches!(self.want, Want::Follow(_));
         let has_work =
-            is_awaited || has_records || import::is_worth_following(cx, excerpt.stream(server)?);
+            is_awaited || has_records || excerpt.stream(server)?.bytes >= cx.config.follow_bytes;
         has_work.then(|| Import::begin(cx, holder, (outline, excerpt), settlement, is_awaited))
     }
 }
