@@ -34,7 +34,7 @@ The host's own recovery relies on the same fact: a log without a gap shows every
 
 ## Standbys that follow
 A standby with a process imports the decided records of a large service twice a second. Its stream is marked with the copy that it follows, and a claim goes on from there. An interrupted claim resumes in the same way.
-This writes each record once more for each standby, to all of that host's replicas. So it begins only at eight segments, which is 32 MiB.
+This writes each record once more for each standby, to all of that host's replicas. So it begins only at 1 MiB. We first chose 32 MiB, but under load a service of 10 MB was then away for 0.7 s, and an empty one for 0.06 s.
 
 `dev/models/src/following.rs` has three transactions, a source that loses its memory or keeps it, a third host, and claims that are overtaken unawares. All 38,078 states pass, and each rule has a counter-example:
 

@@ -281,7 +281,7 @@ impl Config {
             scrub_interval: Duration::from_secs(6 * 3600),
             force_pace: Duration::from_micros(250),
             checkpoint_bytes: 256 << 10,
-            follow_bytes: 32 << 20,
+            follow_bytes: 1 << 20,
             patience: Duration::from_secs(1),
             transactions_max: 4096,
             outcome_retention: Duration::from_secs(24 * 3600),

@@ -19,8 +19,9 @@ use crate::{
     ledger::{Ledger, Settlement, Stream},
 };
 
-/// How many pages are asked for at a time. Nobody waits for a standby that only follows.
-const PAGES_OF_A_CLAIM: usize = 8;
+/// How many pages are asked for at a time. More would fill the sender's [room](crate::room), and have its calls refused.
+/// Nobody waits for a standby that only follows.
+const PAGES_OF_A_CLAIM: usize = 3;
 const PAGES_OF_A_FOLLOWER: usize = 2;
 /// It leaves so many segments of room to the other servers.
 const SEGMENTS_LEFT: u64 = 2;
