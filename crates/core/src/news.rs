@@ -13,6 +13,9 @@
 //!
 //! A message carries only the rows that have changed since the last one to the same host, and two digests. By
 //! those the receiver sees that it has missed an update. It then holds that sender's messages, and asks for all.
+//!
+//! A first message would carry a row for every host. In a wide fleet it carries none once the news has spread, since the
+//! receiver most likely has the same table.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -26,13 +29,15 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{Outbox, Time, ledger::News, replica::Replicas};
+use crate::{Outbox, Time, ledger::News, relays, replica::Replicas};
 
 /// The question for all the news is repeated this often, as long as messages keep coming.
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// Messages that have been held for longer, or beyond this number, count as lost.
 const HOLDING_TIME_MAX: Duration = Duration::from_secs(1);
 const HELD_MAX: usize = 4096;
+/// News has spread once so many peers have shown that their tables equal this host's.
+const PEERS_TO_AGREE: u32 = 8;
 
 /// This host's news, and what its peers have of it.
 #[derive(Default)]
@@ -42,6 +47,8 @@ pub(crate) struct Newsfeed {
     version: u64,
     /// The version at which each row last changed.
     changed_at: BTreeMap<HostId, u64>,
+    /// How many peers have shown the same table since it last changed.
+    agreeing: u32,
     is_logging: bool,
     /// The hosts of which others have lately said that a term has ended.
     deposed: Vec<HostId>,
@@ -90,11 +97,14 @@ impl Newsfeed {
     }
 
     pub fn learn(&mut self, row: &NewsRow, replicas: &mut Replicas) {
+        if self.news.has(row) {
+            return;
+        }
         if (1..row.term).contains(&self.news.term(row.host)) {
             self.deposed.push(row.host);
         }
         if self.news.merge(row) {
-            self.version += 1;
+            (self.version, self.agreeing) = (self.version + 1, 0);
             self.changed_at.insert(row.host, self.version);
             if self.is_logging && !planted!("news-unlogged") {
                 replicas.write(row.clone().into());
@@ -127,7 +137,10 @@ impl Newsfeed {
     pub fn update_for(&mut self, to: HostId) -> NewsUpdate {
         let digest = self.news.digest();
         let (version, since) = self.told.insert(to, (self.version, digest)).unwrap_or_default();
-        if version == self.version {
+        let may_have_all = self.heard.get(&to) == Some(&digest) || self.agreeing >= PEERS_TO_AGREE;
+        if version == self.version
+            || version == 0 && may_have_all && relays::is_wide(self.changed_at.len() as u32)
+        {
             return NewsUpdate { digest, since: None, rows: Vec::new() };
         }
         let changed = self.changed_at.iter().filter(|&(_, &at)| at > version);
@@ -137,8 +150,9 @@ impl Newsfeed {
 
     /// The answer to a peer that has missed an update.
     pub fn all_for(&mut self, to: HostId) -> NewsUpdate {
-        self.told.remove(&to);
-        self.update_for(to)
+        let digest = self.news.digest();
+        self.told.insert(to, (self.version, digest));
+        NewsUpdate { digest, since: Some(0), rows: self.news.rows().collect() }
     }
 
     /// Takes the news out of a message. Gives the message back unless it must wait for earlier news.
@@ -206,11 +220,13 @@ impl Newsfeed {
         let since = update.since.unwrap_or(update.digest);
         let has_base =
             since == 0 || since == self.news.digest() || self.heard.get(&from) == Some(&since);
-        update.rows.iter().for_each(|row| self.learn(row, replicas));
+        if update.digest != self.news.digest() {
+            update.rows.iter().for_each(|row| self.learn(row, replicas));
+        }
         self.deposed.retain(|&host| host != from);
         let has_all = has_base || update.digest == self.news.digest();
-        if has_all {
-            self.heard.insert(from, update.digest);
+        if has_all && self.heard.insert(from, update.digest) != Some(update.digest) {
+            self.agreeing += u32::from(update.digest == self.news.digest());
         }
         has_all
     }

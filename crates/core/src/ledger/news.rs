@@ -59,6 +59,15 @@ impl News {
         self.digest
     }
 
+    /// Whether the table has all that a row says.
+    pub fn has(&self, told: &NewsRow) -> bool {
+        self.rows.get(&told.host).is_some_and(|row| {
+            let is_known =
+                |ends: &[u64]| row.dead.get(&ends[0]).is_some_and(|it| ends[1] <= it.end);
+            told.term < row.term || told.term == row.term && told.dead.chunks_exact(2).all(is_known)
+        })
+    }
+
     /// Adds what a row says. False if that was known.
     pub fn merge(&mut self, told: &NewsRow) -> bool {
         if told.term < self.term(told.host).max(1) {

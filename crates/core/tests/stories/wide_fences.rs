@@ -88,3 +88,26 @@ fn commits_come_back_although_a_relay_passes_nothing_on() {
     stage.pass_ms(8000);
     assert_found(&mut stage, &commits, 0..81);
 }
+
+#[test]
+fn first_contacts_carry_no_news_that_has_spread_and_a_host_that_lacks_some_still_gets_it() {
+    let (mut stage, _) = fleet(64);
+    let stores = Vec::from_iter((10..60).map(|host| stage.server(host, "other")));
+    let owner = stage.owner(5);
+    stage.warm_up(owner, &stores[..10]);
+    let rows = Rc::new(RefCell::new(0));
+    let count = rows.clone();
+    stage.lose(move |_, _, it| {
+        let news = it.clone().news_mut().and_then(Option::take);
+        *count.borrow_mut() += news.map_or(0, |it| it.rows.len());
+        false
+    });
+    stage.warm_up(owner, &stores[10..40]);
+    assert_eq!(*rows.borrow(), 0);
+
+    stage.restart_daemon(5);
+    stage.pass_ms(1000);
+    let owner = stage.owner(5);
+    stage.warm_up(owner, &stores);
+    assert_eq!(stage.counter(59, "news_asked_for"), 1);
+}
