@@ -131,7 +131,9 @@ impl Outbox {
             | Message::CopyPage(_) => "messages_transfers",
             Message::Witnessed(_) | Message::Prove(_) => "messages_proofs",
             Message::News(_) | Message::AskNews(_) => "messages_news",
-            Message::Inquire(_) | Message::Verdicts(_) => "messages_inquiries",
+            Message::Inquire(_) | Message::Verdicts(_) | Message::Suspect(_) => {
+                "messages_inquiries"
+            }
             Message::Ping(_) | Message::Pong(_) | Message::Digest(_) => "messages_pings",
             Message::Watermarks(_) => "messages_watermarks",
             Message::Replica(_) => "messages_replicas",

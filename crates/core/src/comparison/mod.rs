@@ -125,6 +125,7 @@ impl Comparison {
         let others = match next {
             Message::Ping(_)
             | Message::Pong(_)
+            | Message::Suspect(_)
             | Message::Digest(_)
             | Message::Asked(_)
             | Message::Answered(_) => return,

@@ -303,6 +303,7 @@ impl Host {
             }
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
+            Message::Suspect(it) => cx.replicas.doubt(cx.now, it.host, &mut cx.out),
             Message::Ping(Ping { sent_us }) => cx.send(from, Pong { sent_us }),
             Message::Pong(pong) => admission.handle_pong(cx.now, from, pong),
             Message::Watermarks(marks) => {

@@ -46,11 +46,11 @@ const QUIET_DIVISOR: u32 = 20;
 const TURNS_MIN: u32 = 10;
 /// An answer is late after this share of the patience. TCP has then had to repeat.
 const LATE_DIVISOR: u32 = 5;
-/// How long a late answer, or the news of a takeover, is held against a peer.
+/// How long a late answer is held against a peer.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A ping that is answered when an outage ends has taken as long as the outage. No wait may be planned by that.
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
-/// A silent peer is checked for this long after anybody last cared.
+/// A silent peer is checked for this long after anybody last cared. The news of a takeover counts as long.
 const INTEREST: Duration = Duration::from_secs(30);
 /// The first check of a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
@@ -104,6 +104,8 @@ struct Peer {
     wanted_at: Time,
     checked_at: Time,
     fully_checked_at: Time,
+    /// When its guardians were last told that it is quiet.
+    reported_at: Time,
     /// Its group has begun a new term, and it has said nothing since. That counts until then.
     deposed_until: Time,
     /// Until then it is a stranger, to which there may be no link.
@@ -195,6 +197,16 @@ impl Peers {
             self.begin_check(now, host, if is_at_phase { Check::Full } else { Check::Brief });
         }
         self.health(host)
+    }
+
+    /// Whether to tell a quiet host's guardians now. A host that is far behind itself hears everybody late.
+    pub fn may_report(&mut self, now: Time, host: HostId) -> bool {
+        let is_due = now.since(self.peers[host as usize].reported_at) >= INTERVAL_MAX;
+        let may = is_due && self.lull.is_zero() && self.spend(now, Urgency::Pressing);
+        if may {
+            self.peers[host as usize].reported_at = now;
+        }
+        may
     }
 
     /// The check that leaves for this host in this turn, if one does.
@@ -301,9 +313,15 @@ impl Peers {
     }
 
     /// The news says that a term of this host has ended. If it is quiet too, its guardians have found it gone.
+    /// A recent partner is checked at once, so that no transaction has to find that out while it holds locks.
     pub fn note_deposed(&mut self, now: Time, host: HostId) {
-        if let Some(peer) = self.peers.get_mut(host as usize) {
-            peer.deposed_until = now + MEMORY;
+        let Some(peer) = self.peers.get_mut(host as usize) else { return };
+        peer.deposed_until = now + INTEREST;
+        let is_partner =
+            peer.answered_at > Time::default() && now.since(peer.answered_at) < INTEREST;
+        if is_partner && !self.debtors.contains_key(&host) && self.spend(now, Urgency::Routine) {
+            self.peers[host as usize].wanted_at = now;
+            self.begin_check(now, host, Check::Brief);
         }
     }
 

@@ -143,6 +143,13 @@ impl Inquiries {
 
     /// Answers the waiting questions about a group whose ledger has moved on.
     pub fn answer_for(&mut self, cx: &mut Context, table: &Table, group: HostId) {
+        if group != cx.config.host
+            && cx.replicas.leads(group)
+            && cx.replicas.ledger(group).is_some_and(|it| cx.news.table().term(group) < it.term())
+        {
+            // The news of the takeover tells all hosts that the ward is gone.
+            cx.news.learn_from_ledger(group, &mut cx.replicas);
+        }
         let first = (TxnId { birth: group, term: 0, sequence: 0 }, Asker::Peer(0));
         let asked = self.waiting.range(first..).map(|(&(txn, _), _)| txn);
         for txn in Vec::from_iter(asked.take_while(|txn| txn.birth == group)) {

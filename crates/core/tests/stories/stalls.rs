@@ -174,6 +174,45 @@ fn a_blocker_gives_up_a_silent_callee_once_its_guardians_have_taken_over() {
     assert_eq!(stage.returned(other), Err(amalgam_wire::Reason::Failure));
 }
 
+/// A blocker that is born on `birth` calls host 0.
+fn block_on_host_0(stage: &mut Stage, birth: u32, [store, far]: [Process; 2]) -> Process {
+    let owner = stage.owner(birth);
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    report_wait(stage, store, txn);
+    stage.send_call(owner, None, txn, far);
+    owner
+}
+
+#[test]
+fn one_blocker_has_a_silent_callee_deposed_and_those_of_other_hosts_then_hardly_wait() {
+    let mut stage = with_default_patience();
+    let stores = [4, 0].map(|host| stage.server(host, "store"));
+    let owners = [1, 2, 3, 4, 5].map(|host| stage.owner(host));
+    owners.into_iter().for_each(|owner| _ = stage.transact(owner, &stores));
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    let first = block_on_host_0(&mut stage, 4, stores);
+    stage.pass_ms(270);
+    // Other work spreads the news.
+    let other = stage.server(4, "other");
+    owners.into_iter().for_each(|owner| _ = stage.transact(owner, &[other]));
+    stage.pass_ms(20);
+    assert_eq!(stage.returned(first), Err(Reason::Failure));
+    let second = block_on_host_0(&mut stage, 5, [other, stores[1]]);
+    stage.pass_ms(70);
+    assert_eq!(stage.returned(second), Err(Reason::Failure));
+}
+
+#[test]
+fn a_blocker_behind_a_cut_link_deposes_no_healthy_callee() {
+    let mut stage = with_default_patience();
+    let (owner, stores) = (stage.owner(4), [4, 0].map(|host| stage.server(host, "store")));
+    stage.transact(owner, &stores);
+    stage.lose(|from, to, _| (from, to) == (4, 0));
+    block_on_host_0(&mut stage, 4, stores);
+    stage.pass_ms(3000);
+    assert_eq!([stage.counter(4, "messages_inquiries"), stage.counter(0, "depositions")], [3, 0]);
+}
+
 #[test]
 fn a_hundred_long_calls_to_one_host_share_one_check_a_second_in_one_direction() {
     let mut stage = with_default_patience();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{Abort, HostId, Outcome, Reason, record::Part};
+use amalgam_wire::{Abort, HostId, Outcome, Reason, peer::Suspect, record::Part};
 
 use super::{Branch, Role, State, abort::Word};
 use crate::{
@@ -177,10 +177,24 @@ impl Branch {
                 if self.is_late { "the votes did not come in time" } else { "its deadline passed" };
             Some(Abort::new(Reason::Timeout, what))
         } else {
-            let fatal = if cx.marks.is_blocker(self.txn) { Health::Deposed } else { Health::Down };
-            let is_down = |&host: &HostId| self.watch_peer(cx, host) >= fatal;
+            let is_down = |&host: &HostId| self.gives_up(cx, host);
             self.awaited().chain(self.holders()).find(is_down).map(unreachable)
         }
+    }
+
+    /// A blocker does not wait out a silence. It has the host's guardians look, and gives up once they have taken over.
+    fn gives_up(&self, cx: &mut Context, host: HostId) -> bool {
+        let (health, is_blocker) = (self.watch_peer(cx, host), cx.marks.is_blocker(self.txn));
+        if is_blocker
+            && health == Health::Quiet
+            && host != self.txn.birth
+            && cx.peers.may_report(cx.now, host)
+        {
+            for guardian in cx.replicas.guardians(host).to_vec() {
+                cx.send(guardian, Suspect { host });
+            }
+        }
+        health >= if is_blocker { Health::Deposed } else { Health::Down }
     }
 
     /// Its subordinates, while the transaction may be waiting for a lock. One that is cut off keeps its
