@@ -1,12 +1,15 @@
 //! `amalgam sim-load`: the standard mix or a trace, on real hosts and stores in simulated time.
 
-use std::{fs::File, io::BufReader, path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    collections::BTreeMap, fs::File, io::BufReader, path::PathBuf, process::ExitCode,
+    time::Duration,
+};
 
 use amalgam_daemon::setup::replicas_default;
 use amalgam_lab::{
     history::FaultKind,
     trace::{Trace, Transaction, ops},
-    workload::Workload,
+    workload::{CYCLE_PAUSE_US, Part, Workload},
 };
 use amalgam_sim::load::{Conditions, Ending, Overheads, Story, play};
 use amalgam_wire::Reason;
@@ -100,10 +103,37 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     rows(&trace, &stories, u64::MAX).into_iter().for_each(|row| row.print("all"));
     let slowest = stories.iter().map(|story| story.slowest_decision).max().unwrap_or_default();
     println!("the slowest decision took {} ms", slowest.as_millis());
+    print_waits_and_cycles(&trace, &stories);
     for (name, count) in counters.into_iter().filter(|&(_, count)| args.counters && count > 0) {
         println!("{name:<32} {:>9.3}", count as f64 / stories.len() as f64);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Those of `--waits` and `--cycles`, which the table leaves out.
+fn print_waits_and_cycles(trace: &Trace, stories: &[Story]) {
+    let (mut waiters, mut aborted, mut cycles) = (0, 0, BTreeMap::<u64, Option<u64>>::new());
+    for (transaction, story) in trace.transactions.iter().zip(stories) {
+        match Part::of(transaction.id) {
+            Part::Mix => {}
+            Part::Convoy => (waiters, aborted) = (waiters + 1, aborted + story.aborts.len()),
+            Part::Cycle(cycle) => {
+                let closed_us = transaction.at_us + CYCLE_PAUSE_US;
+                let victims = story.aborts.iter().filter(|(_, reason)| *reason == Reason::Deadlock);
+                let took_us = cycles.entry(cycle).or_default();
+                *took_us = victims.map(|it| it.0.saturating_sub(closed_us)).chain(*took_us).min();
+            }
+        }
+    }
+    if waiters > 0 {
+        println!("{aborted} of {waiters} waiters were aborted");
+    }
+    if !cycles.is_empty() {
+        let mut took = Vec::from_iter(cycles.values().flatten().copied());
+        let [p50, p99] = [50, 99].map(|percent| percentile(&mut took, percent));
+        let (broken, all) = (took.len(), cycles.len());
+        println!("{broken} of {all} cycles got a victim: after {p50} ms, or {p99} at p99");
+    }
 }
 
 fn rows(trace: &Trace, stories: &[Story], length_us: u64) -> Vec<Row> {
@@ -114,7 +144,9 @@ fn rows(trace: &Trace, stories: &[Story], length_us: u64) -> Vec<Row> {
         !ops(&it.steps).map(|op| op.host).chain([it.from]).any(|host| failed.contains(&host))
     };
     let mut rows = Vec::new();
-    for (transaction, story) in trace.transactions.iter().zip(stories) {
+    for (transaction, story) in
+        trace.transactions.iter().zip(stories).filter(|(it, _)| Part::of(it.id) == Part::Mix)
+    {
         for &(at_us, reason) in &story.aborts {
             if let Some(column) = REASONS.iter().position(|&it| it == reason) {
                 row(&mut rows, at_us / length_us).aborts[column] += 1;

@@ -20,7 +20,7 @@ const CHAIN_LENGTH: u64 = 10;
 const DRAIN_MS: u32 = 120_000;
 
 /// For this long the members of a cycle keep their first cells before they ask for each other's.
-const CYCLE_PAUSE_US: u64 = 300_000;
+pub const CYCLE_PAUSE_US: u64 = 300_000;
 const CYCLE_LENGTH_MAX: u64 = 8;
 
 /// Above every id of the standard mix. Each cycle has [`CYCLE_LENGTH_MAX`] ids.
@@ -29,14 +29,17 @@ const CYCLE_ID_FIRST: u64 = 1 << 49;
 
 /// What a transaction is there for.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Part {
+pub enum Part {
+    /// The standard mix.
     Mix,
+    /// It waits in a long queue, or heads one.
     Convoy,
     /// With a number that its members share.
     Cycle(u64),
 }
 
 impl Part {
+    /// That of the transaction with this id.
     pub fn of(id: u64) -> Self {
         match id {
             CYCLE_ID_FIRST.. => Self::Cycle(id / CYCLE_LENGTH_MAX),
