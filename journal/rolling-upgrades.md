@@ -30,3 +30,8 @@ Finalizing without a dead host. Two such hosts that were only cut off from the o
 | a flag that makes one binary pretend | It would know the new record while it pretends not to |
 | a Cargo feature | Code in the product that only a test uses |
 | **a script that edits a copy of the source** | Chosen. Eight edits add a record and a message, as a real release would. It needs a second build, so it is one of the long tests |
+
+## Measured
+Eight hosts with six replicas ran on one crowded machine, with 16 owners. They rolled forward, back and forward again, half by SIGTERM and half by a kill, and were then finalized by a command that was interrupted once.
+All 8,490 transactions that asked to commit agreed with the final balances. A host took 2 to 7 s from its stop until the fleet was sound and all owners committed again.
+As a control, a next release that used its record and message at once failed the test: the mixed fleet did not become sound within 60 s.

@@ -25,3 +25,14 @@ So the daemon also writes Zipkin's format, in 25 lines, and that goes to a real 
 | count each `End` that aborts | A stateless service hears none |
 | count the calls that end in an abort | Most aborts come between calls, or at the commit |
 | **each branch remembers which servers it has called** | Chosen. The first is kept inline, so the usual branch allocates nothing |
+
+## What an untraced commit pays
+It sends no more bytes, and allocates nothing more unless it calls several servers of one host. Each call is counted in a histogram, and a few tests of an empty pointer are added.
+`amalgam sim-load --hosts 8 --rate 1000 --seconds 5` ran under Cachegrind before and after the change, without LTO. Both runs made the same 4,897 commits with the same simulated latencies.
+
+| | before | after |
+| --- | --- | --- |
+| instructions of the whole run | 13,224 million | 13,269 million (+0.3%) |
+| for each commit, in the new functions | 0 | 790, of 837,000 in the core |
+
+Most of the difference is in functions that did not change, and that the compiler inlined differently. No real cluster was timed.

@@ -30,3 +30,9 @@ after 0.4 s from format 4, and 1.0 s from format 7. That is one run of each, wit
 No test had a log that an earlier build had written. We built one commit of each format, killed four of its daemons after five commits, and kept the logs for `old_formats.rs`. Formats 2 to 7 opened.
 Format 1 did not, and had not since groups could change their members: its promises listed the members in a field that was dropped then. That field is read again.
 Nor did that build's certificates, whose serial numbers have 20 bytes. They now count as number 0. Real daemons then upgraded a cluster from each of the seven formats.
+
+## Under load, with each setting
+`scripts/test-upgrades` runs eight daemons of a3d0c0d2 under load, and kills them with a transaction in doubt. It starts seven on the new build, checks that no file has changed, goes back, and then upgrades all with another transaction in doubt.
+That passed with seven configurations, which cover every setting of the old build.
+
+The first version of the test paused two guardians of the birth host, to hold up the decision. With the default settings no host was then in doubt, since the old build forced a record before it sent Prepare. The test now pauses a participant there.

@@ -30,6 +30,7 @@ class Caller:
 
     def __init__(self, caller: AsyncCaller) -> None:
         self.age, self.host = caller.age, caller.host
+        self.traceparent = caller.traceparent
         self._caller = caller
         self._bridge = Bridge(caller._link.loop, caller._link.process)
 

@@ -65,6 +65,9 @@ def _give_up(sending: asyncio.Future[Any]) -> None:
 class AsyncCaller:
     """Makes calls for one transaction: an owner until it commits, a handler until it returns."""
 
+    #: For a handler in a traced transaction: names the span of its call, as the parent of its own.
+    traceparent: str | None = None
+
     def __init__(
         self,
         link: Link,

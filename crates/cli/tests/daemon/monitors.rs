@@ -12,7 +12,10 @@ use std::{
 use amalgam::Host;
 use amalgam_daemon::setup;
 use amalgam_lab::faults::Fault;
-use amalgam_wire::HostId;
+use amalgam_wire::{
+    Answer, HostId,
+    local::{Notice, Redeem, Reply},
+};
 use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
@@ -138,6 +141,17 @@ async fn traced(cluster: &Fixture, trace: u8, flags: &str) -> Host {
     host.with_traceparent(format!("00-{}-{CALLERS_SPAN}-{flags}", trace_id(trace)))
 }
 
+async fn carry_a_token(cluster: &Fixture, host: Host) {
+    let (txn, mut bearer) = (host.begin().await.unwrap(), cluster.probe(1));
+    let send = async |token: String| {
+        let Ok(Notice::Invoke(invoke)) = bearer.ask(Redeem { tag: 1, token }) else { panic!() };
+        let result = Answer::Reply(Default::default()).into();
+        bearer.send(Reply { call: invoke.call, result, ..Reply::default() }).unwrap();
+    };
+    txn.carry(send, |(), _| true).await.unwrap();
+    txn.commit().await.unwrap();
+}
+
 fn spans_of(jaeger: &str, trace: u8) -> Result<Vec<Value>> {
     let answer: Value =
         serde_json::from_str(&get(jaeger, &format!("/api/traces/{}", trace_id(trace)))?)?;
@@ -192,9 +206,11 @@ async fn jaeger_shows_a_transaction_on_all_its_hosts_under_the_callers_span() {
         let paid = txn.call(1, "billing", format!("pay acme {dollars} 2 bolt")).await;
         assert_eq!(paid.and(txn.commit().await).is_ok(), dollars <= 1);
     }
+    carry_a_token(&cluster, traced(&cluster, 4, "01").await).await;
+    let carried = "transaction 0 (commit 0, request 0 (call 0 (branch 1, handler 1)))";
     let committed = "transaction 0 rent (call 0 (billing 1 (call 1 (billing 2, branch 2)), branch 1), commit 0)";
     let vetoed = "transaction 0 rent vetoed (call 0 (billing 1, branch 1 vetoed))";
-    for (trace, expected) in [(2, committed), (3, vetoed), (1, "")] {
+    for (trace, expected) in [(2, committed), (3, vetoed), (4, carried), (1, "")] {
         let spans = eventually(|| {
             let spans = spans_of(jaeger, trace)?;
             ensure!(tree(&spans, CALLERS_SPAN) == expected, "{}", tree(&spans, CALLERS_SPAN));

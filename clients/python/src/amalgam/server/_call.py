@@ -10,9 +10,6 @@ from .._link import Link
 class Call(AsyncCaller):
     """The call that a handler answers, or the request for a vote. It can call other servers."""
 
-    #: In a traced transaction: names the span of this call, as the parent of the handler's own.
-    traceparent: str | None = None
-
     def __init__(
         self, link: Link, txn: TxnId, age: int, within: int | None, is_late: bool, marks: int = 0
     ) -> None:

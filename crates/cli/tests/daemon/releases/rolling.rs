@@ -50,7 +50,7 @@ fn a_busy_fleet_rolls_forward_and_back_until_the_upgrade_is_finalized() {
         roll(&next, &ALL[..4]);
         let versions = [
             format!("(protocol {PEER_VERSION}) on hosts 4-7"),
-            format!("-next (protocol {PEER_VERSION}, and {NEXT} once finalized) on hosts 0-3"),
+            format!("+next (protocol {PEER_VERSION}, and {NEXT} once finalized) on hosts 0-3"),
         ];
         versions.iter().for_each(|it| this.expect(directory, "status --dir host-7", true, it));
         next.expect(directory, "fleet upgrade --dir .", false, "any host can go back");
