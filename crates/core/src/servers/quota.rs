@@ -22,10 +22,19 @@ impl Quota {
     /// Of the `used` bytes, `chunks` are those of a checkpoint that is under way. The server's checkpoints
     /// are known to need no more than `reserve`.
     pub fn has_room_for_redo(self, bytes: u64, used: u64, chunks: u64, reserve: u64) -> bool {
-        let share = self.0 / 16 * if bytes <= SMALL_BYTES { 15 } else { 14 };
         let records = used.saturating_sub(chunks);
-        records.saturating_add(records.min(reserve)).saturating_add(2 * bytes) <= share
+        records.saturating_add(records.min(reserve)).saturating_add(2 * bytes) <= self.share(bytes)
             && used.saturating_add(bytes) <= self.0
+    }
+
+    /// A checkpoint that is under way will keep the `live` data and the `redo` since it began. The next one must fit
+    /// beside both, or that redo could never be freed.
+    pub fn has_room_after_checkpoint(self, bytes: u64, redo: u64, live: u64) -> bool {
+        live.saturating_mul(2).saturating_add(redo).saturating_add(2 * bytes) <= self.share(bytes)
+    }
+
+    fn share(self, record_bytes: u64) -> u64 {
+        self.0 / 16 * if record_bytes <= SMALL_BYTES { 15 } else { 14 }
     }
 
     /// Whether to checkpoint before the records have doubled, so that redo fits until that is done.

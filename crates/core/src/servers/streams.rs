@@ -247,7 +247,10 @@ impl Streams {
         }
         let chunks = cursor.checkpoint.as_ref().map_or(0, |it| it.written_bytes);
         let (bytes, used) = (data.len() as u64, cursor.used_bytes());
-        let is_over_quota = !quota.has_room_for_redo(bytes, used, chunks, cursor.reserve_bytes);
+        let live = (cursor.reserve_bytes - cursor.live_bytes).min(used.saturating_sub(chunks));
+        let is_over_quota = !quota.has_room_for_redo(bytes, used, chunks, cursor.reserve_bytes)
+            || cursor.checkpoint.is_some()
+                && !quota.has_room_after_checkpoint(bytes, cursor.redo_bytes, live);
         let is_over_disk = disk.is_some_and(|it| !it.has_room_for_redo(bytes, used, chunks, 0));
         let is_refused = txn.is_some() && (is_over_quota || is_over_disk);
         if is_refused {

@@ -49,7 +49,10 @@ fn on_small_disks() -> Stage {
 }
 
 fn with_small_disks(hosts: std::ops::Range<u32>) -> Stage {
-    let mut stage = Stage::new(4);
+    shrink_disks(Stage::new(4), hosts)
+}
+
+fn shrink_disks(mut stage: Stage, hosts: std::ops::Range<u32>) -> Stage {
     for host in hosts {
         let mut small = stage.backup(host);
         small.set_capacity(Some(20 * (64 << 10)));
@@ -87,6 +90,39 @@ fn redo_leaves_room_on_a_small_disk_for_the_next_checkpoint() {
     stage.send_call(owner, None, txn, server);
     write(&mut stage, server, 32..160, Some(txn));
     assert_checkpoint_fits(&mut stage, server);
+}
+
+/// The store is asked for a checkpoint while it is small, and grows as far as it may before it writes one.
+#[test]
+fn redo_during_a_checkpoint_leaves_room_for_the_next_one() {
+    let mut stage = shrink_disks(Stage::with(4, |config| config.checkpoint_bytes = 20_000), 0..4);
+    let server = stage.server(0, "s");
+    let insert = |stage: &mut Stage, lsn: u64, values: u64| {
+        while stage.next(server).is_some() {}
+        let owner = stage.owner(0);
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, server);
+        let call = hears!(stage, server, Invoke).call;
+        write(stage, server, lsn..lsn + 1, Some(txn));
+        let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(8000 * values));
+        stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+        stage.returned(owner).is_ok()
+    };
+    let values = (0..).find(|&lsn| !insert(&mut stage, lsn, lsn + 1)).unwrap();
+    let checkpoint = |stage: &mut Stage, next: u64, base: u64| {
+        assert_eq!(write_while_forced(stage, server, next..next + values), next + values);
+        stage.ask(server, local::MoveTail { lsn: base });
+        stage.pass_ms(3000);
+        next + values
+    };
+    let next = checkpoint(&mut stage, values + 1, 3);
+
+    assert!(!insert(&mut stage, next, values));
+    let mut notices = std::iter::from_fn(|| stage.next(server));
+    let is_asked = notices.any(|it| matches!(it, local::Notice::CheckpointWanted(_)));
+    assert!(is_asked, "its writes are refused for good");
+    let next = checkpoint(&mut stage, next + 1, next + 1);
+    assert!(insert(&mut stage, next, values));
 }
 
 /// What it kept at its last checkpoint was nearly half redo, and its next run cannot tell from that alone.
