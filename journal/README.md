@@ -120,6 +120,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [**Blockers**](blockers.md) | Can one rule and one limit replace all that? | Blockers go first, queues stay short, and a stuck blocker yields. Without any one of the three, real machines jam |
 | [**The server's time**](server-time.md) | Is a slow call a sign of overload? | Not its first 25 ms in a server that has processors to spare |
 | [**One cap**](one-cap.md) | How little overload control is enough? | A cap on each lock's queue, a pace that follows the queueing delay, and timeouts that follow the round trip |
+| [**Pacing owners**](pacing-owners.md) | How does a stall spare owners that cannot retry? | A full queue marks them, and their birth host keeps a congestion window |
 | [**Storms**](storms.md) | Why did 400 hosts jam when one came back, where 64 did not? | Each sender had a budget, and all aimed at one slow machine. Searches now spare it, and dials take turns |
 
 ## Processes, packets and CPU

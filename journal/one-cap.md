@@ -28,7 +28,7 @@ All figures are from the simulator. Those of the options are single runs with se
 
 We had guessed that a grace period, as in CoDel, would spare short stalls. It does not: within 300 ms the jam has reached so many lukewarm keys that the cap no longer ends it.
 A plain cap of 3 is best here, but it would refuse a crowd that wants one key and holds nothing else, and a convoy as it drains. Those harm nobody, and the documents promise to keep them. So we took the last row.
-Its price is [a known issue](bugs/stall-refuses-owners-without-retries.md). The mark of a blocker stays: without it p99 of the mix below was 74 ms in place of 69, and the watch of silent hosts uses it.
+Its price was [that a stall turned owners away](bugs/stall-refuses-owners-without-retries.md), until those were [paced](pacing-owners.md). The mark of a blocker stays: without it p99 of the mix below was 74 ms in place of 69, and the watch of silent hosts uses it.
 
 ### Draining convoys
 The last row did refuse a convoy as it drained, if its members had each made an earlier call. An independent check found that. An earlier call says that a waiter holds a lock, but not that anybody wants it.

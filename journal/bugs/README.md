@@ -323,11 +323,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Round trips that are long only now and then cost a host of a wide fleet a part of its load](rare-slow-round-trips-cost-commits.md) | fixed |
 |  | [A convoy that drains turns away owners that block nobody](draining-convoy-refuses-owners.md) | fixed |
 |  | [A deadlock between two scanners stands until a third scanner ends](cycle-behind-a-slow-scan.md) | fixed |
-|  | [A store that has filled a small disk can go on refusing writes after the load has ended](store-stays-without-room.md) | **open** |
+|  | [A store that has filled a small disk can go on refusing writes after the load has ended](store-stays-without-room.md) | fixed |
 |  | [After a power loss that leaves a host down, six replicas free some locks only after 5 s](late-locks-after-a-blackout-of-six.md) | **open** |
-|  | [A draining convoy can still turn away some owners under a light load](draining-convoy-still-refuses-some.md) | **open** |
+|  | [A draining convoy can still turn away some owners under a light load](draining-convoy-still-refuses-some.md) | fixed |
 |  | [With long logs, services can return more than 5 s after a power loss](services-return-late-from-long-logs.md) | **open** |
-|  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | **open** |
+|  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | fixed |
 |  | [A reader after a pause, and a volatile voter that is not a store, force the log](readers-force-by-default.md) | **open** |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
 |  | [The recorder aborted the transactions of a slow host, and so broke its cycles for it](recorder-drops-slow-hosts.md) | fixed |

@@ -169,7 +169,7 @@ mod tests {
             (Request::read_counting(&mut buffer, &mut steps).map(drop), steps)
         };
         let claim =
-            Claim { turn: Some(1), is_busy: Some(true), adds: Some(true), ..Claim::default() };
+            Claim { turn: Some(1), is_over_cap: Some(true), adds: Some(true), ..Claim::default() };
         let (longest_of_the_sdks, steps) =
             read(Change { queue: 1, kind: Some(claim.into()) }, 4096);
         assert!(longest_of_the_sdks.is_ok() && steps < REQUEST_STEPS_MAX / 2, "{steps}");

@@ -17,6 +17,10 @@ bitflags::bitflags! {
         const WAITED = 64;
         /// It has made another call before this one, and so may hold locks elsewhere.
         const MAY_HOLD_LOCKS = 128;
+        /// It cannot yield, and its birth host will hold new work back if it meets a full queue. So it may join one.
+        const PACED = 256;
+        /// It has joined a lock's queue that was full.
+        const CROWDED = 512;
     }
 }
 

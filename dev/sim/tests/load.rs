@@ -107,18 +107,19 @@ fn commits_do_not_wait_for_guardians_that_stall_or_lose_a_third_of_their_time() 
 
 #[test]
 fn hot_keys_at_their_limit_recover_from_a_pause_even_if_no_owner_can_yield() {
-    pause_at_hot_keys(1);
+    (1..=3).for_each(|seed| pause_at_hot_keys(1, seed));
 }
 
 #[test]
 fn hot_keys_on_quicker_machines_recover_from_a_pause_even_if_no_owner_can_yield() {
-    pause_at_hot_keys(3);
+    pause_at_hot_keys(3, 1);
 }
 
-fn pause_at_hot_keys(speed: u32) {
+fn pause_at_hot_keys(speed: u32, seed: u64) {
     let faults = vec!["pause@2s+500ms:3".parse().unwrap()];
-    let trace: Trace =
-        Workload { retries: 2, faults, ..Workload::new(16, 6, 2400.0, 6.0, 1) }.trace().collect();
+    let trace: Trace = Workload { retries: 2, faults, ..Workload::new(16, 6, 2400.0, 6.0, seed) }
+        .trace()
+        .collect();
     let ms = Duration::from_millis;
     let conditions = Conditions {
         replicas: 4,
@@ -131,7 +132,7 @@ fn pause_at_hot_keys(speed: u32) {
         overheads: None,
         drain: ms(10_000),
     };
-    let (stories, _) = play(&trace, conditions, 1);
+    let (stories, _) = play(&trace, conditions, seed);
     let after = trace.transactions.iter().zip(stories).filter(|(it, _)| it.at_us >= 5_000_000);
     for (transaction, story) in after {
         let Some((at_us, Ending::Done)) = story.end else {
@@ -181,9 +182,7 @@ fn one_exclusive_key_reaches_its_full_rate_under_the_cap() {
     }
 }
 
-// Known issue: journal/bugs/stall-refuses-owners-without-retries.md
 #[test]
-#[should_panic(expected = "pause@1s")]
 fn a_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
     for fault in ["pause@1s+500ms:3", "pause@1s+300ms:0-7"] {
         let faults = vec![fault.parse().unwrap()];

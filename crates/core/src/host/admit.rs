@@ -7,6 +7,12 @@ impl Host {
     /// Gives the next request its turn to begin. False if none may have it now.
     pub(super) fn admit_next(&mut self) -> bool {
         let Self { cx, txns, admission, .. } = self;
+        while let Some(txn) = cx.marks.poll_crowded() {
+            if txn.birth == cx.config.host {
+                cx.out.count("waits_in_full_queues");
+                admission.handle_crowded(cx.now, txn);
+            }
+        }
         if admission.len() == 0 || txns.roots() >= cx.config.transactions_max || cx.is_reopening() {
             return false;
         }
@@ -22,7 +28,7 @@ impl Host {
         let request = &admitted.request;
         if let Some(txn) = txns.begin(cx, request.session, &request.begin, request.since) {
             admission.handle_begun(cx.now, txn, &admitted);
-            cx.marks.set(txn, request.marks(cx.now));
+            cx.marks.set(txn, admitted.marks);
         }
         true
     }

@@ -108,6 +108,7 @@ impl Host {
     /// A session that says hello is this local user's.
     pub fn note_user(&mut self, session: SessionId, user: u32) {
         self.detector.note_user(session, user);
+        self.admission.note_user(session, user);
     }
 
     /// Says who is behind a session, for operators to see.

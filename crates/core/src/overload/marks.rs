@@ -17,13 +17,17 @@ use crate::Time;
 /// A blocker's root is told after this long. Most have ended by then, and cost no message.
 const TELL_AFTER: Duration = Duration::from_millis(8);
 /// These marks describe the owner, and only travel away from the root.
-const OF_THE_OWNER: Marks = Marks::CAN_YIELD.union(Marks::BACKLOG);
+const OF_THE_OWNER: Marks = Marks::CAN_YIELD.union(Marks::BACKLOG).union(Marks::PACED);
+/// The root acts on these while the transaction still waits, so they cannot wait for a return.
+const FOR_THE_ROOT: Marks = Marks::BLOCKER.union(Marks::CROWDED);
 
 #[derive(Default)]
 pub(crate) struct MarkTable {
     marks: FxHashMap<TxnId, Marks>,
-    /// Blockers whose roots may not know it, and when to tell them.
+    /// Those whose roots may not know of a mark in [`FOR_THE_ROOT`], and when to tell them.
     untold: VecDeque<(Time, TxnId)>,
+    /// Those that have got the mark `CROWDED` in this turn.
+    crowded: Vec<TxnId>,
 }
 
 impl MarkTable {
@@ -73,13 +77,13 @@ impl MarkTable {
             let mark = match claim.standing() {
                 Standing::Upgrading | Standing::Queued => {
                     waiting.insert((queue, txn));
-                    Marks::WAITED
+                    if claim.is_over_cap() { Marks::WAITED | Marks::CROWDED } else { Marks::WAITED }
                 }
                 _ if closed.contains(queue) || waiting.contains(&(queue, txn)) => continue,
                 Standing::Holding => Marks::BLOCKER,
             };
             if has_joined(txn) {
-                if mark == Marks::BLOCKER && txn.birth != here && !self.is_blocker(txn) {
+                if txn.birth != here && (mark - self.of(txn).into()).intersects(FOR_THE_ROOT) {
                     self.untold.push_back((now + TELL_AFTER, txn));
                 }
                 self.insert(txn, mark);
@@ -87,14 +91,20 @@ impl MarkTable {
         }
     }
 
-    /// The next message that is due for a blocker's root.
+    /// The next message that is due for a root.
     pub fn poll_blocking(&mut self, now: Time) -> Option<Blocking> {
         loop {
             let (_, txn) = self.untold.pop_front_if(|(due, _)| *due <= now)?;
-            if self.is_blocker(txn) {
+            if Marks::from(self.of(txn)).intersects(FOR_THE_ROOT) {
                 return Some(Blocking { txn, marks: self.of(txn) });
             }
         }
+    }
+
+    /// The next paced transaction that has got the mark `CROWDED`, and has not ended.
+    pub fn poll_crowded(&mut self) -> Option<TxnId> {
+        let is_paced = |txn: &_| self.marks.get(txn).is_some_and(|it| it.contains(Marks::PACED));
+        std::iter::from_fn(|| self.crowded.pop()).find(is_paced)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -103,7 +113,9 @@ impl MarkTable {
 
     fn insert(&mut self, txn: TxnId, marks: Marks) {
         if !marks.is_empty() {
-            self.marks.entry(txn).or_default().insert(marks);
+            let all = self.marks.entry(txn).or_default();
+            self.crowded.extend((marks - *all).contains(Marks::CROWDED).then_some(txn));
+            all.insert(marks);
         }
     }
 }

@@ -8,6 +8,7 @@
 //! | processors | late timers ([`strain`]), slow calls | a concurrency [`limit`], and a [`brake`] on hosts with little work |
 //! | network | queueing delay, late peers | a [`slow_start`], which paces begins |
 //! | locks | aborts | backoff and a budget for [`retries`] |
+//! | locks, for owners that cannot retry | waits in full queues | a congestion [`window`] |
 //!
 //! Mere slowness holds nobody back: the first two leave a busy host a [`floor`].
 //!
@@ -22,14 +23,16 @@ mod queue;
 mod retries;
 mod slow_start;
 mod strain;
+mod window;
 
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, HostId, Outcome, Reason, TxnId,
+    Abort, HostId, Marks, Outcome, Reason, TxnId,
     local::{Begin, Finished},
     peer::Pong,
 };
+use rustc_hash::FxHashMap;
 
 use self::{
     brake::Brake,
@@ -39,6 +42,7 @@ use self::{
     queue::{Queue, Request},
     retries::Retries,
     slow_start::SlowStart,
+    window::Window,
 };
 pub(crate) use self::{marks::MarkTable, strain::Strain};
 use crate::{Config, Outbox, SessionId, Time, peers::Answers};
@@ -55,6 +59,11 @@ pub(crate) struct Admission {
     floor: Floor,
     slow_start: SlowStart,
     retries: Retries,
+    /// By local user, so that one user's crowd holds no other back.
+    windows: FxHashMap<u32, Window>,
+    user_of_session: FxHashMap<SessionId, u32>,
+    /// For the transactions that a window has been told of.
+    user_of_txn: FxHashMap<TxnId, u32>,
     pings: Pings,
     look_at: Time,
     wake_at: Option<Time>,
@@ -78,6 +87,8 @@ pub(crate) struct Signals {
 /// A request whose turn has come.
 pub(crate) struct Admitted {
     pub request: Request,
+    /// What its transaction begins with.
+    pub marks: Marks,
     spends_budget: bool,
 }
 
@@ -91,6 +102,9 @@ impl Admission {
             limit,
             slow_start,
             retries: Retries::new(seed),
+            windows: FxHashMap::default(),
+            user_of_session: FxHashMap::default(),
+            user_of_txn: FxHashMap::default(),
             pings,
             look_at: Time::default(),
             wake_at: None,
@@ -153,19 +167,50 @@ impl Admission {
     pub fn handle_ended(&mut self, now: Time, txn: TxnId, age: u64, abort: Option<&Abort>) {
         self.limit.note_end(txn);
         self.floor.note_end(abort);
-        if abort.is_some_and(|it| it.reason() == Reason::Overload) {
+        let is_overload = abort.is_some_and(|it| it.reason() == Reason::Overload);
+        if let Some(user) = self.user_of_txn.remove(&txn) {
+            self.window(user).note_end(now, txn, is_overload);
+        }
+        if is_overload {
             self.brake.note_overload(now);
         }
         self.retries.note_end(now, txn, age, abort);
     }
 
+    /// A transaction that was born here has joined a lock's queue that was full.
+    pub fn handle_crowded(&mut self, now: Time, txn: TxnId) {
+        if let Some(&user) = self.user_of_txn.get(&txn) {
+            self.window(user).note_crowded(now, txn);
+        }
+    }
+
+    pub fn note_user(&mut self, session: SessionId, user: u32) {
+        self.user_of_session.insert(session, user);
+    }
+
+    fn user(&self, request: &Request) -> u32 {
+        self.user_of_session.get(&request.session).copied().unwrap_or_default()
+    }
+
+    fn window(&mut self, user: u32) -> &mut Window {
+        self.windows.entry(user).or_default()
+    }
+
     pub fn handle_disconnected(&mut self, session: SessionId) {
+        self.user_of_session.remove(&session);
         self.queue.extract(|it| it.session == session);
     }
 
     /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
     pub fn poll(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
         while self.has_room(now, 1.0) && !self.brake.holds_all(now) {
+            if let Some(place) = self.windows.values_mut().find_map(|it| it.pop(now)) {
+                let Some(request) = self.queue.take(place) else { continue };
+                let mut marks = request.marks(now);
+                marks.set(Marks::PACED, !self.window(self.user(&request)).is_suspended(now));
+                let spends_budget = request.begin.age.is_some();
+                return Some(Admitted { request, marks, spends_budget });
+            }
             let has_spare = self.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
             let (request, is_backlog) =
                 self.queue.pop(now, has_spare, self.brake.holds_backlog(now))?;
@@ -174,17 +219,26 @@ impl Admission {
             let must_pay = request.begin.age.is_some() && !is_doomed;
             let can_pay = self.retries.can_afford(is_backlog);
             let (needs_budget, is_old) = (must_pay && !is_backlog, request.is_old(now));
+            let user = self.user(&request);
+            let is_paced =
+                !request.begin.can_yield() && !is_old && !self.window(user).is_suspended(now);
             // A young retry pauses again, or it would wait behind the whole backlog of a rush that is over.
             if (is_doomed || needs_budget && !can_pay && !is_old) && now < request.pause_ends_by() {
                 self.queue.push(self.retries.again(now).min(request.pause_ends_by()), request);
             } else if needs_budget && (is_old || !can_pay) {
                 self.queue.push_backlog(now, request);
+            } else if is_paced && !self.window(user).has_room(now) && now < request.pause_ends_by()
+            {
+                let place = self.queue.push(request.pause_ends_by(), request);
+                self.window(user).push(now, place);
             } else {
                 if is_backlog {
                     self.queue.backlog_begun += 1;
                     self.brake.note_backlog_turn(now);
                 }
-                return Some(Admitted { request, spends_budget: must_pay && can_pay });
+                let mut marks = request.marks(now);
+                marks.set(Marks::PACED, is_paced);
+                return Some(Admitted { request, marks, spends_budget: must_pay && can_pay });
             }
         }
         None
@@ -200,6 +254,11 @@ impl Admission {
     pub fn handle_begun(&mut self, now: Time, txn: TxnId, admitted: &Admitted) {
         self.limit.note_begin(txn);
         self.slow_start.note_begin(now);
+        if !admitted.marks.intersects(Marks::CAN_YIELD | Marks::BACKLOG) {
+            let user = self.user(&admitted.request);
+            self.user_of_txn.insert(txn, user);
+            self.window(user).note_begin(now, txn);
+        }
         if admitted.spends_budget {
             self.retries.pay_for(txn);
         }
@@ -222,6 +281,7 @@ impl Admission {
         if self.limit.tick(now, signals.is_strained, signals.lull, self.queue.is_crowded(now)) {
             self.floor.tick(now);
             self.queue.backlog_begun = 0;
+            self.windows.values_mut().for_each(|it| it.tick(now));
             for request in self.queue.extract(|it| now.since(it.since) >= it.wait_max()) {
                 let abort = match request.wait_max() == request.timeout() {
                     true => {
@@ -272,4 +332,28 @@ fn refuse(request: Request, abort: Abort, out: &mut Outbox) {
 
 fn too_busy() -> Abort {
     Abort::new(Reason::Overload, "the hosts are too busy")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowded_try_holds_back_only_its_own_users_tries_that_cannot_yield() {
+        let (mut admission, now) = (Admission::new(1), Time(1 << 30));
+        let begins = |admission: &mut Admission, user: u32, can_yield| {
+            let (session, begin) = (
+                SessionId(user.into()),
+                Begin { timeout_ms: 10_000, can_yield, ..Begin::default() },
+            );
+            admission.note_user(session, user);
+            admission.queue.push(now, Request { session, begin, since: now, lost_host: None });
+            let admitted = admission.poll(now, |_| false);
+            admitted.map(|it| admission.handle_begun(now, TxnId::none_at(user), &it)).is_some()
+        };
+        assert!(begins(&mut admission, 1, None));
+        admission.handle_crowded(now, TxnId::none_at(1));
+        let cases = [(1, None), (1, Some(true)), (2, None)];
+        assert_eq!(cases.map(|(user, it)| begins(&mut admission, user, it)), [false, true, true]);
+    }
 }

@@ -21,6 +21,9 @@ const OVERDUE: Duration = Duration::from_secs(5);
 /// A first try is looked for among so many of the newest requests.
 const LOOKS_MAX: usize = 256;
 
+/// When a request is due, and its number in order of arrival.
+pub(super) type Place = (Time, u64);
+
 /// An owner's request to begin.
 pub(crate) struct Request {
     pub session: SessionId,
@@ -32,8 +35,7 @@ pub(crate) struct Request {
 
 #[derive(Default)]
 pub(super) struct Queue {
-    /// By the time when each is due, and then by arrival.
-    requests: BTreeMap<(Time, u64), Request>,
+    requests: BTreeMap<Place, Request>,
     arrivals: u64,
     /// How many of the backlog have begun in this epoch.
     pub backlog_begun: usize,
@@ -44,9 +46,14 @@ impl Queue {
         self.requests.len()
     }
 
-    pub fn push(&mut self, due: Time, request: Request) {
+    pub fn push(&mut self, due: Time, request: Request) -> Place {
         self.arrivals += 1;
         self.requests.insert((due, self.arrivals), request);
+        (due, self.arrivals)
+    }
+
+    pub fn take(&mut self, place: Place) -> Option<Request> {
+        self.requests.remove(&place)
     }
 
     pub fn push_backlog(&mut self, now: Time, request: Request) {
@@ -62,7 +69,7 @@ impl Queue {
         is_backlog_held: bool,
     ) -> Option<(Request, bool)> {
         let mut due = self.requests.range(..=(now, u64::MAX)).map(|(&place, _)| place);
-        let is_fresh = |&(due, _): &(Time, u64)| due > backlog_end(now);
+        let is_fresh = |&(due, _): &Place| due > backlog_end(now);
         let oldest = due.next()?;
         let waited = now.since(oldest.0);
         if !is_fresh(&oldest)
@@ -82,7 +89,7 @@ impl Queue {
         Some((self.requests.remove(&place)?, !is_fresh(&place)))
     }
 
-    fn newest_first_try(&self, now: Time) -> Option<(Time, u64)> {
+    fn newest_first_try(&self, now: Time) -> Option<Place> {
         let mut newest = self.requests.range(..=(now, u64::MAX)).rev().take(LOOKS_MAX);
         newest.find(|(_, it)| it.begin.age.is_none()).map(|(&place, _)| place)
     }

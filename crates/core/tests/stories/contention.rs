@@ -164,7 +164,7 @@ fn a_blocker_marks_its_calls() {
     stage.send_call(owner, None, txn, next);
     assert_eq!(
         Marks::from(hears!(stage, next, Invoke).marks),
-        Marks::BLOCKER | Marks::MAY_HOLD_LOCKS
+        Marks::BLOCKER | Marks::MAY_HOLD_LOCKS | Marks::PACED
     );
 }
 
@@ -263,11 +263,14 @@ fn every_call_but_the_first_says_that_it_may_hold_locks() {
     let [first, nested, second] = [4, 5, 6].map(|host| stage.server(host, "s"));
     stage.send_call(owner, None, txn, first);
     let invoke = hears!(stage, first, Invoke);
-    assert_eq!(Marks::from(invoke.marks), Marks::empty());
+    assert_eq!(Marks::from(invoke.marks), Marks::PACED);
     stage.send_call(first, Some(invoke.call), txn, nested);
     stage.send_call(owner, None, txn, second);
     for server in [nested, second] {
-        assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), Marks::MAY_HOLD_LOCKS);
+        assert_eq!(
+            Marks::from(hears!(stage, server, Invoke).marks),
+            Marks::MAY_HOLD_LOCKS | Marks::PACED
+        );
     }
 }
 
@@ -698,7 +701,10 @@ fn the_thrashing_of_one_user_neither_holds_nor_marks_the_work_of_another() {
             stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, can_yield, ..Default::default() });
             let txn = hears!(stage, owner, Begun).txn;
             stage.send_call(owner, None, txn, server);
-            assert!(Marks::CAN_YIELD.contains(hears!(stage, server, Invoke).marks.into()));
+            assert!(
+                (Marks::CAN_YIELD | Marks::PACED)
+                    .contains(hears!(stage, server, Invoke).marks.into())
+            );
         }
         stage.pass_ms(50);
     });

@@ -9,6 +9,9 @@
 //! transaction that had met a queue at another lock. A *convoy*, which has gathered behind one slow holder, is left
 //! alone even then, until such a transaction joins it.
 //!
+//! A *paced* try is turned away only from a lock that is far behind. It joins any other full queue, and the report of
+//! its wait says so. Its birth host then begins fewer such tries.
+//!
 //! Old retries, the *backlog*, have one place in every queue. So they never keep fresh work waiting for long,
 //! and fresh work never starves them.
 
@@ -46,13 +49,16 @@ pub(super) struct Demand {
 #[derive(Debug, Default)]
 struct Key {
     is_recent: bool,
-    /// The first newcomer after the first hand-over found a long queue, and none has [`MET_A_QUEUE`] since.
-    is_convoy: Option<bool>,
+    /// Its first hand-over left a long queue, and no newcomer has [`MET_A_QUEUE`] since.
+    is_convoy: bool,
     period: Period,
     /// The sum of the last periods, in each of which more came than it served.
     streak: Streak,
     served_before: usize,
-    overloaded_until: Duration,
+    /// Until then it is overloaded, for being far behind or for a queue that would spread.
+    behind_until: Duration,
+    spreads_until: Duration,
+    is_newcomer_over_cap: bool,
 }
 
 #[derive(Debug, Default)]
@@ -70,8 +76,10 @@ struct Streak {
 }
 
 impl Demand {
-    pub fn note_handover(&mut self, key: &[u8]) {
-        let key = self.keys.entry(FxBuildHasher.hash_one(key)).or_default();
+    /// The lock has gone to a waiter, and so many others still wait.
+    pub fn note_handover(&mut self, key: &[u8], waiters: usize) {
+        let new = || Key { is_convoy: waiters >= 2 * CAP_MIN, ..Key::default() };
+        let key = self.keys.entry(FxBuildHasher.hash_one(key)).or_insert_with(new);
         key.is_recent = true;
         key.period.served += 1;
     }
@@ -86,6 +94,12 @@ impl Demand {
     /// Whether waiters may hold locks that others want.
     pub fn may_spread(&self, now: Duration) -> bool {
         now < self.spreads_until
+    }
+
+    /// Whether the newcomer that was just let in is paced, and its birth host should hold work back.
+    pub fn take_is_over_cap(&mut self, key: &[u8]) -> bool {
+        let key = self.keys.get_mut(&FxBuildHasher.hash_one(key));
+        key.is_some_and(|key| std::mem::take(&mut key.is_newcomer_over_cap))
     }
 
     pub fn tidy(&mut self, now: Duration) {
@@ -120,18 +134,21 @@ impl Key {
     fn turns_away(&mut self, now: Duration, turns: usize, marks: Marks, may_spread: bool) -> bool {
         self.note_arrival(now);
         let cap = CAP_MIN.max(self.served_before.max(self.period.served) / CAP_DIVISOR);
-        let is_long = turns >= 2 * cap;
-        let is_convoy = self.is_convoy.unwrap_or(is_long) && !marks.intersects(MET_A_QUEUE);
-        self.is_convoy = Some(is_convoy);
-        let would_spread =
-            may_spread && is_long && !is_convoy && marks.contains(Marks::MAY_HOLD_LOCKS);
+        self.is_convoy &= !marks.intersects(MET_A_QUEUE);
+        let may_spread = may_spread && !self.is_convoy && marks.contains(Marks::MAY_HOLD_LOCKS);
         // Last tries too would otherwise fill the queue, and keep fresh work out.
         let is_full = turns > if marks.contains(Marks::BACKLOG) { 0 } else { cap };
-        let is_shed = would_spread || is_full && now < self.overloaded_until;
-        if is_shed {
-            self.overloaded_until = now + PERIODS * PERIOD;
+        if is_full && now < self.behind_until {
+            self.behind_until = now + PERIODS * PERIOD;
+            return true;
         }
-        is_shed || marks.contains(Marks::CAN_YIELD) && turns >= cap
+        let spreads = may_spread && turns >= 2 * cap || is_full && now < self.spreads_until;
+        if spreads {
+            self.spreads_until = now + PERIODS * PERIOD;
+        }
+        let is_paced = marks.contains(Marks::PACED);
+        self.is_newcomer_over_cap = is_paced && (spreads || may_spread && turns >= cap);
+        spreads && !is_paced || marks.contains(Marks::CAN_YIELD) && turns >= cap
     }
 
     fn note_arrival(&mut self, now: Duration) {
@@ -145,7 +162,7 @@ impl Key {
                 let served = streak.served + served;
                 let is_large = excess > EXCESS_MIN.max(EXCESS_PERIODS * served / periods);
                 if periods >= PERIODS as usize && is_large {
-                    self.overloaded_until = now + PERIODS * PERIOD;
+                    self.behind_until = now + PERIODS * PERIOD;
                 } else {
                     self.streak = Streak { periods, served, excess };
                 }

@@ -112,6 +112,10 @@ impl Lock {
         if has_adders { turns * SHARED_TURN + self.queue.len() / SHARERS_PER_TURN } else { turns }
     }
 
+    pub fn waiters(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.backlog.is_some_and(|place| self.queue.contains_key(&place))
     }

@@ -93,7 +93,8 @@ impl OwnWaits {
         self.demand.tidy(now);
         self.demand.note_request(now, marks);
         let Some(crowd) = self.crowds.get(key) else { return false };
-        self.demand.turns_away(now, key, crowd.writers, crowd.backlog > 0, marks)
+        // The reports of these waits do not say that a queue was full, so no host would hold work back.
+        self.demand.turns_away(now, key, crowd.writers, crowd.backlog > 0, marks - Marks::PACED)
     }
 
     /// Notes a request for the lock `key`. Readers are not counted, since they share a turn.
@@ -115,7 +116,7 @@ impl OwnWaits {
             crowd.writers -= 1;
             crowd.backlog -= usize::from(marks.contains(Marks::BACKLOG));
             if is_granted && crowd.is_queue {
-                self.demand.note_handover(key);
+                self.demand.note_handover(key, crowd.writers);
             }
             if crowd.writers == 0 {
                 entry.remove();
@@ -142,7 +143,7 @@ impl OwnWaits {
             adds: None,
             standing: Standing::Queued.into(),
             turn: None,
-            is_busy: None,
+            is_over_cap: None,
         };
         let holders = BTreeMap::new();
         let wait = OwnWait { key, pool: false, claim, holders, is_suspect: false };

@@ -299,7 +299,8 @@ impl LockTable {
         } else {
             let (key, due) = (request.key.clone(), request.since + REPORT_AFTER);
             let lock = self.locks.entry(key.clone()).or_default();
-            let place = lock.enqueue(Claim { age, ..claim }, marks, ticket);
+            let is_over_cap = self.demand.take_is_over_cap(&key).then_some(true);
+            let place = lock.enqueue(Claim { age, is_over_cap, ..claim }, marks, ticket);
             self.young.insert(claim.id, YoungWait { due, key: key.clone(), place });
             party.claims.insert(key.clone(), claim.id);
             party.waits.insert(claim.id, Wait { request, place, followers: BTreeMap::new() });
@@ -352,7 +353,7 @@ impl LockTable {
 
     fn grant_waiters(&mut self, key: &Bytes) {
         while self.grant_next(key) {
-            self.demand.note_handover(key);
+            self.demand.note_handover(key, self.locks.get(key).map_or(0, Lock::waiters));
         }
     }
 

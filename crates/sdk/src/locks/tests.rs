@@ -281,6 +281,13 @@ fn an_old_retry_gets_its_turn_at_a_key_whose_queue_is_never_empty() {
 }
 
 #[test]
+fn a_lock_that_is_far_behind_turns_paced_tries_away_too() {
+    let mut key = HotKey::default();
+    (0..2000).for_each(|_| _ = key.turn([Marks::PACED; 3]));
+    assert!(key.turn([Marks::PACED; 3]).1 <= 100);
+}
+
+#[test]
 fn a_key_that_was_overloaded_lets_a_convoy_gather_later() {
     let mut key = HotKey::default();
     (0..1000).for_each(|_| _ = key.turn([FRESH; 3]));
@@ -330,6 +337,18 @@ fn a_draining_convoy_turns_nobody_away_whose_other_locks_are_not_contended() {
                 served += 1;
             }
         }
+    }
+}
+
+#[test]
+fn a_convoy_is_spared_although_the_first_to_join_it_as_it_drains_shares_an_early_turn() {
+    let mut table = LockTable::new();
+    table.turns_away(START, txn(999), &"other".into(), Exclusive, Marks::WAITED);
+    hold(&mut table, 0, Exclusive);
+    (1..20).for_each(|who| _ = wait(&mut table, who, if who == 3 { Shared } else { Exclusive }));
+    release(&mut table, 0);
+    for (who, mode) in [(20, Shared), (21, Exclusive)] {
+        assert!(!table.turns_away(START, txn(who), &KEY, mode, Marks::MAY_HOLD_LOCKS));
     }
 }
 
