@@ -1,5 +1,5 @@
 # Prometheus rules for a cluster whose daemons are scraped as the job "amalgam".
-# docs/operating.md has a runbook under each alert's name.
+# docs/runbook.md says what to do, under each alert's name.
 groups:
   - name: amalgam
     rules:

@@ -41,7 +41,7 @@ handover at a replica with gaps would have been simpler, but it would have kept 
 
 ## What it costs
 - A replica with gaps has dropped what lay below the new tails, so for a while it holds neither an old state of a server nor the new one. Only
-  [the last resort](../docs/fault-model.md#while-members-change) can notice. It keeps each server's records up to the first gap, and names those servers.
+  [the last resort](../docs/guarantees.md#while-members-change) can notice. It keeps each server's records up to the first gap, and names those servers.
 - A guardian with gaps is shown as not caught up although its disk was never bad. That errs on the safe side.
 
 ## How it is checked

@@ -20,7 +20,7 @@ its limit, and no rule of admission cures that.
 
 We once turned the last down for that price. But a fault may cost time, and this never costs an answer. Three things keep it small: a host withdraws its
 trust when it stops in good order or its birth host falls silent, one replica of a group can often answer for it, and guardians are placed in [copysets](copysets.md).
-[The tour](../docs/architecture.md) describes the protocol, and [the fault model](../docs/fault-model.md) says when a restart waits.
+[The tour](../docs/architecture.md) describes the protocol, and [the fault model](../docs/guarantees.md) says when a restart waits.
 
 ## Where we left the first description
 Each of these removed a mechanism.

@@ -1,7 +1,7 @@
 # One event loop, and two threads for the disk
 
 > **Partly superseded.** The loop stands. Forces now [go through io_uring](force-path.md) where that is allowed, and on SIGTERM a daemon
-> [first finishes its work](../docs/hosts.md#a-hosts-directory), so that a fleet can restart host by host.
+> [first finishes its work](../docs/reference.md#a-hosts-directory), so that a fleet can restart host by host.
 
 ## The problem
 The core is one state machine, so something must feed it from some thirty local sockets, hundreds of links, a disk and

@@ -18,7 +18,7 @@ A ward whose [hypervisor shows a generation](hypervisor-generation-was-ignored.m
 power loss. Each pair differs only in what happened to hosts that are out of reach, so no rule can treat them differently. Start restored hosts only in reach of the fleet.
 
 The first half is closed by taking its premise away. `reopen` now [takes the operator's word that the members which it leaves out are off, and shuts them out](../going-on-without-hosts.md). A machine that was off has no marker, so it takes the census.
-The second half takes three restored disks, which is beyond [the bound](../../docs/fault-model.md#the-bound-on-bad-disks).
+The second half takes three restored disks, which is beyond [the bound](../../docs/guarantees.md#the-bound-on-bad-disks).
 
 ## Tests
 `backups_from_before_the_fleet_grew_revive_nothing` is expected to fail. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes, and also shows what a false word costs.

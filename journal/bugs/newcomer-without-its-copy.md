@@ -7,7 +7,7 @@ Found in the course of the other fixes. By whom was not recorded.
 A newcomer loses its disk between drawing level and taking its seat. If the group also has a dead member, or only three replicas, one more lost disk then stalls it until that member is back or the last resort is taken. Without the move it would have recovered by itself.
 
 ## The cause
-The leaver drops its replica as soon as the handover is committed. The group is left with two lost disks and a dead host, which [waits in any epoch](../../docs/fault-model.md#with-four-replicas).
+The leaver drops its replica as soon as the handover is committed. The group is left with two lost disks and a dead host, which [waits in any epoch](../../docs/guarantees.md#with-four-replicas).
 
 ## The fix
 It would not help if the leaver kept its copy. The ward and the leaver see the same if the silent member was only cut off from them, and took over together with the other two before those lost their disks. What those three committed, such as a later term that

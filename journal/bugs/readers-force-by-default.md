@@ -18,7 +18,7 @@ A reader's pledge need not outlive a crash of its own host, which ends its locks
 2. Host 4 is set back to before the read, guardian 5 reboots, and 6 is slow or cut off.
 3. Hosts 4, 5 and 7 are a majority that knows nothing of the lock. A writer changes `x` and `y` in the same era, and the reader is shown the new `y` beside its old `x`.
 
-A story gave just that mix when guardian 5 came back with its log from before the read, which is all that it would have. [The fault model](../../docs/fault-model.md#with-four-replicas) allows any loss of power beside one set-back.
+A story gave just that mix when guardian 5 came back with its log from before the read, which is all that it would have. [The fault model](../../docs/guarantees.md#with-four-replicas) allows any loss of power beside one set-back.
 
 Without a write, those three cannot tell this from a run with no read and no set-back. So any such scheme must have a healthy host give up all its locks and its term whenever it cannot reach two guardians that have kept their memory.
 A reboot of one guardian beside a dead one would then cost the ward what a crash does. That was built later, with the commit whose returns are proved from memory: a guardian that restarts is masked until the others have forced an entry, and if they cannot, the host begins a new term.

@@ -7,7 +7,7 @@ Found in the course of the other fixes. By whom was not recorded.
 `logs_that_all_look_damaged_at_once_are_kept_and_can_be_put_back` failed in a run of all tests, and then in 4 of 14 runs side by side. The hosts called their logs damaged a second time.
 
 ## The cause
-The test renamed the kept files over those of the new log, but did not first delete the new ones, as [the documented cure](../../docs/hosts.md#a-damaged-log) says to. A log now makes a third file soon after it starts.
+The test renamed the kept files over those of the new log, but did not first delete the new ones, as [the documented cure](../../docs/recovery.md#a-damaged-log) says to. A log now makes a third file soon after it starts.
 Where the old log had been killed before that, a file of the new one was left among its own, and the mixture was rightly refused.
 
 ## The fix

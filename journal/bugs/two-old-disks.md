@@ -13,7 +13,7 @@ The gate gave up on a silent replica, so that a group would open after a power l
 ## The fix
 The gate has no timeout. A replica passes on the word of two that are current, or when it has heard everybody.
 
-That alone would stall any two daemons that restart beside a dead host. So a daemon keeps a [marker](../../docs/fault-model.md#what-a-start-knows) in its machine's memory, and a start whose log reaches
+That alone would stall any two daemons that restart beside a dead host. So a daemon keeps a [marker](../../docs/guarantees.md#what-a-start-knows) in its machine's memory, and a start whose log reaches
 it is current at once. Such a start raises only the random bits of its incarnation, or an old copy that restarts would outrank its successor. The step is random, since a snapshot of a machine can bring
 a used marker back. The marker is written with one `pwrite` to a tmpfs, which needs no unsafe code.
 

@@ -101,7 +101,7 @@ fn each_alert_is_sound_has_a_test_and_has_a_runbook() {
     for alert in read("alerts.yml").lines().filter_map(|line| line.trim().strip_prefix("- alert: "))
     {
         assert_says(read("alerts-test.yml"), alert);
-        assert_says(read("../docs/operating.md"), &format!("### {alert}\n"));
+        assert_says(read("../docs/runbook.md"), &format!("### {alert}\n"));
     }
 }
 

@@ -1,7 +1,7 @@
 //! Stands between the processes of this host and its core, and does no I/O. It lets pass what the
 //! [policy](crate::config::Access) allows a process, for as long as the process keeps within its
 //! [limits](crate::config::Limits). The core's own bounds are for a whole host, and hit whoever
-//! comes next; these are lower, and hit whoever took too much. `docs/security.md` has the reasons.
+//! comes next; these are lower, and hit whoever took too much. `docs/reference.md` lists them.
 
 mod account;
 #[cfg(test)]

@@ -135,7 +135,7 @@ impl Fleet {
         ensure!(
             keepers.is_empty(),
             "hosts {} keep the files of a damaged log, which may hold the last copy of some commits. \
-             Put those back, as hosts.md says, or choose a replica without them with --from",
+             Put those back, as recovery.md says, or choose a replica without them with --from",
             list(&keepers)
         );
         // A replica may be in a later epoch than another, and yet have copied less of the log.
