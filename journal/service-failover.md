@@ -1,6 +1,6 @@
 # Services that fail over
 
-The code is `core/src/failover`, and its model is `dev/models/src/failover`.
+The code is `core/src/failover`, and its model is `dev/models/src/failover`. [Moving the records](moving-records.md) has an entry of its own.
 
 ## The problem
 A dead host's services stay away until an operator replaces the host, although its guardians hold their records. A standby on another host should take over by itself.
@@ -123,5 +123,3 @@ No seed lost a commit or showed a wrong value. They, and reading the code beside
 | A route kept "the service is missing", or a former host, for 3 s, and failed calls when all was well | 14 seeds in 3,200 | An unused route expires after a second |
 | A first host whose log had lost the copy's number would have served at once, beside the real copy | a review | It asks the others first, as in any claim |
 | A planned move stopped the service for the whole import | real processes | It imports ahead |
-
-The simulator's store is named from the start, so only stories name a running server.

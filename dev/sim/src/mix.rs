@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use amalgam_core::{Config, Placement, Site, State, copysets};
+use amalgam_wire::HostId;
 
 use crate::{
-    actors::{ROAMING, Service},
+    actors::Service,
     dice::{Dice, Permille, ms, us},
-    faults::{Kind, draw_candidates},
+    faults::{Kind, draw_service},
     world::Noise,
 };
 
@@ -50,6 +51,8 @@ pub struct Workload {
     pub services: Vec<Service>,
     /// So many hosts, counted from the first, also have a process of [`Service::Roaming`].
     pub roaming_hosts: u32,
+    /// If set, that store is an ordinary server of this host until the operator names it, and is always called so.
+    pub roaming_from: Option<HostId>,
     pub owners: u32,
     /// Between one transaction of an owner and its next.
     pub rest: Duration,
@@ -157,11 +160,13 @@ impl Mix {
 
     pub fn add_roaming_store(&mut self, dice: &mut Dice) {
         let hosts = dice.between(2, 4).min(self.hosts());
-        let (name, candidates) = (String::from(ROAMING), draw_candidates(dice, hosts));
-        let (server, first) = (name.clone(), candidates[0]);
-        let service =
-            amalgam_core::Service { name, server, first, candidates, hosts: (0..hosts).collect() };
-        self.config.placement = self.config.placement.clone().with_services(vec![service]);
+        let first = dice.below(hosts);
+        if dice.chance(400) {
+            self.workload.roaming_from = Some(first);
+        } else {
+            let services = vec![draw_service(dice, first, hosts)];
+            self.config.placement = self.config.placement.clone().with_services(services);
+        }
         self.workload.roaming_hosts = hosts;
         self.weather.move_gap = dice.span(ms(30), ms(4000));
     }
@@ -257,6 +262,7 @@ impl Workload {
         Self {
             services,
             roaming_hosts: 0,
+            roaming_from: None,
             owners,
             rest: weather.storm / weather.rounds / transactions_each,
             hosts_called: if dice.chance(300) { dice.spread(1, hosts) } else { hosts },

@@ -434,9 +434,11 @@ impl World {
         let (hosts, workload) = (self.mix.hosts(), &self.mix.workload);
         let next = self.hosts().find(|&next| next > host).or(self.hosts().next()).unwrap_or(host);
         let cells = workload.services.iter().filter(|service| service.has_store());
-        let cells = cells.chain((host < workload.roaming_hosts).then_some(&Service::Roaming));
-        let reads = cells.flat_map(|&service| {
-            (0..workload.keys).map(move |key| Job::plain(next, service, key, false))
+        let roaming = (workload.roaming_from.unwrap_or(host), Service::Roaming);
+        let cells =
+            cells.map(|&it| (next, it)).chain((host < workload.roaming_hosts).then_some(roaming));
+        let reads = cells.flat_map(|(host, service)| {
+            (0..workload.keys).map(move |key| Job::plain(host, service, key, false))
         });
         let stock = workload.services[0];
         let writes = [Job::plain(host, stock, AUDIT_KEY, true)];

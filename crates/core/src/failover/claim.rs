@@ -47,8 +47,8 @@ enum Role {
     Importing(Origin, ServiceCopy),
     /// It waits for the force of the copy's number.
     Adopting(Epoch, Ticket),
-    /// With the force of the last change to the list of candidates.
-    Serving(Epoch, Ticket),
+    /// After this force, if any, it compares its list of candidates with the map's.
+    Serving(Epoch, Option<Ticket>),
     /// It is about to yield, at this time at the latest.
     Draining(Time),
 }
@@ -214,9 +214,11 @@ impl Candidate {
             Role::Draining(until) if until <= cx.now || !txns.is_using(self.id) => {
                 self.enter(cx, Role::Standby)
             }
+            Role::Serving(epoch, Some(force)) if force <= cx.replicas.forced() => {
+                self.role = Role::Serving(epoch, self.update_candidates(cx, epoch))
+            }
             _ => {}
         }
-        self.update_candidates(cx);
     }
 
     /// Asks the groups that have yet to answer, or goes on if none is needed.
@@ -321,7 +323,8 @@ impl Candidate {
     fn open(&mut self, cx: &mut Context, epoch: Epoch) {
         tracing::info!(server = self.server, "serving");
         self.policy.forget_owner();
-        self.enter(cx, Role::Serving(epoch, Ticket::default()));
+        let force = self.update_candidates(cx, epoch);
+        self.enter(cx, Role::Serving(epoch, force));
         for host in policy::others(cx, &self.server) {
             cx.send(host, self.role_answer(cx));
         }
@@ -329,24 +332,20 @@ impl Candidate {
 
     /// The map only says which candidates the operator wants. The list that counts is the copy's, and only the host
     /// that serves changes it.
-    fn update_candidates(&mut self, cx: &mut Context) {
-        let Role::Serving(epoch, force) = self.role else { return };
-        let Some(service) = service_of(cx, &self.server) else { return };
+    fn update_candidates(&self, cx: &mut Context, epoch: Epoch) -> Option<Ticket> {
+        let service = service_of(cx, &self.server)?;
         let own = Some(cx.config.host).filter(|it| !service.candidates.contains(it));
-        let wanted = service.candidates.iter().copied().chain(own);
+        let candidates = Vec::from_iter(service.candidates.iter().copied().chain(own));
         let old = cx.replicas.own_ledger().copy(&self.server);
-        if force <= cx.replicas.forced()
-            && epoch == self.epoch(cx)
-            && old.is_none_or(|it| wanted.clone().ne(it.candidates.iter().copied()))
-        {
-            let number = old.map_or(1, |it| it.number.saturating_add(1));
-            let copy = ServiceCopy {
-                number,
-                first: service.first,
-                candidates: wanted.collect(),
-                is_whole: true,
-            };
-            self.role = Role::Serving(epoch, self.adopt(cx, epoch, copy));
+        let is_due = epoch == self.epoch(cx) && old.is_none_or(|it| it.candidates != candidates);
+        let number = old.map_or(1, |it| it.number.saturating_add(1));
+        let copy = ServiceCopy { number, first: service.first, candidates, is_whole: true };
+        is_due.then(|| self.adopt(cx, epoch, copy))
+    }
+
+    pub fn handle_map(&mut self) {
+        if let Role::Serving(_, check) = &mut self.role {
+            check.get_or_insert_default();
         }
     }
 

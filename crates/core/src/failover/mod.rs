@@ -76,6 +76,7 @@ impl Failover {
 
     /// The map may name new services. The host must have opened.
     pub fn handle_map(&mut self, cx: &mut Context) {
+        self.candidates.values_mut().for_each(Candidate::handle_map);
         for service in cx.config.placement.clone().services() {
             if service_of(cx, &service.server).is_some() {
                 self.enlist(cx, service.server.clone());

@@ -12,7 +12,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use super::{
-    Context, Deed, Service,
+    Context, Deed, ROAMING, Service,
     script::{JobId, encode},
 };
 use crate::{dice::ms, truth::require, world::ProcessId};
@@ -78,7 +78,10 @@ impl Courier {
             _ => cx.truth.call(txn, cx.jobs[job].host),
         }
         if !cx.jobs[job].by_token {
-            return cx.send(cx.jobs.call(job, tag, txn, within));
+            let mut call = cx.jobs.call(job, tag, txn, within);
+            let has_name = call.service == ROAMING && cx.workload.roaming_from.is_none();
+            call.host.take_if(|_| has_name && !job.is_multiple_of(4));
+            return cx.send(call);
         }
         let secret = cx.draw_secret();
         let recall = Some(Recall { txn, secret: secret.clone(), has_receipt: false });

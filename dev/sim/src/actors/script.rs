@@ -126,8 +126,7 @@ impl Jobs {
         Call {
             tag,
             txn,
-            // The roaming store is also called by a host that may run it.
-            host: Some(host).filter(|_| service != Service::Roaming || id.is_multiple_of(4)),
+            host: Some(host),
             service: service.name().into(),
             payload: encode(&[id]),
             within,
@@ -184,7 +183,9 @@ impl Jobs {
             service => service,
         };
         let (host, service) = match workload.roaming_hosts {
-            hosts @ 1.. if dice.chance(400) => (host % hosts, Service::Roaming),
+            hosts @ 1.. if dice.chance(400) => {
+                (workload.roaming_from.unwrap_or(host % hosts), Service::Roaming)
+            }
             _ => (host, service),
         };
         let mut job = Job::plain(host, service, dice.below(workload.keys.into()) as u8, false);

@@ -56,7 +56,12 @@ impl Store {
         if let Notice::Attached(_) = notice {
             let number = if self.id.service == Service::Roaming { cx.copy.number } else { 0 };
             self.generation = (number, cx.copy.term);
-            cx.truth.attach(self.id, self.generation);
+            let is_unnamed_standby = self.id.service == Service::Roaming
+                && number == 0
+                && cx.workload.roaming_from != Some(cx.host);
+            if !is_unnamed_standby {
+                cx.truth.attach(self.id, self.generation);
+            }
         }
         if let Err(error) = self.machine.handle_notice(notice) {
             require!(cx.truth, false, Durability, "{:?} gave up: {error}", self.id);

@@ -7,21 +7,27 @@ use super::Action;
 use crate::{
     actors::ROAMING,
     dice::Dice,
+    mix::Workload,
     world::{Event, World, trace},
 };
 
-/// Two or three of the first hosts, in any order. Now and then one is drawn twice, which leaves fewer.
-pub fn draw_candidates(dice: &mut Dice, hosts: u32) -> Vec<HostId> {
-    let first = dice.below(hosts);
+/// The store, with one or two standbys among so many hosts.
+pub fn draw_service(dice: &mut Dice, first: HostId, hosts: u32) -> Service {
     let mut candidates = vec![first];
     for host in [(first + 1 + dice.below(hosts.max(2) - 1)) % hosts, dice.below(hosts)] {
         candidates.extend(Some(host).filter(|it| !candidates.contains(it)));
     }
-    candidates
+    Service {
+        name: ROAMING.into(),
+        server: ROAMING.into(),
+        first,
+        candidates,
+        hosts: (0..hosts).collect(),
+    }
 }
 
 impl World {
-    /// Moves the store, or changes its standbys, unless all is meant to be well.
+    /// Names the store, moves it or changes its standbys, unless all is meant to be well.
     pub(super) fn operate_service(&mut self) {
         let gap = self.mix.weather.move_gap * self.dice.between(1, 2000) / 1000;
         self.agenda.after(gap, Event::Fault(Action::OperateService));
@@ -35,9 +41,15 @@ impl World {
             return;
         }
         let map = self.mix.config.placement.clone();
-        let service = map.services()[0].clone();
+        let Workload { roaming_hosts: hosts, roaming_from, .. } = self.mix.workload;
+        let Some(service) = map.services().first().cloned() else {
+            let service = draw_service(&mut self.dice, roaming_from.unwrap_or(0), hosts);
+            trace!(self, 0, "FAULT names {service:?}");
+            return self.publish_map(map.with_services(vec![service]));
+        };
         if self.dice.chance(200) {
-            let mut candidates = draw_candidates(&mut self.dice, self.mix.workload.roaming_hosts);
+            let head = self.dice.below(hosts);
+            let mut candidates = draw_service(&mut self.dice, head, hosts).candidates;
             candidates.retain(|&it| !self.is_removed(it));
             trace!(self, 0, "FAULT makes {candidates:?} the candidates");
             self.publish_map(map.with_services(vec![Service { candidates, ..service }]));
@@ -58,10 +70,10 @@ impl World {
         (0..self.mix.workload.roaming_hosts).filter_map(number).max().map(|(_, host)| host)
     }
 
-    /// Whether a claim may need this host's group, so that it must not be removed.
+    /// Whether a claim may need this host's group, now or once the store is named, so that it must not be removed.
     pub(super) fn is_candidate(&self, host: HostId) -> bool {
         let is_wanted =
-            self.mix.config.placement.services().iter().any(|it| it.candidates.contains(&host));
+            self.mix.config.placement.services().iter().all(|it| it.candidates.contains(&host));
         host < self.mix.workload.roaming_hosts && (is_wanted || self.service_unrest().is_some())
     }
 

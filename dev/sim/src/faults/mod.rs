@@ -23,7 +23,7 @@ use std::{
 use amalgam_core::{Intake, State, Time, log::MemoryStorage};
 use amalgam_wire::{HostId, peer::Message, replica::Marker};
 
-pub use self::failover::draw_candidates;
+pub use self::failover::draw_service;
 use self::{aim::Trap, fleet::Fleet};
 use crate::{
     dice::{ms, us},

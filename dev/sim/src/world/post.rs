@@ -26,7 +26,10 @@ impl World {
                 let elsewhere = Address::Server(self.dice.below(self.mix.hosts()), service);
                 let is_forged = self.dice.chance(300);
                 let copy = if is_forged { self.forge(order) } else { order.clone() };
-                let to = self.dice.pick(&[to, elsewhere]);
+                // A standby that has not heard of the service is a store of its own.
+                let may_stray =
+                    service != Service::Roaming || self.mix.workload.roaming_from.is_none();
+                let to = if may_stray { self.dice.pick(&[to, elsewhere]) } else { to };
                 if let (Address::Server(host, _), false) = (to, is_forged) {
                     self.truth.misdirect_token(txn, host);
                 }
