@@ -8,7 +8,7 @@
 use std::{mem, time::Duration};
 
 use super::limit::EPOCH;
-use crate::Time;
+use crate::{Time, relays};
 
 /// Processors are short if timers are this late on average. A transaction waits that long a dozen times.
 pub(super) const LATENESS_MAX: Duration = Duration::from_millis(1);
@@ -32,8 +32,9 @@ pub(super) struct Brake {
 }
 
 impl Brake {
-    pub fn note_lateness(&mut self, lateness: Duration) {
-        self.is_short_of_cpu = lateness > LATENESS_MAX;
+    /// A few hosts with so little work fill no processor for long, and the brake would starve their backlog.
+    pub fn note_lateness(&mut self, lateness: Duration, hosts: u32) {
+        self.is_short_of_cpu = lateness > LATENESS_MAX && relays::is_wide(hosts);
     }
 
     pub fn note_first_try(&mut self, now: Time) {

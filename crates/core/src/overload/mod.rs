@@ -272,7 +272,7 @@ impl Admission {
         take_answers: impl FnOnce() -> Answers,
         out: &mut Outbox,
     ) {
-        self.brake.note_lateness(signals.lateness);
+        self.brake.note_lateness(signals.lateness, signals.hosts);
         let round_trip = signals.round_trip.or(self.pings.take_round_trip());
         self.slow_start.note_round_trip(now, round_trip, signals.awaited_since, signals.hosts);
         if self.slow_start.tick(now, take_answers) && self.slow_start.is_on() {
