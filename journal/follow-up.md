@@ -78,7 +78,31 @@ They fill the limit, and a first try that had to wait for 100 ms then joined the
 In the first second after the cut, the slowest bystander of eight real hosts took 2.7 and 2.6 s without that rule, and 0.7 s with it. A second run with it was
 overloaded from its start, and took 9.8 s. So the aim, three times the healthy p99, is **not shown on real processes**. A simulated fleet with some spare processor time meets it, and did before this rule.
 
+## Guardians judge a silent callee
+A silent host was deposed only if a transaction that was born there blocked others. Its guardians published that only with a verdict, and the news counted for 2 s.
+In a wide fleet each host calls it about once a second, so each found out alone, with locks held.
+
+Now a blocker whose callee is quiet tells that host's guardians, at most once a second and on the budget. They probe it, and publish a takeover at once. A host that hears the news checks
+the silent host if that has answered it in the last 30 s. Without that condition a rebooted fleet would link all its hosts. Nothing is sent while all is well. The three were not measured apart.
+
+```sh
+amalgam sim-load --hosts 60 --services 30 --rate 9000 --seconds 5 --cpu-us 10 --tail-ms 5 --fault cut@1s+2s:7
+```
+
+| bystanders' p99 in each second from the fault on, ms; 40 in health | before | after |
+| --- | --- | --- |
+| one host is cut off for 2 s | 1,296, 877, 78, 40 | 800, 151, 66, 42 |
+| one loses power for 2 s | 843, 472, 73, 40 | 513, 193, 59, 42 |
+| one pauses for 300 ms, and another 2 s later for 500 | 266, 40, 200, 38 | 317, 45, 191, 37 |
+
+The pauses cost 199 tries as `failure` before, and 200 after. **Three times the healthy p99 is still missed.** A takeover needs about 250 ms, since a stall of 200 must abort nothing.
+Hot keys stand still for that long, and those that they turn away pause for up to three times their age.
+
 ## What failed, and what was not built
+- **Looking over the branches less often while timers are late**, every 50 ms in place of 10. We guessed that 20,000 wake-ups a second were half of the load on four cores.
+  The simulated rush kept 420 commits a second of a peak of 530 either way, with six replicas and 68 segments for each offered transaction. Real processes committed 171 to 189 a second without it, and 155 to 181 with it.
+  They took about 95 socket writes and 13 fsyncs for each commit. Pings and inquiries were 2% of their messages, and replicas and witnesses two thirds. So 40 segments need a cheaper commit, not fewer questions.
+  One more real run, whose cores other programs had filled, committed almost nothing for 100 s. We did not find out why.
 - **Failing every call to a deposed host at once.** A story showed that new work for a host which has only stalled must wait for it. So only blockers give up early.
   The second row of the table above was measured before that restriction.
 - **Counting silence in steps of at most one tick.** A host that took a turn every 200 ms then needed up to 8 s to give a dead peer up. A turn may now count for a tenth of the patience.

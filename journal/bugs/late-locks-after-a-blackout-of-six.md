@@ -9,5 +9,9 @@ All of those had a crowded machine. On an idle one no lock was late, in five run
 ## The cause
 In the best run the first commits came 3.2 s after the power loss. The comparison of logs spends 2 s of that waiting for the dead hosts. The late probe then waited 2.3 s more to begin.
 
+Guardians now [answer for the dead hosts](../wide-starts.md), and the first commits come 1.2 s after the power loss. Still, 7, 0, 8 and 0 probes were late in four runs at a load average of 100 to 130.
+We followed two of them. Their hosts were open after 1.4 s, and their retries then waited 5.3 and 5.6 s in the backlog to begin. Their reads took 20 and 50 ms.
+That cluster committed 250 a second of the 600 that it was offered, before the fault too. So what is left is that fresh work passes the backlog under overload.
+
 ## Tests
 `scripts/audit --seed 21 --only blackout_leaves_one_of_six_down`
