@@ -9,6 +9,7 @@ import (
 	"math/rand"
 	"net/http"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -74,7 +75,7 @@ type Gateway struct{ URL, Password string }
 var client = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}, Timeout: time.Minute}
 
 // post sends one request. Any error but a Problem means that the response was lost.
-func (g Gateway) post(path string, body Fields, answer any) error {
+func (g Gateway) post(path string, header http.Header, body Fields, answer any) error {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return &Problem{Kind: "refused", Message: err.Error()}
@@ -83,6 +84,7 @@ func (g Gateway) post(path string, body Fields, answer any) error {
 	if err != nil {
 		return &Problem{Kind: "refused", Message: err.Error()}
 	}
+	request.Header = header
 	request.Header.Set("Authorization", "Bearer "+g.Password)
 	response, err := client.Do(request)
 	if err != nil {
@@ -105,6 +107,7 @@ type Txn struct {
 	Age        uint64
 	gateway    Gateway
 	abort      atomic.Pointer[Problem]
+	answered   atomic.Int64
 }
 
 // Send sends an operation, such as "get" or "put". After a lost response all others fail.
@@ -126,8 +129,14 @@ func (t *Txn) Call(host int, service string, request Data) (Data, error) {
 	return returned.Reply, err
 }
 
+// post counts the answers. By that count, a gateway notices that it has been rolled back.
 func (t *Txn) post(operation string, body Fields, answer any) error {
-	return t.gateway.post("transactions/"+t.Handle+"/"+operation, body, answer)
+	header := http.Header{"Amalgam-Answered": {strconv.FormatInt(t.answered.Load(), 10)}}
+	err := t.gateway.post("transactions/"+t.Handle+"/"+operation, header, body, answer)
+	if (err == nil || problem(err).Kind == "rejected") && operation != "keep-alive" {
+		t.answered.Add(1)
+	}
+	return err
 }
 
 // Transact runs work in a transaction and commits it. It may run several times, and one run at most takes effect.
@@ -135,7 +144,7 @@ func (g Gateway) Transact(work func(*Txn) error) error {
 	begin := Fields{}
 	for end := time.Now().Add(patience); ; time.Sleep(time.Duration(rand.Intn(50)) * time.Millisecond) {
 		txn := &Txn{gateway: g}
-		err := beforeCommit(g.post("transactions", begin, txn))
+		err := beforeCommit(g.post("transactions", http.Header{}, begin, txn))
 		if err == nil || begin["age"] == nil {
 			begin["age"] = txn.Age
 		}
@@ -179,7 +188,7 @@ func (g Gateway) Serve(service string, handler func(*Txn, Data) (Data, error)) e
 				Request Data
 			}
 		}
-		err := g.post("services/"+url.PathEscape(service)+"/next-call", Fields{}, &next)
+		err := g.post("services/"+url.PathEscape(service)+"/next-call", http.Header{}, Fields{}, &next)
 		switch call := next.Call; {
 		case problem(err).Kind == "refused":
 			return err

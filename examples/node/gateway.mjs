@@ -23,12 +23,13 @@ export class Problem extends Error {
  * Sends one request. Any error but a Problem means that the response was lost.
  * @param {string} path
  * @param {object} [body] Without it, the request is a GET.
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<any>}
  */
-export async function request(path, body) {
+export async function request(path, body, headers) {
   const response = await fetch(`${GATEWAY}/v1/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${PASSWORD}` },
+    headers: { authorization: `Bearer ${PASSWORD}`, ...headers },
     body: JSON.stringify(body),
   });
   const answer = /** @type {any} */ (await response.json());
@@ -51,11 +52,30 @@ function asProblem(error) {
 export class Txn {
   /** @type {Problem | undefined} */
   #abort;
+  #answered = 0;
 
   /** @param {{handle: string, id: string}} opened */
   constructor({ handle, id }) {
     this.path = `transactions/${handle}`;
     this.id = id;
+  }
+
+  /**
+   * Sends one request. By the count of answers, a gateway notices that it has been rolled back.
+   * @param {string} operation
+   * @param {object} body
+   * @returns {Promise<any>}
+   */
+  async post(operation, body = {}) {
+    try {
+      const headers = { "amalgam-answered": `${this.#answered}` };
+      const answer = await request(`${this.path}/${operation}`, body, headers);
+      if (operation !== "keep-alive") this.#answered++;
+      return answer;
+    } catch (error) {
+      if (error instanceof Problem && error.error === "rejected") this.#answered++;
+      throw error;
+    }
   }
 
   /**
@@ -66,7 +86,7 @@ export class Txn {
    */
   async send(operation, body = {}) {
     if (this.#abort) throw this.#abort;
-    return request(`${this.path}/${operation}`, body).catch((error) => {
+    return this.post(operation, body).catch((error) => {
       const problem = asProblem(error);
       if (problem.error === "aborted") this.#abort = problem;
       throw problem;
@@ -81,7 +101,7 @@ export class Txn {
     if (this.#abort) throw this.#abort;
     for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(100)) {
       try {
-        return void (await request(`${this.path}/commit`, {}));
+        return void (await this.post("commit"));
       } catch (error) {
         if (error instanceof Problem && error.error === "aborted") throw error;
       }
@@ -128,7 +148,7 @@ async function attempt(txn, work) {
   } catch (error) {
     // An error such as "out of stock" counts only if what the work has read still stands.
     const doubt = await txn.send("confirm").catch(asProblem);
-    await request(`${txn.path}/abort`, {}).catch(() => {}); // Otherwise the idle timer aborts it.
+    await txn.post("abort").catch(() => {}); // Otherwise the idle timer aborts it.
     throw doubt.retry ? doubt : error;
   }
   await txn.commit();
@@ -168,6 +188,6 @@ async function answer(txn, handle) {
   } catch (error) {
     const reason = (error instanceof Problem && error.reason) || "vetoed";
     // This fails if the call is over already.
-    await request(`${txn.path}/reply`, { abort: { reason, message: `${error}` } }).catch(() => {});
+    await txn.post("reply", { abort: { reason, message: `${error}` } }).catch(() => {});
   }
 }

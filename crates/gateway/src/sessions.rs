@@ -43,6 +43,7 @@ pub struct Session {
 #[derive(Default)]
 struct Activity {
     requests: usize,
+    answered: u64,
     is_over: bool,
 }
 
@@ -173,6 +174,16 @@ impl Drop for Attending<'_> {
 impl Session {
     pub fn has_requests(&self) -> bool {
         self.activity.borrow().requests > 0
+    }
+
+    /// How many requests have succeeded or been rejected. A client that has counted more has outlived a
+    /// rollback of this machine, which has undone some of its work.
+    pub fn answered(&self) -> u64 {
+        self.activity.borrow().answered
+    }
+
+    pub fn count_answer(&self) {
+        self.activity.send_modify(|it| it.answered += 1);
     }
 
     pub fn keep_token(&self, token: String, issued: IssuedToken) {

@@ -130,6 +130,13 @@ impl Handle<'_> {
         summary(&self.post(operation, body).await)
     }
 
+    /// The same, from a client that says how many answers it has had.
+    pub async fn after(&self, answers: &str, operation: &str, body: Value) -> String {
+        let request = self.gateway.request("POST", &format!("{}/{operation}", self.path));
+        let request = request.header("amalgam-answered", answers);
+        summary(&self.gateway.send(request, body.to_string()).await)
+    }
+
     pub async fn commit(&self) {
         self.ok("commit", json!({})).await;
     }

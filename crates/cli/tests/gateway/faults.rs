@@ -168,3 +168,26 @@ async fn commit_tells_the_truth_when_the_daemon_is_killed_under_it() {
     });
     futures::future::join_all(commits).await;
 }
+
+/// The audit's `gateways_beside_reverts` rolls real machines back.
+#[tokio::test]
+async fn nothing_commits_if_a_client_has_had_answers_that_the_gateway_does_not_remember() {
+    let (fleet, gateway) = start(&["--store", "berths", "--idle-ms", "3600000"]).await;
+    for (answers, ending) in [("1", "200"), ("2", "409 aborted failure"), ("x", "400 refused")] {
+        let txn = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+        assert_eq!(txn.after("0", "call", cells(&format!("put k {answers}"))).await, "200");
+        txn.ok("keep-alive", json!({})).await;
+        assert_eq!(txn.after(answers, "commit", json!({})).await, ending);
+        txn.post("abort", json!({})).await;
+    }
+    assert_eq!(fleet.call(1, "cells", "get k").await, "1");
+
+    let txn = fleet.hosts[1].begin().await.unwrap();
+    let handle = async {
+        let call = gateway.next_call("berths").await;
+        call.ok("put", json!({"key": "k", "value": "half"})).await;
+        assert_eq!(call.after("2", "reply", json!({"reply": ""})).await, "409 aborted failure");
+    };
+    let (returned, ()) = tokio::join!(txn.call(0, "berths", ""), handle);
+    assert_eq!(returned.unwrap_err().reason(), Some(Reason::Failure));
+}

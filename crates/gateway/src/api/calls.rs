@@ -71,7 +71,8 @@ async fn confirm(handle: Handle, _: Json<Empty>) -> Response<Empty> {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/keep-alive", params(InPath),
     responses((status = OK, body = Empty)))]
 async fn keep_alive(handle: Handle, _: Json<Empty>) -> Response<Empty> {
-    handle.attend(async |_| Ok(Empty {})).await
+    handle.session().await?;
+    Ok(Json(Empty {}))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -11,14 +11,15 @@ use amalgam::{Abort, Error, Reason, Result};
 use axum::{
     Router,
     extract::{DefaultBodyLimit, FromRequestParts, Path, State},
-    http::{StatusCode, request::Parts},
+    http::{HeaderValue, StatusCode, request::Parts},
     routing::get,
 };
 use serde::Serialize;
 use utoipa::{
-    IntoParams, Modify, OpenApi, ToSchema,
+    IntoParams, Modify, OpenApi, PartialSchema, ToSchema,
     openapi::{
         self, Content, Ref, ResponseBuilder,
+        path::{ParameterBuilder, ParameterIn},
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
@@ -47,7 +48,17 @@ impl Modify for Document {
         let problem = Content::new(Some(Ref::from_schema_name("Problem")));
         let failure = ResponseBuilder::new().description("The request failed.");
         let failure = failure.content("application/json", problem).build();
-        for item in document.paths.paths.values_mut() {
+        let answered = ParameterBuilder::new()
+            .name(ANSWERED)
+            .parameter_in(ParameterIn::Header)
+            .description(Some(
+                "How many of your requests with this handle have got a 200 or a 422, apart from \
+                 `keep-alive`. A client on another machine must send it.",
+            ))
+            .schema(Some(u64::schema()))
+            .build();
+        for (path, item) in &mut document.paths.paths {
+            item.parameters = path.contains("{handle}").then(|| vec![answered.clone().into()]);
             for operation in item.get.iter_mut().chain(&mut item.post) {
                 operation.responses.responses.insert("default".into(), failure.clone().into());
             }
@@ -95,10 +106,14 @@ struct InPath {
     handle: String,
 }
 
+const ANSWERED: &str = "amalgam-answered";
+
 /// The handle in a request's path, which may have ended.
 struct Handle {
     gateway: Arc<Gateway>,
     text: String,
+    /// The client's own [count](Session::answered), if it may outlive a rollback of this machine.
+    answered: Option<u64>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Handle {
@@ -106,7 +121,20 @@ impl FromRequestParts<Arc<Gateway>> for Handle {
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Failure> {
         let Segment(text) = Segment::from_request_parts(parts, state).await?;
-        Ok(Self { gateway: state.clone(), text })
+        let count = |it: &HeaderValue| {
+            let count = it.to_str().ok().and_then(|it| it.parse().ok());
+            count.ok_or_else(|| Error::Refused(format!("{ANSWERED} must be a whole number")))
+        };
+        let answered = parts.headers.get(ANSWERED).map(count).transpose()?;
+        if let Some(theirs) = answered
+            && let Some(session) = state.sessions.find(&text)
+            && session.answered() < theirs
+        {
+            let ours = session.answered();
+            let why = format!("{ANSWERED} is {theirs}, but the gateway remembers {ours} answers");
+            state.sessions.abort(&session, Abort::new(Reason::Failure, why));
+        }
+        Ok(Self { gateway: state.clone(), text, answered })
     }
 }
 
@@ -124,7 +152,11 @@ impl Handle {
         F: Future<Output = Result<T>>,
     {
         let session = self.session().await?;
-        match self.gateway.sessions.attend(&session, work(session.clone())).await {
+        let answer = self.gateway.sessions.attend(&session, work(session.clone())).await;
+        if let Ok(_) | Err(Error::Rejected(_)) = answer {
+            session.count_answer();
+        }
+        match answer {
             // The request was not wrong: the call ended while it waited.
             Err(Error::Refused(_)) if session.caller.is_over() => {
                 Err(self.why_ended().await.into())
@@ -137,7 +169,7 @@ impl Handle {
     /// An owner may retry when it hears of an abort, so it is never told of one on a guess.
     async fn ending(&self) -> Result<()> {
         if let Some(abort) = self.gateway.sessions.recent_abort(&self.text) {
-            return Err(abort.into());
+            return self.report(abort).await;
         }
         let why = match owned_txn(&self.text) {
             Some(txn) if self.gateway.host.resolve(txn).await? => return Ok(()),
@@ -146,6 +178,14 @@ impl Handle {
             None => return Err(Error::Refused("that is not a handle".into())),
         };
         Err(Abort::new(Reason::Failure, why).into())
+    }
+
+    /// Fails with the abort, unless the transaction had committed before this machine was rolled back.
+    async fn report(&self, abort: Abort) -> Result<()> {
+        match self.answered.and(owned_txn(&self.text)) {
+            Some(txn) if self.gateway.host.resolve(txn).await? => Ok(()),
+            _ => Err(abort.into()),
+        }
     }
 
     async fn why_ended(&self) -> Error {

@@ -144,6 +144,7 @@ async fn commit(handle: Handle, _: Json<Empty>) -> Response<Empty> {
     match handle.take()? {
         Some(txn) => match txn.commit().await {
             Err(Error::Unknown(_)) => handle.ending().await?,
+            Err(Error::Aborted(abort)) => handle.report(abort).await?,
             known => known?,
         },
         None => handle.ending().await?,
@@ -160,13 +161,13 @@ async fn abort(handle: Handle, _: Json<Empty>) -> Response<Empty> {
     handle.ensure_owner()?;
     let sessions = &handle.gateway.sessions;
     let abort = Abort::new(Reason::Requested, "its owner aborted it");
-    if !sessions.find(&handle.text).is_some_and(|session| sessions.abort(&session, abort)) {
-        let error = handle.why_ended().await;
-        if error.reason().is_none() {
-            return Err(error.into());
-        }
+    if let Some(session) = sessions.find(&handle.text) {
+        sessions.abort(&session, abort);
     }
-    Ok(Json(Empty {}))
+    match handle.why_ended().await {
+        Error::Aborted(_) => Ok(Json(Empty {})),
+        error => Err(error.into()),
+    }
 }
 
 /// Commit the work so far, and go on with its locks under a new handle.
