@@ -141,10 +141,13 @@ def main():
         "--landing-ms", type=int, default=LANDING // MS, help="how far off the times of its faults may be, if noted by hand"
     )
     parser.add_argument("--earlier", metavar="BINARY", help="also check an upgrade from this build")
+    parser.add_argument("--later", metavar="BINARY", help="also check a rolling upgrade to this build; see scripts/test-upgrades")
     parser.add_argument("--setting", metavar="'NAME = VALUE'", help="for every daemon of the scenarios in live/")
     options, verdicts = parser.parse_args(), Verdicts()
     if options.earlier:
         os.environ["AUDIT_EARLIER"] = options.earlier
+    if options.later:
+        os.environ["AUDIT_LATER"] = options.later
     if options.setting:
         os.environ["AUDIT_SETTING"] = options.setting + "\n"
     (judge_history if options.history else run_scenarios)(options, verdicts)

@@ -5,7 +5,7 @@
 
 from fnmatch import fnmatch
 
-COUNT = 112
+COUNT = 125
 
 WHOLE = "only_commits_are_seen values_add_up no_update_is_lost commits_last books_balance"
 NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes doomed_readers_see_no_mix"
@@ -16,6 +16,8 @@ DECIDED = "decided_in_5_s locks_are_freed_in_5_s"
 CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields"
 MENDS = "runs_to_its_end honest_work_commits stalls_pass work_commits_in_calm written_cells_have_finals"
 AS_TOLD = "expectations_are_met runs_to_its_end"
+CUTS = "cuts_hold_only_commits cuts_are_consistent cuts_match_their_times"
+EVENTS = "events_are_those_of_commits events_keep_their_ids_and_order"
 ALL_WELL = f"{RIGHT} {DECIDED} {CYCLES} victims_were_in_a_cycle {MENDS} {AS_TOLD}"
 
 BAD_DISKS = "bad_disks old_disk_* two_bad_disks two_old_disks_* two_restored_* restored_* former_members_* old_copy_* last_pages_* *_three_disks harms_* six_*"
@@ -109,6 +111,7 @@ TRIED = {
     88: ("simulations_are_replayed", AS_TOLD),
     89: ("a_machine_* *reverts*", f"{RIGHT} {AS_TOLD}"),
     90: ("postgres_service_moves", AS_TOLD),
+    91: ("roll_call_*", AS_TOLD),
     93: ("*reverts*", f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} {AS_TOLD}"),
     94: ("*reverts*", "no_handler_sees_a_mix"),
     95: ("memory_* participants_forget fleet_power_loss fences_*", f"{RIGHT} {MENDS}"),
@@ -116,14 +119,23 @@ TRIED = {
     99: ("*_with_counters", AS_TOLD),
     100: ("*six* storm_*_with_6_replicas", f"{RIGHT} {DECIDED} {AS_TOLD}"),
     101: ("growth_*", f"{RIGHT} {AS_TOLD}"),
-    102: ("backups_*", "cuts_hold_only_commits cuts_are_consistent cuts_match_their_times"),
+    102: ("backups_*", CUTS),
     103: ("backups_*", f"{RIGHT} {AS_TOLD}"),
     106: ("*_scan store_* backups_of_large_values", f"{RIGHT} {CYCLES} victims_were_in_a_cycle"),
     107: ("store_*", "orders_take_effect_once"),
-    108: ("store_*", "events_are_those_of_commits events_keep_their_ids_and_order"),
+    108: ("store_*", EVENTS),
     109: ("store_* backups_of_large_values", RIGHT),
     110: ("proxy_*", ALL_WELL),
     112: ("aborts_race_with_commits", f"{RIGHT} {AS_TOLD}"),
+    113: ("failover_*", f"{ALL_WELL} heirs_keep_locks"),
+    114: ("failover_after_each_fault failover_with_* failover_from_an_idle_host", AS_TOLD),
+    115: ("failover_*", RIGHT),
+    116: ("failover_with_counters failover_of_events_and_orders", f"{RIGHT} {AS_TOLD} {EVENTS} orders_take_effect_once"),
+    117: ("failover_of_a_service_just_named failover_while_lists_change failover_from_removed_hosts", f"{RIGHT} {MENDS}"),
+    118: ("backups_of_services_that_move", f"{CUTS} runs_to_its_end"),
+    121: ("roll_call_*", AS_TOLD),
+    122: ("upgrade_rolls_*", f"{RIGHT} {AS_TOLD}"),
+    123: ("gateways_*", ALL_WELL),
 }
 
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.

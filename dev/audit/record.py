@@ -33,6 +33,12 @@ def cell(op):
     return op["host"], op["service"], op["key"]
 
 
+def places(header, address):
+    """The hosts that may serve a cell. That is more than its own if its service has standbys."""
+    named = (each["hosts"] for each in header.get("named", ()) if each["service"] == address[1])
+    return next((hosts for hosts in named if address[0] in hosts), [address[0]])
+
+
 def ends(fault):
     return fault["at_us"] + fault.get("for_us", inf)
 
@@ -147,7 +153,7 @@ class Record:
         else:
             earlier = (each for each in self.tries[attempt["id"]] if each["try"] < attempt["try"])
             steps = attempt["ops"] or [op for each in earlier for op in each["ops"]]
-        return {attempt["from"]} | {step["host"] for step in steps if "host" in step}
+        return {attempt["from"]} | {host for step in steps if "host" in step for host in places(self.header, cell(step))}
 
     def ancestors(self, attempt):
         before = self.by_name.get(attempt.get("heir_of"))

@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 import promises
-from record import MS, SECOND, Record
+from record import MS, SECOND, Record, places
 from rules import RULES, judge
 from traffic import SERVICES, add, read, sleep
 from verdicts import PROMISES, Verdicts
@@ -447,6 +447,11 @@ class Rules(unittest.TestCase):
             handler_sees(story, (B, None), (A, "1.0"))
             beside(story, "revert", [reverted], at_s=at_s)
             self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)
+
+    def test_a_cell_may_be_served_only_by_the_hosts_on_its_services_list(self):
+        header = {"named": [{"service": 1, "hosts": [4, 0]}]}
+        found = [places(header, each) for each in ((0, 1, "k"), (0, 0, "k"), (2, 1, "k"))]
+        self.assertEqual(found, [[4, 0], [0], [2]])
 
     def test_a_view_that_a_handler_has_confirmed_is_current_on_any_machine(self):
         for sights, confirmed_ms, is_wrong in (([(B, None)], 9, False), ([(B, None)], 11, True), ([(B, None), (A, "1.0")], 9, True)):

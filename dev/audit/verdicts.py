@@ -35,7 +35,7 @@ PROMISES = {
     ),
     "Events are those of commits": (["events"], "events_are_those_of_commits events_keep_their_ids_and_order"),
     "A repeat does nothing twice": (["orders"], "orders_take_effect_once"),
-    "Operations do as documented": (["expectations", "fleet commands"], "closed_hosts_stay_closed expectations_are_met"),
+    "Operations do as documented": (["expectations", "fleet commands", "moves", "failovers"], "closed_hosts_stay_closed expectations_are_met"),
     "Honest work commits": (["commits"], "honest_work_commits stalls_pass work_commits_in_calm no_false_overload"),
     "No failure without a fault": (["attempts"], "no_false_alarm"),
     "The runs were sound": (

@@ -46,6 +46,7 @@ class Backups:
     def __init__(self, cluster: Any) -> None:
         self.cluster, self.vault = cluster, cluster.root / "vault"
         self.cuts: list[Line] = []
+        self.named: list[Line] = cluster.header.get("named", [])
 
     async def take_cuts(self) -> None:
         """Until it is cancelled, which kills the command."""
@@ -95,7 +96,7 @@ class Backups:
         await self.succeeds("restore", self.vault, "--at", cut["cut"], "--dir", new.root / "fleet")
         try:
             await asyncio.gather(*map(new.boot, trace.hosts))
-            await new.await_services()
+            await new.await_services(sum(len(each["hosts"]) - 1 for each in self.named))
             old.history.append(cut | {"restored": await read_cells(new, new.services, cells)})
         finally:
             await new.close()
@@ -111,7 +112,9 @@ class Backups:
         ):
             return  # A cut need not know a service that had no records yet.
         source = "restore", self.vault, "--at", cut["cut"], "--dir", cluster.root / "fleet"
-        await self.succeeds(*source, "--service", "accounts", "--host", host, "--as", name)
+        names = [it["name"] for it in self.named if it["service"] == 0 and host in it["hosts"]]
+        which = [*names, "--onto"] if names else ["accounts", "--host"]
+        await self.succeeds(*source, "--service", *which, host, "--as", name)
         services = [cluster.services[0] | {"name": name}]
         words = cluster.root, str(host), "0", cluster.socket(host), json.dumps(services)
         service = await asyncio.create_subprocess_exec(

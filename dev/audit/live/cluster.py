@@ -16,7 +16,7 @@ from pathlib import Path
 
 from record import SECOND, cell, committed, every_step, name, roster
 
-from . import isolation
+from . import isolation, named
 from .postgres import Postgres
 
 DAEMON = "daemon"
@@ -138,9 +138,9 @@ class Cluster:
         """After this, no disk is bad."""
         return await self.fleet("show", "--wait")
 
-    async def await_services(self):
+    async def await_services(self, standbys=0):
         count = len(self.services) + self.header.get("proxies", 0)
-        while any(len(host["services"]) < count for host in (await self.settle())["hosts"]):
+        while sum(max(0, count - len(host["services"])) for host in (await self.settle())["hosts"]) > standbys:
             await asyncio.sleep(0.1)
 
     async def found(self):
@@ -153,6 +153,7 @@ class Cluster:
         self.founders = (await self.settle())["hosts"]
         self.ip = self.founders[0]["address"].split(":")[0]
         await self.await_services()
+        await named.name_all(self)
         self.epoch, self.epoch_by_calendar = time.monotonic(), time.time()
         self.history[:] = [self.history[-1] | {"at_us": 0}]  # The groups as they begin.
 
@@ -162,11 +163,11 @@ class Cluster:
             steps = (step for plan in self.trace.events for step in every_step(plan["steps"]))
             machine.postgres = Postgres(machine.directory / "postgres")
             keys = {step["key"] for step in steps if step.get("host") == host and not step.get("inserts")}
-            await machine.postgres.create({"roll", *keys})
+            await machine.postgres.create({f"roll{host}", *keys})
         machine.start()
 
     async def strike(self, kind, host, lasting, service=None):
-        """The faults of a trace that need no rigged daemon, and `kill_postgres`."""
+        """The faults of a trace that need no rigged daemon, and `kill_postgres`. `lasting` is seconds, or what to wait for."""
         async with self.busy[host]:
             if not (machine := self.machines.get(host)):
                 return
@@ -182,7 +183,7 @@ class Cluster:
             if kind in ("wipe", "rollback"):
                 shutil.rmtree(log)
                 log.mkdir(0o700) if kind == "wipe" else self.backups.pop(host).rename(log)
-            await asyncio.sleep(lasting)
+            await (lasting() if callable(lasting) else asyncio.sleep(lasting))
             machine.signal(signal.SIGCONT)
             machine.start()
             if kills_postgres:

@@ -20,7 +20,7 @@ BIRTHS, KEEPERS = [0, 1, 2, 3], [4, 5, 6, 7]  # The faults hit only the keepers.
 
 
 def step(op: str, host: int, key: str, **fields: int) -> dict[str, Any]:
-    return {"op": op, "host": host, "service": 0, "key": key, **fields}
+    return {"op": op, "host": host, "service": 0, "key": f"{key}{host}", **fields}
 
 
 class Shop:

@@ -109,7 +109,7 @@ async def cut_links(cluster, host, others, lasting):
     faults = [cluster.note("cut_link", host, hosts=[host, other]) for other in others]
     pairs = [pair for other in others for pair in ((host, other), (other, host))]
     with isolation.parted([(cluster.machines[one], ports[other]) for one, other in pairs]):
-        await asyncio.sleep(lasting)
+        await (lasting() if callable(lasting) else asyncio.sleep(lasting))
     for fault in faults:
         cluster.end(fault)
 
@@ -123,7 +123,7 @@ async def back_up_all(cluster, host):
     machine, fault = cluster.machines[host], cluster.note("pause", host)
     machine.signal(signal.SIGSTOP)
     await asyncio.sleep(0.03)
-    ignore = shutil.ignore_patterns("socket", "backup-*", "*.txt")
+    ignore = shutil.ignore_patterns("socket", "control", "backup-*", "*.txt")
     copy = await asyncio.to_thread(shutil.copytree, machine.directory, machine.directory / f"backup-{cluster.now()}", ignore=ignore)
     machine.signal(signal.SIGCONT)
     cluster.end(fault)
@@ -132,7 +132,7 @@ async def back_up_all(cluster, host):
 
 def restore(machine, copy):
     for path in machine.directory.iterdir():
-        if not path.name.startswith("backup-") and path.suffix != ".txt":
+        if not path.name.startswith(("backup-", "control")) and path.suffix != ".txt":
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     shutil.copytree(copy, machine.directory, dirs_exist_ok=True)
 

@@ -102,7 +102,7 @@ async def alone(cluster, birth, step, timeout=10):
     host = amalgam.AsyncHost(cluster.socket(birth), timeout=timeout)
     try:
         async with host.transaction() as tx:
-            [saw] = await Steps(cluster.root, cluster.services, tx, "aside").call(step)
+            saw, *_ = await Steps(cluster.root, cluster.services, tx, "aside").call(step)
         return saw["value"]
     except amalgam.Error:
         return None

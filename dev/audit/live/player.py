@@ -6,7 +6,7 @@ import itertools
 import random
 
 import amalgam
-from record import SECOND, cell, committed, name
+from record import SECOND, cell, committed, name, places
 from traffic import add, read
 
 from .recording import Quit, Recording, ending
@@ -88,6 +88,8 @@ class Player:
                 return host
 
             host = own_link() if plan.keys() & {"timeout_ms", "end", "changes_hands"} else self.link(socket)
+            if plan.get("by_gateway"):
+                host = self.cluster.machines[plan["from"]].gateway
             try:
                 async with contextlib.AsyncExitStack() as block:
                     tx = await block.enter_async_context(host.transaction())
@@ -165,12 +167,13 @@ class Player:
         await self.quiet()
         hosts = list(self.cluster.machines)
         for host in hosts:
-            steps = [add((host, service, "roll"), 1) for service in range(len(self.cluster.services))]
+            steps = [add((host, service, f"roll{host}"), 1) for service in range(len(self.cluster.services))]
             self.start_now(steps, host, retries=12, must_commit=True)
         await self.quiet()
         attempts = list(self.history)
         written = {cell(op) for attempt in attempts for op in attempt["ops"] if op["op"] == "add"}
-        await asyncio.gather(*(self.read_last(each) for each in written if each[0] in hosts))
+        readers = {each: host for each in written for host in places(self.cluster.header, each) if host in hosts}
+        await asyncio.gather(*map(self.read_last, readers, readers.values()))
         give_up = self.now() + 30 * SECOND
         await asyncio.gather(*(self.ask_again(each, give_up) for each in attempts if "txn" in each))
         self.cluster.expect("the number of forged tokens that were accepted", 0, len(accepted_forgeries))
@@ -178,14 +181,14 @@ class Player:
         for link in self.links.values():
             await link.close()
 
-    async def read_last(self, address):
+    async def read_last(self, address, host):
         async def look(tx):
             return await Steps(self.cluster.root, self.cluster.services, tx, None).call(read(address))
 
         async with self.room:
             for _ in range(3):
                 with contextlib.suppress(amalgam.Error):
-                    [saw] = await self.link(self.cluster.socket(address[0])).transact(look)
+                    [saw] = await self.link(self.cluster.socket(host)).transact(look)
                     return self.history.append({"final": dict(zip(("host", "service", "key"), address)), "saw": saw})
 
     async def ask_again(self, attempt, give_up):

@@ -63,7 +63,9 @@ def with_a_slow_copyset(trace: Any) -> Any:
 async def works_again(cluster: Any, host: int) -> None:
     """A host that commits has either lost nothing, or has noticed."""
     for _ in range(100):
-        if await cluster.player.commits_now([add((host, 0, "works"), 1)], host, timeout_ms=1000):
+        if await cluster.player.commits_now(
+            [add((host, 0, f"up{host}"), 1)], host, timeout_ms=1000
+        ):
             await cluster.settle()
             return
         await asyncio.sleep(0.2)
@@ -71,9 +73,16 @@ async def works_again(cluster: Any, host: int) -> None:
 
 
 async def revert(
-    cluster: Any, host: int, meanwhile: Callable[[], Awaitable[object]], is_late: bool = False
+    cluster: Any,
+    host: int,
+    meanwhile: Callable[[], Awaitable[object]],
+    is_late: bool = False,
+    outlasts: bool = False,
 ) -> None:
-    """Most go back by milliseconds, since those are the hardest to notice."""
+    """Most go back by milliseconds, since those are the hardest to notice.
+
+    If the snapshot `outlasts` what happens meanwhile, the machine forgets all of that.
+    """
     draw, machine = cluster.random, cluster.machines[host]
     async with cluster.busy[host]:
         if not machine.can_be_copied():
@@ -84,6 +93,8 @@ async def revert(
         span = 0.002 * 200 ** draw.random()
         await asyncio.sleep(span if is_late else 0)
         other = asyncio.ensure_future(meanwhile())
+        if outlasts:
+            await other
         await asyncio.sleep(0.001 if is_late else span)
         fault = cluster.note("revert", host, to_us=pause["at_us"])
         await asyncio.to_thread(snapshot.revert, draw.random() < 0.5, machine.note_end_of_life)

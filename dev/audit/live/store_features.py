@@ -7,7 +7,7 @@ import json
 import subprocess
 from typing import Any
 
-from record import MS, SECOND
+from record import MS, SECOND, places
 from traffic import Trace, add, at_once, read, sleep
 
 import amalgam
@@ -53,7 +53,8 @@ class Relays:
         self.received.touch()
 
     def words(self, host: int, *options: str) -> list[str]:
-        source = [str(host), "names", "adds", "--socket", self.cluster.socket(host)]
+        first = places(self.cluster.header, (host, PYTHON))[0]  # An event's id has this host.
+        source = [str(first), "names", "adds", "--socket", self.cluster.socket(host)]
         return ["relay", *source, *options, "--", "sh", "-c", RECEIVER, str(self.received)]
 
     async def keep_up(self, host: int, is_over: asyncio.Event) -> None:
@@ -83,6 +84,10 @@ class Relays:
             cluster.history.append({"delivered": event, "event_id": event_id})
 
 
+def cells_of(order: dict[str, Any]) -> list[tuple[int, int, str]]:
+    return [(host, 0, f"{order['order']} on {host}") for host in order["on"]]
+
+
 class Orders:
     """Each order is sent from several hosts by clients that lose patience, and again at the end.
 
@@ -98,7 +103,7 @@ class Orders:
         async def work(tx: amalgam.AsyncTransaction) -> str:
             steps = steps_of(self.cluster, tx)
             steps.writer = run = f"run {next(self.runs)}"
-            await steps.run([add((host, 0, order["order"]), 1) for host in order["on"]])
+            await steps.run([add(each, 1) for each in cells_of(order)])
             return run
 
         link = self.cluster.random.choice(self.links)
@@ -125,7 +130,7 @@ class Orders:
 
     async def close(self, order: dict[str, Any]) -> None:
         await self.insist(order)
-        reads = [read((host, 0, order["order"])) for host in order["on"]]
+        reads = [read(each) for each in cells_of(order)]
         effects = await self.links[0].transact(lambda tx: steps_of(self.cluster, tx).run(reads))
         self.cluster.history.append(order | {"effects": effects})
 

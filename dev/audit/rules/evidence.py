@@ -63,6 +63,8 @@ def evidence(record):
         "confirmed views": sum("confirmed_us" in line for line in record.shown),
         "rejections": sum("rejected_us" in attempt for attempt in record.attempts),
         "reverts": sum(fault["fault"] == "revert" for fault in record.faults),
+        "moves": sum(fault["fault"] == "move" and fault.get("code") == 0 for fault in record.faults),
+        "failovers": sum("fails over" in line["expect"] for line in record.expectations),
         "scans": answers_from(record, "range:"),
         "large values": answers_from(record, "large:"),
         "events": len(record.deliveries),

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from record import KILLS, LANDING, STOPS, cell, committed, ends, every_step, name, parts, told
+from record import KILLS, LANDING, STOPS, cell, committed, ends, every_step, name, parts, told, places
 
 REASONS = {"deadlock", "timeout", "requested", "vetoed", "failure", "overload", "conflict"}
 
@@ -95,7 +95,7 @@ def steps_are_followed(record):
 
 def written_cells_have_finals(record):
     removed = {host for fault in record.faults if fault["fault"] == "remove" for host in fault["hosts"]}
-    written = {cell(op) for a in record.attempts for op in a["ops"] if op["op"] == "add" and op["host"] not in removed}
+    written = {cell(op) for a in record.attempts for op in a["ops"] if op["op"] == "add" and not removed.issuperset(places(record.header, cell(op)))}
     finals = Counter(cell(line["final"]) for line in record.finals)
     yield from (f"{each} has {finals[each]} final lines" for each in written if finals[each] != 1)
 

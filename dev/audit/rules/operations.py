@@ -1,6 +1,6 @@
 """What only the audit's own driver records: late questions, fleet changes, and the state of processes."""
 
-from record import committed, ends, name
+from record import cell, committed, ends, name, places
 
 from .evidence import evidence
 
@@ -34,7 +34,7 @@ def closed_hosts_stay_closed(record):
             if fault["at_us"] < attempt["begin_us"] and attempt["end_us"] < ends(fault) and "heir_of" not in attempt:
                 if "txn" in attempt and attempt["from"] in fault["hosts"]:
                     yield f"{name(attempt)} began during {fault}"
-                if fault["fault"] == "remove" and any("saw" in op and op["host"] in fault["hosts"] for op in attempt["ops"]):
+                if fault["fault"] == "remove" and any("saw" in op and {*places(record.header, cell(op))} <= {*fault["hosts"]} for op in attempt["ops"]):
                     yield f"{name(attempt)} was answered after {fault}"
 
 

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from math import inf
 
-from record import cell, committed, ends, every_step, name, told
+from record import cell, committed, ends, every_step, name, places, told
 
 from .cells import cells_of, conflicts, is_one_story
 
@@ -94,14 +94,15 @@ def no_owner_sees_a_mix(record):
 
 
 def callers(steps, address):
-    """The hosts whose handlers lead to a call for this cell, its own included."""
+    """The cells whose handlers lead to a call for this cell, itself included."""
     on_the_way = (step for step in every_step(steps) if "key" in step)
-    return {step["host"] for step in on_the_way if any("key" in each and cell(each) == address for each in every_step([step]))}
+    return {cell(step) for step in on_the_way if any("key" in each and cell(each) == address for each in every_step([step]))}
 
 
 def is_on_a_stale_machine(record, attempt, address):
     """Whether the handler for this cell runs on a reverted machine or an old copy, or is called from one."""
-    hosts = {attempt["from"], address[0]} | callers(record.plans.get(attempt["id"], {}).get("steps", []), address)
+    cells = {address} | callers(record.plans.get(attempt["id"], {}).get("steps", []), address)
+    hosts = {attempt["from"]} | {host for each in cells for host in places(record.header, each)}
     stale = (fault for fault in record.faults if fault["fault"] == "revert" or fault.get("only_paused"))
     return "on_old_copy" in attempt or any(
         fault.get("to_us", fault["at_us"]) <= attempt["end_us"] and attempt["begin_us"] <= ends(fault)
