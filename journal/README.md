@@ -80,6 +80,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Backups](backups.md) | How is a running fleet copied at one moment? | Markers cut every log where a power loss could have. A fault within those milliseconds costs another try |
 | [Comparing logs](comparing-logs.md) | Who notices a restore from copies of different times? | Hosts log how far they have seen each other's logs come, and refuse a log that lacks it |
 | [Services that fail over](service-failover.md) | How can a standby take over from a host that may only be paused? | It asks every other candidate, fences the newest copy, and imports it |
+| [Naming a service](service-names.md) | How do callers find a service that moves, and how do its standbys change? | The caller's daemon asks the candidates. The list is part of the copy, and the map is only a wish |
 | [Moving a service's records](moving-records.md) | How does a standby get 1 GB in time? | It follows the decided records, under shifted LSNs, and its store replays them ahead of time |
 | [The ledger and cleaning](ledger-and-cleaning.md) | What is Raft's state machine, with 1 GB of state? | A small ledger of which records matter. They stay where they are |
 | [Ledger first, records later](backfill.md) | May a replica vote before it has copied 4 GB? | Yes, if nobody gives up a record that it was counted for |

@@ -41,6 +41,7 @@ impl Request {
             | Self::Follow(Follow { tag, name, .. }) => {
                 check(*tag, NAME, name.len(), NAME_BYTES_MAX)?;
             }
+            Self::AskFirstHost(it) => check(it.tag, NAME, it.service.len(), NAME_BYTES_MAX)?,
             Self::Redeem(Redeem { tag, token }) | Self::TakeOver(TakeOver { tag, token }) => {
                 check(*tag, "a token", token.len(), TOKEN_BYTES_MAX)?;
             }

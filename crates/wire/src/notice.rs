@@ -12,6 +12,7 @@ impl Notice {
             Self::Returned(it) => Some(it.tag),
             Self::Finished(it) => Some(it.tag),
             Self::Known(it) => Some(it.tag),
+            Self::FirstHost(it) => Some(it.tag),
             Self::Issued(it) => Some(it.tag),
             Self::Attached(it) => Some(it.tag),
             Self::Forced(it) => Some(it.tag),

@@ -145,3 +145,19 @@ async fn nats_saves_each_event_once_and_in_order_through_crashes_of_the_broker_a
     let saved: Vec<_> = saved.take(EVENTS).map(|message| message.payload).collect().await;
     assert_eq!(saved, (0..EVENTS).map(|number| number.to_string()).collect::<Vec<_>>());
 }
+
+#[tokio::test]
+async fn an_event_has_one_id_by_whichever_candidate_it_is_fetched() {
+    let fleet = start().await;
+    fleet.call(1, "news", "orders a").await;
+    let id_by = async |host| {
+        let topic = &store::Topic { host, store: "news".into(), name: "orders".into() };
+        let fetch = |txn| async move { topic.fetch(&txn).await };
+        fleet.hosts[0].transact(fetch).await.unwrap().remove(0).id
+    };
+    let before = id_by(1).await;
+    let mut add =
+        amalgam(&["service", "add", "press", "--is", "news@1", "--standby", "2", "--dir"]);
+    assert!(add.arg(fleet.cluster.directory()).output().await.unwrap().status.success());
+    assert_eq!([id_by(1).await, id_by(2).await], [&*before; 2]);
+}

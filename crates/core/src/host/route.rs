@@ -3,7 +3,7 @@
 use amalgam_wire::{
     Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
-    local::{AskOutcome, HandOver, Refused, Request, Status, Terminate, Welcome},
+    local::{AskOutcome, FirstHost, HandOver, Refused, Request, Status, Terminate, Welcome},
     peer::{Call, Message, Objection, Ping, Pong},
 };
 
@@ -152,6 +152,11 @@ impl Host {
                 if let Some(call) = self.routes.resolve(cx, txns, session, call) {
                     self.make_call(session, call, None);
                 }
+            }
+            Request::AskFirstHost(ask) => {
+                let service = cx.config.placement.service_at(ask.host, &ask.service);
+                let host = service.map_or(ask.host, |it| it.first);
+                cx.notify(session, FirstHost { tag: ask.tag, host });
             }
             Request::Terminate(Terminate { tag, txn }) => {
                 if cx.config.placement.state(txn.birth).is_some_and(|it| it != State::Removed) {

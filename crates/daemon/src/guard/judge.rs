@@ -162,6 +162,7 @@ impl Guard {
             Request::Terminate(it) => (it.tag, PLAIN),
             Request::Attach(it) => (it.tag, PLAIN),
             Request::Seize(it) => (it.tag, PLAIN),
+            Request::AskFirstHost(it) => (it.tag, PLAIN),
             Request::Follow(it) => (it.tag, PLAIN),
             Request::Force(it) => (it.tag, PLAIN),
             Request::Scan(it) => (it.tag, PLAIN),

@@ -31,24 +31,24 @@ LOOK_USUAL: Look
 LOOK_OVERDUE: Look
 
 class Claim(_message.Message):
-    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "is_busy", "adds")
+    __slots__ = ("id", "txn", "age", "exclusive", "standing", "turn", "adds", "is_over_cap")
     ID_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     TURN_FIELD_NUMBER: _ClassVar[int]
-    IS_BUSY_FIELD_NUMBER: _ClassVar[int]
     ADDS_FIELD_NUMBER: _ClassVar[int]
+    IS_OVER_CAP_FIELD_NUMBER: _ClassVar[int]
     id: int
     txn: _txn_pb2.TxnId
     age: int
     exclusive: bool
     standing: Standing
     turn: int
-    is_busy: bool
     adds: bool
-    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ..., is_busy: _Optional[bool] = ..., adds: _Optional[bool] = ...) -> None: ...
+    is_over_cap: bool
+    def __init__(self, id: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., exclusive: _Optional[bool] = ..., standing: _Optional[_Union[Standing, str]] = ..., turn: _Optional[int] = ..., adds: _Optional[bool] = ..., is_over_cap: _Optional[bool] = ...) -> None: ...
 
 class ToDetector(_message.Message):
     __slots__ = ("report", "checked")

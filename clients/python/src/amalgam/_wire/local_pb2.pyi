@@ -20,7 +20,7 @@ CAUTION_WARY: Caution
 CAUTION_JAMMED: Caution
 
 class RequestFrame(_message.Message):
-    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
+    __slots__ = ("hello", "begin", "call", "commit", "cancel", "ask_outcome", "confirm", "ask_first_host", "checkpoint", "hand_over", "take_over", "issue", "recall", "redeem", "attach", "ready", "reply", "ballot", "quit", "write", "force", "scan", "move_tail", "follow", "cut_marked", "previewed", "deadlock", "ask_status", "inspect", "reload", "seize", "terminate")
     HELLO_FIELD_NUMBER: _ClassVar[int]
     BEGIN_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
@@ -28,6 +28,7 @@ class RequestFrame(_message.Message):
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     ASK_OUTCOME_FIELD_NUMBER: _ClassVar[int]
     CONFIRM_FIELD_NUMBER: _ClassVar[int]
+    ASK_FIRST_HOST_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     HAND_OVER_FIELD_NUMBER: _ClassVar[int]
     TAKE_OVER_FIELD_NUMBER: _ClassVar[int]
@@ -59,6 +60,7 @@ class RequestFrame(_message.Message):
     cancel: Cancel
     ask_outcome: AskOutcome
     confirm: Confirm
+    ask_first_host: AskFirstHost
     checkpoint: Checkpoint
     hand_over: HandOver
     take_over: TakeOver
@@ -83,16 +85,17 @@ class RequestFrame(_message.Message):
     reload: Reload
     seize: Seize
     terminate: Terminate
-    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
+    def __init__(self, hello: _Optional[_Union[Hello, _Mapping]] = ..., begin: _Optional[_Union[Begin, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., commit: _Optional[_Union[Commit, _Mapping]] = ..., cancel: _Optional[_Union[Cancel, _Mapping]] = ..., ask_outcome: _Optional[_Union[AskOutcome, _Mapping]] = ..., confirm: _Optional[_Union[Confirm, _Mapping]] = ..., ask_first_host: _Optional[_Union[AskFirstHost, _Mapping]] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., hand_over: _Optional[_Union[HandOver, _Mapping]] = ..., take_over: _Optional[_Union[TakeOver, _Mapping]] = ..., issue: _Optional[_Union[Issue, _Mapping]] = ..., recall: _Optional[_Union[Recall, _Mapping]] = ..., redeem: _Optional[_Union[Redeem, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., ready: _Optional[_Union[Ready, _Mapping]] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., ballot: _Optional[_Union[Ballot, _Mapping]] = ..., quit: _Optional[_Union[Quit, _Mapping]] = ..., write: _Optional[_Union[Write, _Mapping]] = ..., force: _Optional[_Union[Force, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., move_tail: _Optional[_Union[MoveTail, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., cut_marked: _Optional[_Union[CutMarked, _Mapping]] = ..., previewed: _Optional[_Union[Previewed, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.ToDetector, _Mapping]] = ..., ask_status: _Optional[_Union[AskStatus, _Mapping]] = ..., inspect: _Optional[_Union[_inspect_pb2.Inspect, _Mapping]] = ..., reload: _Optional[_Union[Reload, _Mapping]] = ..., seize: _Optional[_Union[Seize, _Mapping]] = ..., terminate: _Optional[_Union[Terminate, _Mapping]] = ...) -> None: ...
 
 class NoticeFrame(_message.Message):
-    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "issued", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "deadlock", "status", "inspected", "reloaded")
+    __slots__ = ("welcome", "refused", "begun", "returned", "finished", "known", "first_host", "issued", "attached", "invoke", "prepare", "end", "bequeath", "interrupt", "forced", "scanned", "checkpoint_wanted", "followed", "mark_cut", "preview", "deadlock", "status", "inspected", "reloaded")
     WELCOME_FIELD_NUMBER: _ClassVar[int]
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
     RETURNED_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
     KNOWN_FIELD_NUMBER: _ClassVar[int]
+    FIRST_HOST_FIELD_NUMBER: _ClassVar[int]
     ISSUED_FIELD_NUMBER: _ClassVar[int]
     ATTACHED_FIELD_NUMBER: _ClassVar[int]
     INVOKE_FIELD_NUMBER: _ClassVar[int]
@@ -116,6 +119,7 @@ class NoticeFrame(_message.Message):
     returned: Returned
     finished: Finished
     known: Known
+    first_host: FirstHost
     issued: Issued
     attached: Attached
     invoke: Invoke
@@ -133,7 +137,7 @@ class NoticeFrame(_message.Message):
     status: Status
     inspected: _inspect_pb2.Inspected
     reloaded: Reloaded
-    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
+    def __init__(self, welcome: _Optional[_Union[Welcome, _Mapping]] = ..., refused: _Optional[_Union[Refused, _Mapping]] = ..., begun: _Optional[_Union[Begun, _Mapping]] = ..., returned: _Optional[_Union[Returned, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., known: _Optional[_Union[Known, _Mapping]] = ..., first_host: _Optional[_Union[FirstHost, _Mapping]] = ..., issued: _Optional[_Union[Issued, _Mapping]] = ..., attached: _Optional[_Union[Attached, _Mapping]] = ..., invoke: _Optional[_Union[Invoke, _Mapping]] = ..., prepare: _Optional[_Union[Prepare, _Mapping]] = ..., end: _Optional[_Union[End, _Mapping]] = ..., bequeath: _Optional[_Union[Bequeath, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., forced: _Optional[_Union[Forced, _Mapping]] = ..., scanned: _Optional[_Union[Scanned, _Mapping]] = ..., checkpoint_wanted: _Optional[_Union[CheckpointWanted, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., mark_cut: _Optional[_Union[MarkCut, _Mapping]] = ..., preview: _Optional[_Union[Preview, _Mapping]] = ..., deadlock: _Optional[_Union[_deadlock_pb2.FromDetector, _Mapping]] = ..., status: _Optional[_Union[Status, _Mapping]] = ..., inspected: _Optional[_Union[_inspect_pb2.Inspected, _Mapping]] = ..., reloaded: _Optional[_Union[Reloaded, _Mapping]] = ...) -> None: ...
 
 class Hello(_message.Message):
     __slots__ = ("version",)
@@ -208,6 +212,24 @@ class Returned(_message.Message):
     tag: int
     result: _txn_pb2.CallResult
     def __init__(self, tag: _Optional[int] = ..., result: _Optional[_Union[_txn_pb2.CallResult, _Mapping]] = ...) -> None: ...
+
+class AskFirstHost(_message.Message):
+    __slots__ = ("tag", "host", "service")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    SERVICE_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    host: int
+    service: str
+    def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ..., service: _Optional[str] = ...) -> None: ...
+
+class FirstHost(_message.Message):
+    __slots__ = ("tag", "host")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    host: int
+    def __init__(self, tag: _Optional[int] = ..., host: _Optional[int] = ...) -> None: ...
 
 class Commit(_message.Message):
     __slots__ = ("tag", "txn")
