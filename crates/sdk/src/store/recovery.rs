@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{Error, Result};
 
-/// So many bytes of records are gathered, or an eighth of the values if that is more.
+/// So many bytes of records are gathered, or a quarter of the values if that is more.
 const GATHERED_BYTES_MIN: u64 = if cfg!(test) { 512 << 10 } else { 16 << 20 };
 
 /// The records whose committed entries have yet to be applied.
@@ -149,7 +149,7 @@ impl Recovery {
         }
         self.gathered.records.push(record.clone());
         self.gathered.bytes += record.data.len() as u64;
-        if self.gathered.bytes >= GATHERED_BYTES_MIN.max(self.values.bytes() / 8) {
+        if self.gathered.bytes >= GATHERED_BYTES_MIN.max(self.values.bytes() / 4) {
             self.apply_gathered()?;
         }
         Ok(())
@@ -174,10 +174,15 @@ impl Recovery {
         entries.sort_unstable_by(|a, b| {
             a.0.cmp(&b.0).then_with(|| read(a).0.cmp(read(b).0).then(a.cmp(b)))
         });
-        entries.iter().try_for_each(|place| {
-            let (key, entry) = read(place);
-            self.apply(records[place.1].txn, key, entry).map_err(spoiled)
-        })
+        // Each read misses the cache. The misses of a tight loop overlap.
+        let mut run = Vec::new();
+        for places in entries.chunks(64) {
+            run.extend(places.iter().map(|place| (records[place.1].txn, read(place))));
+            run.drain(..)
+                .try_for_each(|(txn, (key, entry))| self.apply(txn, key, entry))
+                .map_err(spoiled)?;
+        }
+        Ok(())
     }
 
     /// Applies an entry of a committed transaction, or else of a chunk.
