@@ -38,6 +38,17 @@ We guessed that packed leaves would need no help in replay, and were wrong. Thes
 
 So scattered redo still replays at half the old speed, and at a third with 136-byte entries. That is the price of order, and of a third of the memory.
 
+A profile of 5 million scattered entries of 200 bytes later showed cache misses throughout: in reading each gathered entry, and in searching, moving and growing its leaf. These are three runs each, side by side on a crowded machine.
+
+| what is gathered, as a share of the values | CPU seconds | peak memory, GB |
+| --- | --- | --- |
+| an eighth, as before | 8.5 to 10.0 | 1.28 |
+| a quarter | 7.5 to 8.6 | 1.37 |
+| **a quarter, and 64 entries read before any is applied** | 6.4 to 8.2 | 1.37 |
+| half, and the same | 5.4 to 6.6 | 1.42 |
+
+Half would add 50% to the peak of a store whose redo only overwrites, so we chose a quarter. That wins back a fifth, and not the old speed. Merging each leaf with its new entries in one pass was not tried.
+
 ## Large values
 A value is a head under its own key, and pieces under reserved keys. So checkpoints and replay see only ordinary entries, and an append logs only its own bytes.
 

@@ -443,7 +443,7 @@ impl Cursor {
         let server = server.into();
         Self {
             server,
-            shift,
+            shift: shift.min(tail).min(next),
             tail,
             next,
             bytes,

@@ -173,26 +173,29 @@ fn a_standby_collects_the_commits_that_no_replica_has_kept() {
 
 #[test]
 fn a_replica_that_lags_misleads_no_standby() {
-    let mut plot = Plot::new();
-    let txn = plot.write();
-    plot.stage.pass_ms(3000);
-    let is_for_laggard = |to, it: &Message| to == 5 && matches!(it, Message::Replica(_));
-    plot.stage.lose(move |_, to, it| is_for_laggard(to, it));
-    plot.cancel(txn);
-    plot.commit(1);
-    plot.stage.pass_ms(9000);
-    plot.stage.lose(move |from, to, it| match it {
-        Message::CopyOutline(_) => from != 5,
-        _ => is_for_laggard(to, it),
-    });
-    let standby = plot.standby(8);
-    plot.order_move(8);
-    plot.stage.pass_ms(50);
-    plot.stage.lose(move |from, to, it| match it {
-        Message::CopyPage(_) => from == 4,
-        _ => is_for_laggard(to, it),
-    });
-    plot.assert_takes_over(standby);
+    for supplies_pages in [false, true] {
+        let mut plot = Plot::new();
+        let txn = plot.write();
+        plot.stage.pass_ms(3000);
+        let is_for_laggard = |to, it: &Message| to == 5 && matches!(it, Message::Replica(_));
+        plot.stage.lose(move |_, to, it| is_for_laggard(to, it));
+        plot.cancel(txn);
+        plot.commit(1);
+        plot.stage.pass_ms(9000);
+        plot.stage.lose(move |from, to, it| match it {
+            Message::CopyOutline(it) => from != 5 && it.question.after_fence.is_some(),
+            Message::CopyPage(_) => from == 4 && supplies_pages,
+            _ => is_for_laggard(to, it),
+        });
+        let standby = plot.standby(8);
+        plot.order_move(8);
+        plot.stage.pass_ms(50);
+        plot.stage.lose(move |from, to, it| match it {
+            Message::CopyPage(_) => from == 4,
+            _ => is_for_laggard(to, it),
+        });
+        plot.assert_takes_over(standby);
+    }
 }
 
 #[test]
@@ -385,4 +388,24 @@ fn what_a_standby_has_been_shown_when_it_attaches_is_the_beginning_of_its_record
         let end = if keeps_up || tail == 0 { attached.next } else { tail };
         assert_eq!(shown, Vec::from_iter(tail..end));
     }
+}
+
+#[test]
+fn a_standby_stops_following_before_its_hosts_own_stores_run_out_of_room() {
+    let mut plot = Plot::large();
+    plot.stage.resize_disk(8, 2 << 20);
+    let (own, _standby) = (plot.stage.server(8, "store of its own"), plot.standby(8));
+    plot.stage.transact(plot.owner, &[own]);
+    plot.stage.pass_ms(5000);
+    assert_eq!(plot.imported(8), LARGE);
+    for _ in 0..6 {
+        plot.commit(LARGE / 2);
+        plot.stage.pass_ms(2000);
+    }
+    (0..LARGE / 2).for_each(|_| _ = plot.stage.transact(plot.owner, &[own]));
+
+    plot.order_move(8);
+    plot.stage.pass_ms(2000);
+    assert_eq!(plot.stage.host(8).replicas().own_ledger().streams()["store"].bytes, 0);
+    plot.commit(1);
 }

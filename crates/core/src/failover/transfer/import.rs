@@ -33,6 +33,7 @@ pub(super) struct Import {
     source: Stream,
     /// The other log has the fate of all records below this one.
     decided: Lsn,
+    fits: bool,
     /// None for a standby that only follows, and takes no others.
     settlement: Option<Settlement>,
 }
@@ -59,7 +60,9 @@ impl Import {
         let own = ledger.stream(server).unwrap_or(&none);
         // A log gives an LSN to another record only in a later generation, after it has lost commits.
         let follows = Some(digest((outline.end.host, outline.end.generation, source.shift)));
+        let fits = fits(cx, own, &source, is_awaited);
         let goes_on = (own.follows == follows || planted!("import-onto-leftovers"))
+            && (fits || is_awaited || own.tail == own.next)
             && own.shown(own.tail) <= source.shown(source.tail)
             && own.shown(own.next) <= source.shown(source.next);
         let shift =
@@ -86,13 +89,14 @@ impl Import {
             .filter(|_| !planted!("follow-past-doubts"))
             .unwrap_or(source.next);
         let (until, pages) = match settlement {
+            _ if !fits => (source.next, 0),
             Some(_) => (source.next, PAGES_OF_A_CLAIM),
             None if is_awaited => (decided, PAGES_OF_A_CLAIM),
             None if source.bytes >= cx.config.follow_bytes => (decided, PAGES_OF_A_FOLLOWER),
             None => (first, 0),
         };
         let download = Download::new(holder, outline.end, &server(), first..until, pages);
-        Self { download, importing, source, decided, settlement }
+        Self { download, importing, source, decided, fits, settlement }
     }
 
     /// True once all is written.
@@ -132,8 +136,9 @@ impl Import {
     /// A copy of less than a segment fits in the log's reserve.
     pub fn lacks_room(&self, cx: &Context) -> bool {
         let segment_bytes = u64::from(cx.config.segment_bytes);
-        self.source.bytes > segment_bytes
-            && cx.replicas.room_for_records() < SEGMENTS_LEFT * segment_bytes
+        !self.fits
+            || self.source.bytes > segment_bytes
+                && cx.replicas.room_for_records() < SEGMENTS_LEFT * segment_bytes
     }
 
     fn write(&mut self, cx: &mut Context, record: Data) {
@@ -148,4 +153,15 @@ impl Import {
             (self.source.shown(record.lsn).saturating_add(shift), record.txn.map(|_| !record.void));
         cx.replicas.write(Data { server: server.clone(), lsn, is_committed, ..record }.into());
     }
+}
+
+/// A standby that only follows also leaves room for the checkpoints of its host's other servers, or drops its records.
+fn fits(cx: &Context, own: &Stream, source: &Stream, is_awaited: bool) -> bool {
+    let segment_bytes = u64::from(cx.config.segment_bytes);
+    let streams = cx.replicas.own_ledger().streams().values();
+    let others =
+        streams.filter(|&it| !is_awaited && it.follows.is_none() && !std::ptr::eq(it, own));
+    let left = others.map(|it| it.bytes).fold(SEGMENTS_LEFT * segment_bytes, u64::saturating_add);
+    let room = cx.replicas.room_for_records().saturating_add(own.bytes).saturating_sub(left);
+    source.bytes <= room.max(segment_bytes)
 }

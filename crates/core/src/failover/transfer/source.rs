@@ -128,7 +128,7 @@ fn outline(cx: &Context, question: &AskOutline) -> Option<CopyOutline> {
 
 /// The stream, if this replica knows the fate of all these records that the outline has as decided.
 fn stream_for<'a>(cx: &'a Context, read: &ReadCopy) -> Option<&'a Stream> {
-    let ledger = cx.replicas.ledger(read.end.host)?;
+    let ledger = cx.replicas.ledger(read.end.host).filter(|it| it.copy(&read.server).is_some())?;
     let is_recent = ledger.watermarks().reaches(&read.end) || planted!("page-from-a-laggard");
     ledger.stream(&read.server).filter(|it| is_recent && it.tail <= read.from)
 }
