@@ -271,7 +271,8 @@ impl Bench {
         let written = || anyhow::Ok(self.cluster.status(host)?.counters.get(counter).copied());
         loop {
             let before = written()?;
-            sleep(Duration::from_secs(1)).await;
+            // A store may take seconds over what it has gathered.
+            idle(if counter == "previews" { 8 } else { 1 }).await?;
             if written()? == before {
                 return Ok(());
             }

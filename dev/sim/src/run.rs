@@ -107,7 +107,8 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
         }
         if seed & FAILOVER != 0 {
             mix.add_roaming_store(&mut dice);
-            if !seed.is_multiple_of(3) {
+            // In every other run of 200 seeds, standbys follow however small the store is.
+            if seed as u32 / 200 % 2 == 1 {
                 mix.config.follow_bytes = 0;
             }
         }

@@ -8,8 +8,11 @@ const SEEDS: u64 = 200;
 #[test]
 fn a_store_that_fails_over_breaks_no_promise() {
     for first in [0, REVERT, REVERT | AMNESIA].map(|it| it | FAILOVER | DEFAULTS) {
-        let campaign =
-            Campaign::run(first..first + SEEDS, None, THREADS, |_, it| it.violation.is_none());
+        // In the further ones the standbys follow. Runs with a revert are short.
+        let further = if first & REVERT == 0 { SEEDS / 2 } else { SEEDS };
+        let campaign = Campaign::run(first..first + SEEDS + further, None, THREADS, |_, it| {
+            it.violation.is_none()
+        });
         if let Some((seed, violation)) = campaign.violations.first_key_value() {
             panic!("seed {seed}: {violation}");
         }
