@@ -335,6 +335,8 @@ fn a_claim_needs_a_fresh_answer_from_every_group() {
     let txn = play.commit_at(8);
 
     play.take(4);
+    play.stage.pass_ms(play.stage.patience_ms());
+    assert_eq!(play.standing(4), "taking over: waiting for the groups of hosts [8]");
     assert_eq!(answers.borrow().len(), 2);
     answers.take().into_iter().for_each(|(from, it)| play.stage.input(4, Input::Message(from, it)));
     play.stage.pass_ms(200);
