@@ -697,14 +697,11 @@ fn the_thrashing_of_one_user_neither_holds_nor_marks_the_work_of_another() {
     stage.host(0).note_user(owner.session, HOG + 1);
     hog_the_host(&mut stage, |stage| {
         wait_briefly(stage, other, 10);
-        for can_yield in [Some(true), None] {
+        for (can_yield, own_mark) in [(Some(true), Marks::CAN_YIELD), (None, Marks::PACED)] {
             stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, can_yield, ..Default::default() });
             let txn = hears!(stage, owner, Begun).txn;
             stage.send_call(owner, None, txn, server);
-            assert!(
-                (Marks::CAN_YIELD | Marks::PACED)
-                    .contains(hears!(stage, server, Invoke).marks.into())
-            );
+            assert_eq!(Marks::from(hears!(stage, server, Invoke).marks), own_mark);
         }
         stage.pass_ms(50);
     });

@@ -344,7 +344,7 @@ impl Actor for Server {
             // The daemon closes the connection next, and that is judged.
             Notice::Refused(refused)
                 if refused.why.ends_with("must be undone, so start again")
-                    || refused.why.contains(MOVED_AWAY) => {}
+                    || self.service == Service::Roaming && refused.why.contains(MOVED_AWAY) => {}
             Notice::Refused(refused) => {
                 require!(cx.truth, false, Conduct, "a server got {refused:?}")
             }
