@@ -246,3 +246,26 @@ A second independent check read these diffs and the logs of the failures, and di
 The proxy's test read the same time twice through a session that bypasses Amalgam. A stale `'now'` would look the same, so the log alone cannot tell the two apart. The code can:
 - A stale time needs a statement that was parsed earlier. A client's statement runs only through `Query::run`, or after `parse` in `keyed.rs`. Both first call `forget_if_it_has_a_time`, which depends on the text alone and drops it from both caches. No timing enters into that, so a miss would fail every run.
 - The race is real. The daemon forgets a transaction once it has sent `End`, and the adapter runs `COMMIT PREPARED` only on hearing that. The test waited only for the daemon. [The manual](../docs/postgres.md) already said that such a session may see a commit late.
+
+## Failover, pacing and wide starts, since `89db7f92`
+An independent check read the changes to existing tests and judges, also those that their authors had not listed. It ran the simulator, and the stories that it changed. The tests on real processes and the audit were only read.
+
+| test | what changed | as strict? |
+| --- | --- | --- |
+| `the_thrashing_of_one_user_neither_holds_nor_marks…` | It allowed the new mark `PACED` on both of its tries | **No, so it is now exact.** A try that can yield must have only `CAN_YIELD`, and the other only `PACED` |
+| `a_blocker_marks_its_calls`, `every_call_but_the_first…` | They expect `PACED` too | Yes. The marks are still compared exactly |
+| `a_stall_at_hot_keys_turns_no_owner_away…`, `hot_keys_at_their_limit_recover…` | The first must pass, with the same body. The second runs two more seeds | Stricter |
+| `old_waits_that_began_at_different_times…` | Replaced by `hosts_whose_clocks_agree_ping_their_crowds_at_different_times`, which it had itself replaced | Yes, and this one plays [the real fault](bugs/crowds-were-pinged-in-step.md): waits that begin together on all hosts. One host's old waits are now checked together on purpose |
+| `the_checks_for_a_wait_get_rarer…` | The last two checks come 340 ms earlier, at the host's phase | Yes. The times are exact, and their number is the same |
+| The simulator's judge of what servers are told | It accepted "is moving to another host" from any server | **No, so it now accepts that only from the store with standbys** |
+| The simulator's `Reasons` | A call to that store may fail while it runs nowhere or is claimed, and for a second after | The same for other servers and seeds. A needless claim excuses itself in a storm, but not while all hosts are well, when any `failure` counts |
+| The simulator's `Rest` | That store's processes need not be ready | Yes. A new rule demands that one serves and the others stand by |
+| `a_store_that_fails_over_breaks_no_promise` | Standbys followed in two of three of its seeds. Now they follow only in 500 further ones | Yes. The change hides no failure: all 600 seeds of the earlier form pass at `2a870394` |
+| `a_replica_that_lags_misleads_no_standby` | Outlines from before the fence get through, and it runs twice, once with the source's pages lost from the start | Yes. The outline that counts still comes only from the replica that lags |
+| `restored_commits`, in the stories of backups | It counts the records that are not aborted, in place of subtracting a count | Yes |
+| `a_short_chaos_keeps_every_promise` | It passes `--standbys 0`, since the default is now two | Yes. Moves are drawn after all other faults, and none without standbys |
+| The lab's checker and the audit's rules | For a service with standbys, a fault on any candidate excuses a wait. A cell may go unread, and must not answer, only once all its candidates are removed | The same without standbys. With them, a fault on an idle standby excuses more than it could cause, since a history does not say where the service ran |
+| `wait_ready`, `is_quiet` and the audit's `await_services` | They do not wait for a standby's server | Yes. Every other server is still awaited |
+| The tests of upgrades and old logs | They relabel logs as format 9 in place of 8, and open recorded logs of format 9 too | Yes. Recorded logs of format 8 are still opened |
+| The demo, the gate's generation, the alerts' runbook, a sample claim | One more kill and tick, one more assertion, the page's new name, and another flag in place of a removed one | Yes |
+| Literals of `Begin` and `Call`, and `Service.java` | Default fields, `host: Some(..)`, and formatting | Yes. No test's call to a host became a call by name |

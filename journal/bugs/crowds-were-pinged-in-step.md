@@ -11,7 +11,7 @@ A host with a crowd of long waits pings, probes and asks once in each second of 
 
 ## The fix
 With a crowd, each host's periods have a phase of their own, which follows from its number.
-[Later](../follow-up.md) the periods went: each check now counts from the start of its wait.
+[Later](../follow-up.md) the periods went: each check now counts from the start of its wait, and those of old waits move to their host's phase.
 
 ## Tests
-`old_waits_that_began_at_different_times_are_not_checked_in_the_same_part_of_each_second`. With `machines_are_never_set_back`, the second reproducer of H1 then committed 101% of its load.
+`hosts_whose_clocks_agree_ping_their_crowds_at_different_times`. With `machines_are_never_set_back`, the second reproducer of H1 then committed 101% of its load.
