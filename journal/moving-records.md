@@ -50,3 +50,33 @@ We first named the copy by its number. But a change of the standbys raises the n
 
 The standby's store also replays those records ahead of time, from *previews* (`servers/previews.rs`). It starts again whenever the tail moves, so it replays exactly what an ordinary start would, and recovery needed no new rule.
 The price is that a failover within a few seconds of a checkpoint's end finds the replay unfinished. A custom server gets no previews from the SDK, and replays everything when it takes over.
+
+A standby at first stopped following only two segments short of a full disk, where its host's own stores have long been refused their redo. Now it leaves room for their checkpoints, or drops its records. A claim whose copy would not fit writes none of it.
+
+## Times
+`cargo bench --bench bulk -- failovers`, without LTO: five hosts with four replicas on six cores of a very crowded machine, and 500 small commits a second on the host that takes over. The service itself has no load.
+Each figure is the seconds from the kill until a read returns, or for a planned move the whole command and a read. **The logs of the 1 GB runs were in memory**, since the disk lacked the room, so those runs paid for no fsync.
+
+| service | runs | a standby with nothing | one that has followed | a planned move |
+| --- | --- | --- | --- | --- |
+| 10 MB | 3 | 0.38 to 0.48 | 0.06 to 0.11 | 0.23 to 0.32 |
+| 1 GB in 16,000 rows | 3 | 7.3 to 10.3 | 0.04 to 0.11 | 0.23 to 0.29 |
+| 1 GB in 5 million rows | 1 | 10.6, and 20.0 in an earlier run | 0.03 | 0.25 |
+
+Following alone would not have been enough for small rows: their replay takes [6 to 8 s](store-scans.md#values), which the previews hide. Two earlier runs killed the host before the standby had caught up, and took 3.1 s and 7.8 s.
+A new standby needed 15 to 20 s to catch up with 1 GB.
+
+With eight pages in flight, the other commits had a p99 of 2.5 s and 3.0 s during an import of 1 GB. The pages had filled the sender's room for that link, so it refused its own calls. With three pages that p99 was 42 to 95 ms.
+The import had taken 7.0 s in one run with eight, so three may cost some speed; the machine was too noisy to tell.
+
+## The roofline of a standby with nothing
+**It misses 5 s for 1 GB.** Every record must reach the importing host's replicas before the service opens.
+
+| limit, computed | four replicas | six |
+| --- | --- | --- |
+| one disk of 1.2 GB/s for all hosts | 3.3 s | 5.0 s |
+| a disk each, and 10 Gbit/s out of the importing host | 2.4 s | 4.0 s |
+| the same with 1 Gbit/s | 24 s | 40 s |
+
+Our runs were bound by the processor instead. Copying bytes was the daemons' largest item, at 15% of all samples, and ciphers and checksums together were 6%: a record is encoded into a page, a batch, a frame, and a message for each guardian.
+Fewer copies might come near the first row. We did not try that, since following is a hundred times faster than the roofline itself.

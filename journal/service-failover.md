@@ -67,9 +67,9 @@ A host that is elected again keeps its process if its copy is still the newest, 
 
 ## The price
 - A service with standbys opens only when every candidate's group has a majority, even at an ordinary restart. The first design needed only the owner's group. A service without standbys pays nothing.
-- A failover needs an answer from every birth group, as a restart after a power loss does.
+- A failover needs an answer from every birth group, as a restart after a power loss does, unless the former host's log [has no gap](moving-records.md#whom-to-fence).
 - Each new term of its host closes the service for a round trip and a force. If a standby is dead, it also waits for that host's guardians to elect a leader.
-- The whole copy is imported before the service opens. [A restore](backups.md) of 1 GB took 7 to 16 s, so the standbys of a large service import ahead of time.
+- The whole copy is imported before the service opens. [A restore](backups.md) of 1 GB took 7 to 16 s, so the standbys of a large service [import ahead of time](moving-records.md).
 
 ## The model
 It takes the replicated log as given: a group has a term, a proved ledger and a forced one. The service has one lock, and each transaction has its own birth host.
