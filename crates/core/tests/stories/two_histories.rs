@@ -313,3 +313,24 @@ fn one_history_commits_with_a_superior_that_is_set_back_and_other_hosts_that_res
 fn one_history_commits_with_a_leaf_that_is_set_back_and_other_hosts_that_restart() {
     set_back_at_every_step(2, Sequel::OthersRestart);
 }
+
+#[test]
+fn an_owner_whose_second_history_made_no_call_is_not_told_that_its_commit_aborted() {
+    let begun = || {
+        let mut stage = Stage::new(8);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        let txn = stage.begin(owner);
+        (stage, owner, store, txn)
+    };
+    let ((snapshot, ..), (mut stage, owner, store, txn)) = (begun(), begun());
+    stage.offer(store, txn, Vote::Recoverable);
+    stage.call(txn, &[owner, store]);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+
+    stage.lose(|from, to, _| from == 0 || to == 0);
+    stage.set_back(0, snapshot);
+    stage.ask(owner, local::Checkpoint { tag: 1, txn, timeout_ms: 1000 });
+    stage.pass_ms(9000);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Undecided));
+}

@@ -364,7 +364,9 @@ impl Branch {
             (stop.abort, stop.is_announced, stop.is_cause_unknown) = (abort.clone(), true, false);
             let owed = stop.owed.extract_if(.., |_, caller| caller.session().is_some());
             owed.for_each(|(_, caller)| caller.abort(cx, abort.clone()));
-            self.announce(cx, shared, &abort, is_forced);
+            // A root that has called nobody forces nothing. But it may have been rolled back, and have committed before.
+            let has_force = stop.force.is_some() || planted!("idle-abort-unforced");
+            self.announce(cx, shared, &abort, is_forced && has_force);
         }
         if is_forced && has_returns {
             self.abort(cx, shared, abort, Word::Forced);
