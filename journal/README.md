@@ -184,6 +184,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The checker](history-checker.md) | How are 18 million attempts checked in a minute? | Each write says what it replaced, so the order need not be searched for |
 | [The audit](audit.md) | What does a check by outsiders add? | Two faults that our own judges had missed, and a second opinion on every test that was changed |
 | [The audit's runs](audit-runs.md) | What did each run show? | All of them, the failures too |
+| [The audit of failover](audit-of-failover.md) | Do failover, the roll call, upgrades and the gateway keep their promises? | The gateway and the ids of events did not. Both are fixed |
 | [The checks of the promises](promise-checks.md) | Does each saved promise hold, seen from outside? | Every run, the failing ones too |
 | [Changed tests](changed-tests.md) | Are the tests that changed with the last fixes as strict? | Most are. Some limits and workloads changed after a failure, and it says which |
 | [The peer](peer.md) | Is our PostgreSQL a fair rival? | We settled each doubt in its favour |

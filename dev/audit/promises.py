@@ -133,6 +133,7 @@ TRIED = {
     116: ("failover_with_counters failover_of_events_and_orders", f"{RIGHT} {AS_TOLD} {EVENTS} orders_take_effect_once"),
     117: ("failover_of_a_service_just_named failover_while_lists_change failover_from_removed_hosts", f"{RIGHT} {MENDS}"),
     118: ("backups_of_services_that_move", f"{CUTS} runs_to_its_end"),
+    119: ("failover_after_each_fault failover_amid_moves gateways_under_kills", RIGHT),
     121: ("roll_call_*", AS_TOLD),
     122: ("upgrade_rolls_*", f"{RIGHT} {AS_TOLD}"),
     123: ("gateways_*", ALL_WELL),

@@ -4,7 +4,7 @@ Fixed, for clients that send `amalgam-answered`.
 Found by the audit's `gateways_beside_reverts`, whose owners are outside the machine that it reverts.
 
 ## How it showed
-In six reverts, two owners heard "committed" although their writes were lost. In another six, two heard "aborted" although they had committed.
+In a run with six reverts, two owners heard "committed" although their writes were lost. In another, two heard "aborted" although they had committed.
 
 ## The cause
 A program that uses an SDK is reverted with its daemon. A client of `--allow-remote` is not, and its handle is valid again in the reverted gateway.

@@ -171,6 +171,7 @@ def failover_of_a_service_just_named(seed: str) -> Any:
             done = await named.enlist(cluster, service, service["hosts"])
             if not done.returncode and await named.move(cluster, service, service["hosts"][1]):
                 return await asyncio.sleep(cluster.random.choice([0, 1]))
+            await asyncio.sleep(1)
         raise RuntimeError(f"{service} cannot be named and moved: {done.stderr}")
 
     async def each_round(cluster: Any, *_: object) -> None:

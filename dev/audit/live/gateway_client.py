@@ -75,9 +75,11 @@ class Handle:
         self.answered += 1
         return answer
 
-    async def call(self, host: int, service: str, request: str) -> Any:
-        self.has_written |= '"add"' in request
-        return (await self.send("call", host=host, service=service, request=request))["reply"]
+    async def call(self, *words: Any) -> Any:
+        """A host if it is not called by name, a service and a request."""
+        call = dict(zip(("request", "service", "host"), reversed(words), strict=False))
+        self.has_written |= '"add"' in call["request"]
+        return (await self.send("call", **call))["reply"]
 
     async def get(self, key: str) -> Any:
         return (await self.send("get", key=key))["value"]

@@ -143,6 +143,10 @@ def rounds(
                     await each_round(cluster, host, guardians)
                 plans.unlink()
                 await asyncio.sleep(4)  # The residents' last deadlines pass.
+        except RuntimeError:  # Residents that ran on would be only half in the history.
+            plans.unlink(missing_ok=True)
+            await asyncio.sleep(4)
+            raise
         finally:
             expect_no_other_exits(cluster)
 

@@ -88,6 +88,8 @@ class Steps:
 
     async def call(self, step):
         body, name = json.dumps({"writer": self.writer, "step": step}), self.services[step["service"]]["name"]
+        if "by_name" in step:
+            return json.loads(await self.tx.call(step["by_name"], body))
         if "http" not in step:
             return json.loads(await self.tx.call(step["host"], name, body))
         path = f"{self.root}/{step['host']}.{name}.http"

@@ -7,7 +7,7 @@ import json
 import subprocess
 from typing import Any
 
-from record import MS, SECOND, places
+from record import MS, SECOND
 from traffic import Trace, add, at_once, read, sleep
 
 import amalgam
@@ -53,8 +53,7 @@ class Relays:
         self.received.touch()
 
     def words(self, host: int, *options: str) -> list[str]:
-        first = places(self.cluster.header, (host, PYTHON))[0]  # An event's id has this host.
-        source = [str(first), "names", "adds", "--socket", self.cluster.socket(host)]
+        source = [str(host), "names", "adds", "--socket", self.cluster.socket(host)]
         return ["relay", *source, *options, "--", "sh", "-c", RECEIVER, str(self.received)]
 
     async def keep_up(self, host: int, is_over: asyncio.Event) -> None:

@@ -12,7 +12,7 @@ from . import harms, named, storms
 from .named import Service
 from .residents import OWNERS
 from .reverts import busy, kill_daemons, revert, rounds, soon, with_a_slow_copyset, works_again
-from .scenarios import long_work
+from .scenarios import calls, long_work
 
 # Hosts 0 to 3 guard each other, and so do 4 to 7. Some lists cross the two copysets.
 LISTS = (0, [4, 0, 5]), (0, [6, 7]), (1, [5, 1, 2]), (2, [7, 3, 6])
@@ -47,7 +47,12 @@ def thinned(trace: Any) -> Any:
 
 
 def repeated(trace: Any, each_round: storms.Round, count: int = 6) -> Any:
-    """A slow machine plays as many rounds as a fast one."""
+    """A slow machine plays as many rounds as a fast one. Some calls go by their service's name."""
+    for service in (each for each in trace.header.get("named", ()) if "is_late" not in each):
+        for step in calls(trace)[::3]:
+            is_its = step["service"] == service["service"] and step["host"] in service["hosts"]
+            if is_its and "http" not in step:
+                step["by_name"] = service["name"]
 
     async def all_rounds(cluster: Any, host: int, guardians: list[int]) -> None:
         for _ in range(count):
