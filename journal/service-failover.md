@@ -113,10 +113,12 @@ The seeds are weak. An early mistake in the model logged collected redo without 
 Those run the real code, and cover what the model leaves out. `amalgam sim --failover` adds one store with standbys to any kind of run, and the judges take it for one store wherever it runs.
 Nothing that a process does may commit once a process has attached to a later copy.
 3,700 seeds passed, 1,700 of them with a revert. They had 18,000 moves and failovers, and 270,000 commits.
+Of 5,000 more, two failed. One was an older bug in aborts after a rollback, which is fixed. In the other, seed 12302 without `--defaults`, a host that neither ran nor guarded the service kept more of its log than the judge allows.
+That run has 874 hosts and segments of 2 KiB. We have not found the cause.
 
 A story catches each of the claim's 13 planted bugs. In 150 seeds the judges caught 8 of the 12 that we tried, the import's among them. They missed a late `Adopted`, an old answer, an unforced yield and uncollected redo.
 
-No seed lost a commit or showed a wrong value. They, and reading the code beside them, found these faults:
+No failover lost a commit or showed a wrong value. The seeds, and reading the code beside them, found these faults:
 
 | fault | found by | fix |
 | --- | --- | --- |

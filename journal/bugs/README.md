@@ -13,6 +13,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | L5 | [The loss of the last page of three logs stalled their groups](last-page-of-three-logs.md) | fixed |
 | L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](log-ends-without-a-mirror.md) | fixed |
 |  | [A veto was reported as a failure when cancelled calls took over 50 ms to return](slow-returns-hid-a-veto.md) | fixed |
+|  | [After a rollback, an owner heard "aborted" for an id that had committed](abort-without-calls-was-not-forced.md) | fixed |
 |  | [A guardian that had dropped entries sat idle until its leader's next retry](shed-entries-waited-for-a-retry.md) | fixed |
 |  | [A reader that passed a convoy made its lock count as busy](passing-reader-counted-as-a-handover.md) | fixed |
 |  | [The first segment of a new log had half a mirror](half-a-mirror.md) | fixed |
@@ -613,3 +614,4 @@ Bugs that were found while a part was being built are with that part.
 | [a package whose removal left the daemon running](../local-guard.md) | installing it |
 | [redo that rides the vote](../redo-rides-the-vote.md#what-the-simulator-found), which was not kept | the simulator |
 | [replies to a transaction that can no longer commit](../doomed-readers.md) | the audit |
+| [services that fail over](../service-failover.md#the-stories-and-the-simulator) | stories and the simulator |
