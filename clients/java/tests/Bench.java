@@ -11,12 +11,13 @@ import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
 import org.mariadb.jdbc.MariaDbXid;
 
-/** Times the Java owner beside Rust's and beside plain XA. docs/java.md says how to run it. */
+/** Times the Java owner beside Rust's, the gateway and plain XA. See docs/java.md. */
 final class Bench {
   private static final int KEYS = 1000;
   private static final int SECONDS = 3;
   private static final String UPDATE = "UPDATE cells SET n = n + 1 WHERE name = ?";
-  private static final List<String> KINDS = List.of("rust", "java", "plain-xa", "amalgam-xa");
+  private static final List<String> KINDS =
+      List.of("rust", "java", "gateway-steps", "gateway-transact", "plain-xa", "amalgam-xa");
 
   private final Amalgam amalgam = Rig.connect(0);
   private final DataSource pool;
@@ -30,6 +31,7 @@ final class Bench {
   public static void main(String[] arguments) throws Exception {
     System.setProperty("rig.defaults", "true");
     var bench = new Bench(arguments[0]);
+    GatewayOwner.startGateway();
     for (var kind : KINDS) {
       bench.measure(kind, 16);
     }
@@ -78,12 +80,15 @@ final class Bench {
 
   private long own(String kind, String prefix) throws Exception {
     var plain = Rig.mariadb().getXAConnection();
+    var gateway = new GatewayOwner();
     long commits = 0;
     for (long start = System.nanoTime(); System.nanoTime() - start < SECONDS * 1e9; commits++) {
       var key = prefix + (int) (Math.pow(ThreadLocalRandom.current().nextDouble(), 2) * KEYS);
       var add = "add " + key + " 1";
       if (kind.equals("java")) {
         amalgam.transact(txn -> txn.call(1, "inventory", add) + txn.call(2, "inventory", add));
+      } else if (kind.startsWith("gateway")) {
+        gateway.commit(add, kind.endsWith("transact"));
       } else if (kind.equals("amalgam-xa")) {
         amalgam.transact(txn -> Biller.sql(pool, UPDATE, key));
       } else {
@@ -91,6 +96,7 @@ final class Bench {
       }
     }
     plain.close();
+    gateway.close();
     return commits;
   }
 

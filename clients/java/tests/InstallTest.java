@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.Test;
 
-/** Runs the first program of docs/java.md outside the checkout, with only the jars it names. */
+/** Runs the programs of docs/java.md outside the checkout. */
 public class InstallTest {
   private static String shell(String script) throws Exception {
     var builder = new ProcessBuilder("bash", "-euc", script).redirectError(Redirect.INHERIT);
@@ -32,6 +32,18 @@ public class InstallTest {
   @Test
   public void builtJarRunsTransaction() throws Exception {
     assertCommits("amalgam.jar");
+  }
+
+  /** Debian's Spring cannot load a @Configuration, so two more beans turn @Transactional on. */
+  @Test
+  public void beansOfTheManualMakeMethodsTransactional() throws Exception {
+    var beans = Files.readString(Path.of("docs/java.md")).split("```java\n")[2].split("```")[0];
+    var program = Files.readString(Path.of("clients/java/tests/Beans.java.in"));
+    Files.writeString(Rig.DIRECTORY.resolve("Beans.java"), program.replace("BEANS", beans));
+    var cell = Rig.newCell();
+    var run = "java -cp '%s' Beans.java '%s' %s";
+    shell(run.formatted(System.getProperty("java.class.path"), Rig.url(), cell));
+    assertEquals("1 1", Rig.both(cell));
   }
 
   /** The clone starts with a copy of the compiled dependencies, which saves a minute. */

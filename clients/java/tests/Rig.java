@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.mariadb.jdbc.MariaDbDataSource;
 
@@ -23,7 +24,7 @@ import org.mariadb.jdbc.MariaDbDataSource;
 final class Rig {
   static final int HOSTS = 4;
   static final Path DIRECTORY = Path.of(System.getProperty("rig.directory"));
-  private static final String BINARY = System.getProperty("rig.binary");
+  static final String BINARY = System.getProperty("rig.binary");
   private static final AtomicInteger NAMES = new AtomicInteger();
 
   private static int port;
@@ -47,9 +48,7 @@ final class Rig {
       Files.writeString(config, Files.readString(config).replace("[settings]\n", settings));
     }
     spawn("up", BINARY, "up", "--foreground", "--dir", DIRECTORY.resolve("c"));
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    port = freePort();
     var data = "--datadir=" + DIRECTORY.resolve("data");
     var login = "--auth-root-authentication-method=normal";
     assertEquals(0, spawn("install", "mariadb-install-db", "--no-defaults", data, login).waitFor());
@@ -63,10 +62,15 @@ final class Rig {
     children.forEach(ProcessHandle::destroyForcibly);
   }
 
-  static void startDatabase() throws Exception {
-    database =
-        spawn(
-            "mariadb",
+  static int freePort() throws IOException {
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return free.getLocalPort();
+    }
+  }
+
+  static void startDatabase(String... options) throws Exception {
+    var command =
+        Stream.of(
             "mariadbd",
             "--no-defaults",
             "--user=" + System.getProperty("user.name"),
@@ -74,6 +78,7 @@ final class Rig {
             "--socket=" + DIRECTORY.resolve("mariadb.socket"),
             "--bind-address=127.0.0.1",
             "--port=" + port);
+    database = spawn("mariadb", Stream.concat(command, Stream.of(options)).toArray());
     eventually(() -> !sql("SELECT 1").isEmpty());
   }
 
@@ -199,7 +204,7 @@ final class Rig {
     throw new AssertionError("it never happened", last);
   }
 
-  private static Process spawn(String log, Object... command) throws IOException {
+  static Process spawn(String log, Object... command) throws IOException {
     return new ProcessBuilder(Arrays.stream(command).map(String::valueOf).toList())
         .directory(DIRECTORY.toFile())
         .redirectOutput(Redirect.appendTo(DIRECTORY.resolve(log + ".log").toFile()))

@@ -280,7 +280,7 @@ public final class AmalgamTransaction implements Transaction {
   private void endWork() {
     for (int i = 0; i < synchronizations.size() && doom.get() == null; i++) {
       try {
-        synchronizations.get(i).beforeCompletion();
+        manager.runIn(this, synchronizations.get(i)::beforeCompletion);
       } catch (RuntimeException error) {
         doom(AbortedException.of(Reason.VETOED, "beforeCompletion threw " + error, error));
       }

@@ -121,6 +121,19 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     return current.get();
   }
 
+  /** Runs work in this transaction, even if the thread has another or none. */
+  void runIn(AmalgamTransaction transaction, Runnable work) {
+    AmalgamTransaction own = current.get();
+    current.set(transaction);
+    try {
+      work.run();
+    } finally {
+      if (own != transaction) {
+        current.set(own);
+      }
+    }
+  }
+
   /** Another thread keeps it, or that thread's next statements would commit one by one. */
   void forget(AmalgamTransaction transaction) {
     if (current.get() == transaction) {

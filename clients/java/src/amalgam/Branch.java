@@ -53,7 +53,7 @@ final class Branch {
       return false;
     }
     // After a failed statement, PostgreSQL takes a prepare for a rollback and reports success.
-    if ((lease == null || lease.hasSeenError()) && !BranchId.preparedAt(xa).contains(id)) {
+    if ((lease == null || lease.mayHaveFailed()) && !BranchId.preparedAt(xa).contains(id)) {
       throw new XAException(XAException.XA_RBROLLBACK);
     }
     return true;

@@ -10,12 +10,20 @@ import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * A pooled connection while the program has it. The program gets proxies, which stop working when
  * the lease ends. So no statement runs outside its transaction, or inside the next one.
  */
 final class Lease {
+  /** One statement on rows, perhaps after comments. MariaDB runs a comment that starts with "!". */
+  private static final Pattern ORDINARY_SQL =
+      Pattern.compile(
+          "(?:[\\s({?=]++|/\\*(?!M?!).*?\\*/|--[^\n]*+)*+"
+              + "(?:select|insert|update|delete|replace|merge|with|(?<call>call))\\b[^;]*+[;\\s]*+",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
   private final Pool pool;
   private final Session session;
   /** Null outside a transaction. */
@@ -45,8 +53,12 @@ final class Lease {
     return running == null ? 0 : executions;
   }
 
-  boolean hasSeenError() {
-    return hasSeenError;
+  /**
+   * Whether the database may have rolled the branch back without saying so. Errors of result sets
+   * and unwrapped objects pass us by. Only MariaDB is known to repeat them when the branch ends.
+   */
+  boolean mayHaveFailed() {
+    return hasSeenError || !pool.isMariaDb();
   }
 
   /**
@@ -108,6 +120,9 @@ final class Lease {
           ? rolledBack(transaction.explainInterrupt())
           : new SQLException("the connection's transaction has ended", "08003");
     }
+    if (mayChangeSession(method.getName(), arguments)) {
+      hasOwnSettings = true;
+    }
     try {
       try {
         return method.invoke(target, arguments);
@@ -121,6 +136,20 @@ final class Lease {
           ? explain((SQLException) error)
           : error;
     }
+  }
+
+  /**
+   * SQL such as SET, USE or START TRANSACTION would reach the connection's next user. Outside XA,
+   * a procedure too can leave a transaction open.
+   */
+  private boolean mayChangeSession(String method, Object[] arguments) {
+    boolean takesSql =
+        method.startsWith("execute") || method.startsWith("prepare") || method.equals("addBatch");
+    if (!takesSql || arguments == null || !(arguments[0] instanceof String sql)) {
+      return false;
+    }
+    var ordinary = ORDINARY_SQL.matcher(sql);
+    return !ordinary.matches() || transaction == null && ordinary.group("call") != null;
   }
 
   private synchronized boolean admit(Statement executed) {
@@ -171,6 +200,7 @@ final class Lease {
    * What one {@code getConnection} returned.
    */
   private final class Handle implements InvocationHandler {
+    private final Thread borrower = Thread.currentThread();
     private volatile boolean isClosed;
 
     @Override
@@ -219,9 +249,22 @@ final class Lease {
                 return null;
               default:
                 boolean executes = method.getName().startsWith("execute");
+                if (executes) {
+                  checkTransaction();
+                }
                 return forward(statement, method, arguments, executes ? statement : null);
             }
           });
+    }
+
+    /** A thread without a transaction may work for another thread's. */
+    private void checkTransaction() throws SQLException {
+      AmalgamTransaction current = pool.manager.getTransaction();
+      boolean isHelper = current == null && Thread.currentThread() != borrower;
+      if (current != transaction && !isHelper && admit(null)) {
+        String why = "this thread's transaction is not the connection's. Get a new connection";
+        throw new SQLException(why, "25000");
+      }
     }
 
     private synchronized void close() {

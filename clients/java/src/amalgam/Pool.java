@@ -19,7 +19,7 @@ final class Pool implements DataSource {
   private static final int VALIDATION_SECONDS = 5;
 
   final Resource resource;
-  private final AmalgamTransactionManager manager;
+  final AmalgamTransactionManager manager;
   private final XADataSource database;
   private final int isolation;
   /** Null for any other database. */
@@ -34,6 +34,7 @@ final class Pool implements DataSource {
     this.database = database;
     this.isolation = isolation;
     try (Session first = Session.open(database, isolation)) {
+      first.checkKeepsPreparedBranches();
       this.waits = MariaDbWaits.isFor(first) ? new MariaDbWaits(database) : null;
     }
     this.resource = new Resource(manager, name, this::connectForRecovery, waits);
@@ -68,9 +69,13 @@ final class Pool implements DataSource {
     throw new SQLFeatureNotSupportedException("set the user on the XADataSource");
   }
 
+  boolean isMariaDb() {
+    return waits != null;
+  }
+
   /** Whether this error is the database's word that it has found a cycle among its own locks. */
   boolean isDeadlock(SQLException error) {
-    return waits != null && error.getErrorCode() == MariaDbWaits.DEADLOCK;
+    return isMariaDb() && error.getErrorCode() == MariaDbWaits.DEADLOCK;
   }
 
   void takeBack(Session session) {

@@ -40,6 +40,18 @@ record Session(XAConnection physical, Connection connection, XAResource xa, long
     return session;
   }
 
+  /** Refuses the servers that roll a prepared branch back when its client disconnects. */
+  void checkKeepsPreparedBranches() throws SQLException {
+    var server = connection.getMetaData();
+    // MySQL's driver shows MariaDB's version with this prefix.
+    String version = server.getDatabaseProductVersion().replaceFirst("^5\\.5\\.5-", "");
+    boolean isMySql = MariaDbWaits.isFor(this) || server.getDatabaseProductName().equals("MySQL");
+    if (isMySql && version.matches("(5\\.[0-6]|10\\.[0-4])\\..*")) {
+      throw new SQLFeatureNotSupportedException(
+          version + " loses commits if this program dies. Use MariaDB 10.5, MySQL 5.7 or later");
+    }
+  }
+
   @Override
   public void close() {
     Resource.closeQuietly(physical::close);
