@@ -44,8 +44,12 @@ pub fn render(report: &Report, certificate_expires: SystemTime) -> Result<String
     text::encode_registry(&mut text, &registry)?;
     let counters =
         text.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
-    let renamed = |all: String, name| all.replace(&format!(" {name} "), &format!(" {name}_total "));
-    Ok(counters.fold(text.clone(), renamed))
+    let counters = Vec::from_iter(counters);
+    let renamed = |line: &str| match line.strip_prefix("# ").and_then(|it| it.split(' ').nth(1)) {
+        Some(name) if counters.contains(&name) => line.replacen(name, &format!("{name}_total"), 1),
+        _ => line.to_owned(),
+    };
+    Ok(text.split_inclusive('\n').map(renamed).collect())
 }
 
 #[derive(Debug)]
@@ -252,4 +256,19 @@ fn encode_histogram(mut encoder: MetricEncoder, histogram: &Histogram) -> fmt::R
     buckets.push((f64::INFINITY, histogram.count() - counted));
     let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.count());
     encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn service_name_stays_text() {
+        let mut report = Report::default();
+        let figures = report.figures.get_or_insert_default();
+        figures.services.insert("a\"\\\n# TYPE amalgam_commits b".into(), <_>::default());
+        let page = render(&report, SystemTime::UNIX_EPOCH).unwrap();
+        assert!(page.contains(r#"{server="a\"\\\n# TYPE amalgam_commits b"}"#), "{page}");
+        assert!(page.contains("\n# TYPE amalgam_commits_total counter\n"), "{page}");
+    }
 }
