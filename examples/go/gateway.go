@@ -20,6 +20,22 @@ const patience = 30 * time.Second
 // Fields is the body of a request.
 type Fields map[string]any
 
+// encode treats strings and byte slices as Data. By itself, encoding/json would replace a string's
+// invalid UTF-8, and write a byte slice as base64 that the gateway takes for text.
+func (f Fields) encode() ([]byte, error) {
+	exact := Fields{}
+	for name, value := range f {
+		switch raw := value.(type) {
+		case string:
+			value = Data(raw)
+		case []byte:
+			value = Data(raw)
+		}
+		exact[name] = value
+	}
+	return json.Marshal(exact)
+}
+
 // Data is any bytes, in the form in which the gateway takes and gives them. Null becomes nil.
 type Data []byte
 
@@ -76,7 +92,7 @@ var client = http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, Id
 
 // post sends one request. Any error but a Problem means that the response was lost.
 func (g Gateway) post(path string, header http.Header, body Fields, answer any) error {
-	encoded, err := json.Marshal(body)
+	encoded, err := body.encode()
 	if err != nil {
 		return &Problem{Kind: "refused", Message: err.Error()}
 	}

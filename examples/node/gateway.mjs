@@ -1,4 +1,5 @@
 // A client for `amalgam gateway`, with no dependencies. Copy it into your project.
+import { Buffer } from "node:buffer";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const GATEWAY = process.env.AMALGAM_GATEWAY ?? "http://127.0.0.1:7480";
@@ -20,6 +21,23 @@ export class Problem extends Error {
 }
 
 /**
+ * Writes bytes and big integers as the gateway takes them.
+ * @this {Record<string, unknown>}
+ * @param {string} field
+ * @param {unknown} value
+ * @returns {unknown}
+ */
+function encode(field, value) {
+  const original = this[field];
+  if (original instanceof Uint8Array) return { base64: Buffer.from(original).toString("base64") };
+  // JSON would round a large number, and turn NaN into null, which means "no bound".
+  if (typeof value === "number" && !Number.isSafeInteger(value)) {
+    throw new Problem({ error: "refused", message: `${field} must be a safe integer or a BigInt` });
+  }
+  return typeof value === "bigint" ? `${value}` : value;
+}
+
+/**
  * Sends one request. Any error but a Problem means that the response was lost.
  * @param {string} path
  * @param {object} [body] Without it, the request is a GET.
@@ -30,7 +48,7 @@ export async function request(path, body, headers) {
   const response = await fetch(`${GATEWAY}/v1/${path}`, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${PASSWORD}`, ...headers },
-    body: JSON.stringify(body),
+    body: JSON.stringify(body, encode),
   });
   const answer = /** @type {any} */ (await response.json());
   if (!response.ok) throw new Problem(answer);

@@ -78,3 +78,22 @@ impl From<Bytes> for Data {
         }
     }
 }
+
+/// An integer of 64 bits. Write it as a string if your language's numbers cannot hold it.
+#[derive(Deserialize, ToSchema)]
+#[serde(untagged, expecting = "expected an integer of 64 bits, as a number or a string")]
+pub enum Integer {
+    Number(i64),
+    Text(String),
+}
+
+impl Integer {
+    pub fn decode(self) -> amalgam::Result<i64> {
+        match self {
+            Self::Number(number) => Ok(number),
+            Self::Text(text) => text
+                .parse()
+                .map_err(|error| amalgam::Error::Refused(format!("bad integer: {error}"))),
+        }
+    }
+}

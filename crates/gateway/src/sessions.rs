@@ -14,9 +14,13 @@ use tokio::{
     time::timeout,
 };
 
+use crate::PATIENCE;
+
 const SESSIONS_MAX: usize = 16_384;
-/// So many of the gateway's own aborts are remembered, to tell a late client the true reason.
+/// So many aborts are remembered, to tell a late client the true reason.
 const ABORTS_KEPT: usize = 1024;
+/// And so many commits, because the daemon keeps no record of one that changed nothing.
+const COMMITS_KEPT: usize = 65_536;
 /// A handler's handle begins with this, and an owner's with its transaction's id.
 const HANDLER_PREFIX: &str = "call";
 
@@ -58,11 +62,15 @@ pub struct Sessions {
     pub default_idle: Duration,
     open: Mutex<HashMap<String, (Arc<Session>, Role)>>,
     aborts: Mutex<VecDeque<(String, Abort)>>,
+    commits: Mutex<VecDeque<TxnId>>,
+    /// The commits that are under way. Each channel closes when its outcome has been noted.
+    committing: Mutex<HashMap<String, watch::Receiver<()>>>,
 }
 
 impl Sessions {
     pub fn new(default_idle: Duration) -> Self {
-        Self { default_idle, open: Mutex::default(), aborts: Mutex::default() }
+        let (open, aborts, commits, committing) = Default::default();
+        Self { default_idle, open, aborts, commits, committing }
     }
 
     /// Makes a handle, which lasts until it is closed or its client is silent for `idle`.
@@ -125,13 +133,44 @@ impl Sessions {
             Some(Role::Handler { reply, .. }) => _ = reply.send(Err(abort.clone().into())),
             None => return false,
         }
-        aborts.truncate(ABORTS_KEPT - 1);
-        aborts.push_front((session.handle.clone(), abort));
+        remember(&mut aborts, (session.handle.clone(), abort), ABORTS_KEPT);
         true
     }
 
-    pub fn recent_abort(&self, handle: &str) -> Option<Abort> {
-        lock(&self.aborts).iter().find(|(it, _)| it == handle).map(|(_, abort)| abort.clone())
+    /// Commits the transaction of a handle that was just closed. The outcome is noted even if the
+    /// client hangs up, since that client is the one who will ask again.
+    pub async fn commit(self: &Arc<Self>, handle: &str, txn: Transaction) -> Result<()> {
+        let (sessions, handle, id) = (self.clone(), handle.to_owned(), txn.id());
+        let (under_way, noted) = watch::channel(());
+        lock(&self.committing).insert(handle.clone(), noted);
+        let commit = tokio::spawn(async move {
+            let outcome = txn.commit().await;
+            match &outcome {
+                Ok(()) => remember(&mut lock(&sessions.commits), id, COMMITS_KEPT),
+                Err(Error::Aborted(it)) => {
+                    remember(&mut lock(&sessions.aborts), (handle.clone(), it.clone()), ABORTS_KEPT)
+                }
+                Err(_) => {}
+            }
+            lock(&sessions.committing).remove(&handle);
+            drop(under_way);
+            outcome
+        });
+        commit.await.unwrap_or(Err(Error::Unknown(id)))
+    }
+
+    /// How a closed handle ended, if that is still remembered. It waits for a commit that is under way.
+    pub async fn recent_ending(&self, handle: &str) -> Option<Result<()>> {
+        let (txn, committing) = (owned_txn(handle), lock(&self.committing).get(handle).cloned());
+        if let Some(mut noted) = committing
+            && timeout(PATIENCE, noted.changed()).await.is_err()
+        {
+            return txn.map(|txn| Err(Error::Unknown(txn)));
+        }
+        if let Some((_, abort)) = lock(&self.aborts).iter().find(|(it, _)| it == handle) {
+            return Some(Err(abort.clone().into()));
+        }
+        lock(&self.commits).contains(&txn?).then_some(Ok(()))
     }
 
     /// Runs a request, during which the client is not idle. If the client hangs up first, the
@@ -205,6 +244,11 @@ pub fn owned_txn(handle: &str) -> Option<TxnId> {
 
 pub fn is_handlers(handle: &str) -> bool {
     handle.split_once('_').is_some_and(|(prefix, _)| prefix == HANDLER_PREFIX)
+}
+
+fn remember<T>(newest: &mut VecDeque<T>, item: T, kept: usize) {
+    newest.truncate(kept - 1);
+    newest.push_front(item);
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -49,6 +49,16 @@ async fn node_example_books_each_berth_once() {
 }
 
 #[tokio::test]
+async fn example_clients_send_bytes_and_large_integers_exactly() {
+    let (_fleet, gateway) = start().await;
+    let (mut node, mut go) = (gateway.process.client("node"), Command::new("go"));
+    node.arg("crates/cli/tests/gateway/values.mjs").current_dir(ROOT);
+    go.args(["test", "-buildvcs=false"]).current_dir(format!("{ROOT}/examples/go"));
+    assert!(node.status().await.unwrap().success());
+    assert!(go.status().await.unwrap().success());
+}
+
+#[tokio::test]
 async fn go_example_books_each_berth_once() {
     let program = Path::new(env!("CARGO_TARGET_TMPDIR")).join("berths");
     let mut go = Command::new("go");

@@ -144,6 +144,25 @@ async fn restarted_gateway_has_its_data_and_answers_a_repeated_commit_truly() {
 }
 
 #[tokio::test]
+async fn repeated_commit_of_a_reader_or_after_a_veto_gives_the_same_answer() {
+    let (_fleet, gateway) = start(&["--stateless", "censor"]).await;
+    let reader = gateway.begin(json!({})).await;
+    reader.ok("call", cells("get k")).await;
+    tokio::join!(reader.commit(), reader.commit());
+    reader.commit().await;
+    assert_eq!(reader.fails("abort", json!({})).await, "400 refused");
+
+    let vetoed = gateway.begin(json!({})).await;
+    let veto = json!({"abort": {"reason": "vetoed", "message": "never"}});
+    let censor = async { gateway.next_call("censor").await.ok("reply", veto).await };
+    let call = json!({"host": 0, "service": "censor", "request": ""});
+    tokio::join!(vetoed.fails("call", call), censor);
+    for _ in 0..2 {
+        assert_eq!(vetoed.fails("commit", json!({})).await, "409 aborted vetoed");
+    }
+}
+
+#[tokio::test]
 async fn commit_tells_the_truth_when_the_daemon_is_killed_under_it() {
     let (fleet, gateway) = start(&["--idle-ms", "60000"]).await;
     let mut txns = Vec::new();

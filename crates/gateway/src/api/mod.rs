@@ -168,8 +168,10 @@ impl Handle {
     /// For a handle that is not open: succeeds if it is an owner's, whose transaction has committed.
     /// An owner may retry when it hears of an abort, so it is never told of one on a guess.
     async fn ending(&self) -> Result<()> {
-        if let Some(abort) = self.gateway.sessions.recent_abort(&self.text) {
-            return self.report(abort).await;
+        match self.gateway.sessions.recent_ending(&self.text).await {
+            Some(Err(Error::Aborted(abort))) => return self.report(abort).await,
+            Some(ending) => return ending,
+            None => {}
         }
         let why = match owned_txn(&self.text) {
             Some(txn) if self.gateway.host.resolve(txn).await? => return Ok(()),

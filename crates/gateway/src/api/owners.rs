@@ -142,7 +142,7 @@ async fn begin(
     responses((status = OK, body = Empty)))]
 async fn commit(handle: Handle, _: Json<Empty>) -> Response<Empty> {
     match handle.take()? {
-        Some(txn) => match txn.commit().await {
+        Some(txn) => match handle.gateway.sessions.commit(&handle.text, txn).await {
             Err(Error::Unknown(_)) => handle.ending().await?,
             Err(Error::Aborted(abort)) => handle.report(abort).await?,
             known => known?,

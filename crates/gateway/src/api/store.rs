@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::{Handle, InPath, Response, Routes};
-use crate::json::{Data, Empty, Json};
+use crate::json::{Data, Empty, Integer, Json};
 
 const ENTRIES: usize = 100;
 const ENTRIES_MAX: usize = 2048;
@@ -135,9 +135,9 @@ async fn delete(handle: Handle, Json(it): Json<Delete>) -> Response<Empty> {
 #[serde(deny_unknown_fields)]
 struct Add {
     key: Data,
-    delta: i64,
-    min: Option<i64>,
-    max: Option<i64>,
+    delta: Integer,
+    min: Option<Integer>,
+    max: Option<Integer>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -150,11 +150,10 @@ struct Added {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/add", params(InPath),
     request_body = Add, responses((status = OK, body = Added)))]
 async fn add(handle: Handle, Json(it): Json<Add>) -> Response<Added> {
-    let bounds = (it.min.map_or(Unbounded, Included), it.max.map_or(Unbounded, Included));
-    let key = it.key.decode()?;
-    handle
-        .in_store(async |store| Ok(Added { added: store.add(key, it.delta, bounds).await? }))
-        .await
+    let bound = |it: Option<Integer>| it.map_or(Ok(Unbounded), |it| it.decode().map(Included));
+    let bounds = (bound(it.min)?, bound(it.max)?);
+    let (key, delta) = (it.key.decode()?, it.delta.decode()?);
+    handle.in_store(async |store| Ok(Added { added: store.add(key, delta, bounds).await? })).await
 }
 
 #[derive(Deserialize, ToSchema)]
