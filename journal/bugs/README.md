@@ -470,6 +470,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
 |  | [`rescue` served copies of different times as one state](rescue-shows-a-mix.md) | fixed |
 |  | [A full network stayed full, because the slow start had nothing left to time](slow-start-lost-its-signal.md) | fixed |
+|  | [A Java transaction committed although its XA resource had rolled back](xa-silent-rollback.md) | fixed |
+|  | [The Java pool ran statements in the wrong transaction, and could lose them](java-statement-in-the-wrong-transaction.md) | fixed |
+|  | [The gateway changed its answer to a repeated commit, and its example clients changed values](gateway-changed-its-answer.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
