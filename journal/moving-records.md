@@ -69,6 +69,9 @@ A new standby needed 15 to 20 s to catch up with 1 GB.
 With eight pages in flight, the other commits had a p99 of 2.5 s and 3.0 s during an import of 1 GB. The pages had filled the sender's room for that link, so it refused its own calls. With three pages that p99 was 42 to 95 ms.
 The import had taken 7.0 s in one run with eight, so three may cost some speed; the machine was too noisy to tell.
 
+In all these runs a standby that followed wrote one page for each force, to spare its host. A store writes a checkpoint about as fast. In one run on a busy disk, whose host was killed 2 s after 1 GB had been written, the import then took 7.6 s.
+We guess that the standby had fallen behind, and now let it write as fast as a claim. That run was not repeated.
+
 ## The roofline of a standby with nothing
 **It misses 5 s for 1 GB.** Every record must reach the importing host's replicas before the service opens.
 

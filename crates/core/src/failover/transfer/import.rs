@@ -20,9 +20,7 @@ use crate::{
 };
 
 /// How many pages are asked for at a time. More would fill the sender's [room](crate::room), and have its calls refused.
-/// Nobody waits for a standby that only follows.
-const PAGES_OF_A_CLAIM: usize = 3;
-const PAGES_OF_A_FOLLOWER: usize = 2;
+const PAGES_MAX: usize = 3;
 /// It leaves so many segments of room to the other servers.
 const SEGMENTS_LEFT: u64 = 2;
 
@@ -90,9 +88,8 @@ impl Import {
             .unwrap_or(source.next);
         let (until, pages) = match settlement {
             _ if !fits => (source.next, 0),
-            Some(_) => (source.next, PAGES_OF_A_CLAIM),
-            None if is_awaited => (decided, PAGES_OF_A_CLAIM),
-            None if source.bytes >= cx.config.follow_bytes => (decided, PAGES_OF_A_FOLLOWER),
+            Some(_) => (source.next, PAGES_MAX),
+            None if is_awaited || source.bytes >= cx.config.follow_bytes => (decided, PAGES_MAX),
             None => (first, 0),
         };
         let download = Download::new(holder, outline.end, &server(), first..until, pages);
@@ -101,9 +98,8 @@ impl Import {
 
     /// True once all is written.
     pub fn flush(&mut self, cx: &mut Context) -> bool {
-        // More would only make the commits of other servers wait.
-        let backlog_max =
-            cx.config.segment_bytes as usize / if self.settlement.is_some() { 2 } else { 16 };
+        // More would only make the commits of other servers wait. With much less, a busy service could outrun its standby.
+        let backlog_max = cx.config.segment_bytes as usize / 2;
         while cx.replicas.backlog_bytes() < backlog_max
             && !self.lacks_room(cx)
             && let Some(records) = self.download.take()
