@@ -28,8 +28,12 @@ The story `wide_fences.rs` runs whole hosts in memory. All lose power, and start
 | 324 | direct | 1,197 | 323 |
 | 49 | relays | 29 | 12 |
 | 196 | relays | 63 | 26 |
+| 1,000 | relays | 199 | 62 |
 
-The formula gives about 62 links at 1,000 hosts. That size was not run, and nothing was timed on real processes.
+The last row took 13 minutes of processor time, so its test is ignored.
+
+In the audit's `fences_go_through_relays`, 52 real hosts with four replicas lose power, and twelve more faults follow. On a crowded machine the last store served 4.0 to 5.7 s after the start, in 12 power losses.
+Most of that is the faults, which last until 2.5 to 3.7 s, since a fence needs every group. The rest, 0.8 to 2.4 s, was not examined.
 
 ## What it costs
 - Each of the four hops gathers for 50 ms. So fleets of up to 48 hosts still go direct.

@@ -58,6 +58,7 @@ Twelve real hosts at 150 a second lose power, and one stays down. The hottest ke
 | --- | --- | --- |
 | before | 2.6, 2.5 | 13.5, 13.4 |
 | guardians answer | 0.4 to 0.6 in ten runs | 1.0 to 2.5 in six, and 7.6 to 10.5 in four |
+| and no brake; disks in memory with fsyncs of 1 ms | 0.3 to 0.6 in six runs | 0.6 to 1.9 |
 
 We first blamed the shared disk. But the late ones were a handful, on an idle cluster, and waited only to begin. The [brake](follow-up.md#the-brake) had seen one late timer beside one abort,
 and gave its backlog a turn every 2 s. That is 100 turns a second in the fleet of 200 that it was made for, and six here. It now works only above 48 hosts.
