@@ -38,3 +38,20 @@ The model treats the fence and the import as one step, and has no rollbacks.
 ## Judging a history
 The checker needed no new rule for data. A cell goes by its service's first host wherever it lives, so a lost or repeated commit breaks its chain of versions.
 A history does not say where the service ran, so a fault on any candidate excuses a wait for its locks.
+
+## Times
+`amalgam failover --seconds 4 --seed N` gives the longest gap between commits of the service, under the standard mix at 600 a second, with a checked history.
+Six hosts with six replicas shared six cores, in a release build without LTO. Other work kept the machine's load at 70 to 240, and used the same disk.
+
+| 10 MB, seeds 1 to 3 | required | logs on the disk | logs in memory |
+| --- | --- | --- | --- |
+| kill | 2 s | 0.21, 0.11, 0.67 s | 0.07, 0.06, 0.09 s |
+| silent cut | 3 s | 1.54, 0.95, 1.24 s | 1.04, 1.14, 1.16 s |
+| pause | | **3.27**, 0.99, 2.06 s | 1.08, 1.03, 1.04 s |
+| planned move | nothing fails for good | 373, 62, 42 ms | 36, 213, 93 ms |
+
+- In the move of 213 ms, one transaction used up its 17 tries. We did not keep that history. In nine further runs of the same mix with a move none did, but the unluckiest took 10 to 17 tries. We suspect the hot key's queue, which turns tries away.
+- Before standbys followed a service of this size, a kill took 0.67 s and a move 0.8 and 1.7 s, in the dev profile. An empty service took 64 and 86 ms, so the copy was nearly all of it.
+- A service of 1 GB was away for 86 ms after a kill, in one run with the logs in memory. Its host was away for 13 s, and 1,060 transactions of the mix ran out of tries; the mix also needs that host's other services.
+- **On the disk, 1 GB took over 7.6 s**, by the daemon's log, and so missed the required 5 s. All six hosts had just written 26 GB to that disk, so the standby had probably fallen behind. We stopped that run unchecked, since the disk was nearly full.
+- After all of 12 hosts lost power and one stayed down, all that was waiting and did not need it had committed 1.80, 1.16 and 1.18 s after the start. That is the test `without_a_hot_key_that_takes_under_5_s_from_the_start`, in the dev profile.
