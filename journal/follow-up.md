@@ -98,6 +98,16 @@ amalgam sim-load --hosts 60 --services 30 --rate 9000 --seconds 5 --cpu-us 10 --
 The pauses cost 199 tries as `failure` before, and 200 after. **Three times the healthy p99 is still missed.** A takeover needs about 250 ms, since a stall of 200 must abort nothing.
 Hot keys stand still for that long, and those that they turn away pause for up to three times their age.
 
+## 400 simulated hosts at 60,000 a second
+```sh
+amalgam sim-load --hosts 400 --services 30 --rate 60000 --seconds 8 --tail-ms 5 --waits 20000 --cycles 50
+```
+
+The p99 was 591 ms in the first second, while links were made, and then 34 to 37 ms in each. All committed, no waiter was aborted, and all 100 cycles were broken, after 49 ms at p99. The run takes half an hour.
+
+It charges only for the kernel. A run of 3 s with `--cpu-us 10`, without waits and at `89db7f92`, had a p99 of 1.7, 0.5 and 1.1 s. A daemon then takes 5.0 ms for each transaction, three quarters of its core,
+and full lock queues turn a fifth of all tries away. So the target has little slack in the daemons' processor time.
+
 ## What failed, and what was not built
 - **Looking over the branches less often while timers are late**, every 50 ms in place of 10. We guessed that 20,000 wake-ups a second were half of the load on four cores.
   The simulated rush kept 420 commits a second of a peak of 530 either way, with six replicas and 68 segments for each offered transaction. Real processes committed 171 to 189 a second without it, and 155 to 181 with it.
