@@ -2,7 +2,7 @@
 
 ## The problem
 The adapter carried 980 keyed updates a second where plain two-phase commit carried 6,600. It asked the catalog for every statement, which took 0.75 ms beside 0.06 for the update, and it sent nine requests where plain two-phase commit sends four.
-The aim was half of plain two-phase commit. **That was missed: it went from 5 or 6% to 12 to 15%**, on a crowded machine. [A second attempt](#a-second-attempt) missed it too, and found why.
+The aim was half of plain two-phase commit. **That was missed: it went from 5 or 6% to 12 to 15%**, on a crowded machine. [A second attempt](#a-second-attempt) missed it too, and found why. [The latest figure](#measured-again-after-the-fixes-to-admission) is 21 to 29%.
 
 ## Remembering the catalog
 Any session may add a trigger or drop a key, and a statement that was then still taken for keyed would read without a lock.
@@ -105,6 +105,24 @@ The three changes were kept because they send less, not because they were seen t
 We did not keep "start again in place of a savepoint". After an error the backend would be in no transaction for a moment. Another writer takes that for lost locks, waits 100 ms, and aborts it as a failure.
 
 What is left lies in the commit protocol: the 3.1 ms of a call that does nothing, and PostgreSQL's force and the host's, which run one after the other.
+
+## Measured again after the fixes to admission
+**Still missed: 21 to 29% on disk, and 11 to 16% in memory.** The adapter was not changed. The method is as above, at a load average of 86 to 107. Each run timed the four ways in turn and checked the sum.
+
+| commits a second | plain | ceiling | adapter | through the proxy | a call with no SQL |
+| --- | --- | --- | --- | --- | --- |
+| on disk, 16 clients | 6,848, 5,580, 6,781 | 1,752, 1,958, 1,664 | 1,653, 1,604, 1,418 | 1,514, 1,286, 1,096 | 5,605, 5,024, 4,200 |
+| in memory, 16 clients | 17,342, 24,394, 16,994 | 3,996, 3,596, 3,028 | 2,500, 2,646, 2,789 | 2,331, 2,250, 1,945 | 5,536, 5,248, 7,280 |
+| the same, while the threads were sampled | 15,284 | 2,637 | 2,110 | 2,006 | 6,136 |
+| in memory, 1 client | 3,183 | 462 | 384 | 286 | 547 |
+| in memory, 64 clients | 19,540 | 3,952 | 2,010 | 2,664 | 6,976 |
+
+On disk the adapter has 82 to 94% of the ceiling. So the worst gap lies between the ceiling and plain two-phase commit. Processor time does not explain it: half of the six cores were idle, and no thread ran for much over half of the time.
+
+One client's empty call took 1.8 ms in memory, so we guessed at a timer, such as the 1 ms for which replies are batched. That was wrong. With a timestamp on every `send`, the transaction took 1.4 ms, and in the two that we read no gap was over 125 µs.
+It is 20 messages in a row, at about 70 µs each: 2 to begin, 7 for the call and 11 to commit. Eight of them are four proofs by the guardians: of the reply, the Prepare, the vote and the end. Plain two-phase commit has 8 messages in all.
+
+We changed nothing. Each proof guards against a machine that is rolled back, and a server that prepares outside its log cannot simply vote with its reply. The single run with 64 clients gave the adapter only half of the ceiling, and we do not know why.
 
 ## Versions
 After the second attempt's changes, all of `crates/cli/tests/postgres` passed on 15 and on 18.6, the proxy's tests included. The rest of this section is from the first.
