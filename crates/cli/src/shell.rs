@@ -8,11 +8,11 @@ use std::{
 };
 
 use amalgam::{Bytes, Caller, Error, Host, HostId, Transaction};
-use amalgam_daemon::SocketPath;
+use amalgam_daemon::{Probe, SocketPath};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
-use crate::inspect::Daemons;
+use crate::inspect::{Daemons, outcome::CONNECT_PATIENCE};
 
 const HELP: &str = "\
 begin                      begin a transaction
@@ -33,7 +33,7 @@ For example: call 0 inventory add tea 100. A service that is called with `help` 
 pub struct Args {
     /// Commands in UTF-8, one to a line; it stops at the first that fails [default: standard input]
     script: Option<PathBuf>,
-    /// The host on which transactions are born [default: the first]
+    /// The host on which transactions are born [default: the first that answers]
     #[arg(long)]
     host: Option<HostId>,
     #[command(flatten)]
@@ -66,9 +66,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 impl Args {
     fn find_socket(&self) -> Result<PathBuf> {
-        let mut sockets = self.daemons.sockets()?.into_iter();
-        let found = sockets.find(|(host, _)| self.host.is_none_or(|wanted| Some(wanted) == *host));
-        Ok(found.context("that host is not on this machine")?.1)
+        let mut sockets = self.daemons.sockets()?;
+        sockets.retain(|(host, _)| self.host.is_none_or(|wanted| Some(wanted) == *host));
+        // With only one to choose from, or none that answers, connecting to the first gives the error.
+        let answers = |socket: &PathBuf| {
+            sockets.len() == 1 || Probe::connect(socket, CONNECT_PATIENCE).is_ok()
+        };
+        let found = sockets.iter().find(|(_, socket)| answers(socket)).or(sockets.first());
+        Ok(found.context("that host is not on this machine")?.1.clone())
     }
 }
 

@@ -104,7 +104,11 @@ fn claim(directory: &Path) -> Result<File> {
     let name = directory.display();
     fs::create_dir_all(directory).with_context(|| format!("cannot make {name}"))?;
     let mut file = File::options().create(true).append(true).open(directory.join(PID_FILE))?;
-    ensure!(file.try_lock().is_ok(), "a cluster is up in {name} already");
+    ensure!(
+        file.try_lock().is_ok(),
+        "a cluster is up in {name} already. To bring back a host that has died, run `amalgam down \
+         --dir {name}`, and then this command again. The data stays"
+    );
     file.set_len(0)?;
     file.write_all(format!("{}\n", process::id()).as_bytes())?;
     Ok(file)

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::Daemons;
 use crate::text;
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+pub const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Longer than a takeover may last.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(6);

@@ -3,7 +3,10 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use amalgam_core::replica::Rescued;
-use amalgam_daemon::setup::{Layout, Remains, Site};
+use amalgam_daemon::{
+    Address,
+    setup::{Layout, Remains, Site},
+};
 use amalgam_wire::HostId;
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -74,8 +77,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             lines.push(format!("{} is for {address}. {config}", layout.host(host).display()));
             listed.push(host_as_json(&layout, host, address));
         }
-        "Move each directory to its machine, and start `amalgam daemon` on all of them. Keep the new \
-         authority.key safe, and never start an old directory again."
+        lines.push(how_to_start(&layout, &sites));
+        "Keep the new authority.key safe, and never start an old directory again."
     } else {
         "Every machine of the old cluster must be off, or its daemon stopped for good. One that \
          runs on behind a cut commits what the new cluster never sees.\nNothing was changed. To \
@@ -100,6 +103,18 @@ fn log_as_json(host: HostId, log: Option<&Rescued>) -> Value {
         "has_every_commit": log.is_some_and(|it| it.is_whole && it.witness.is_none()),
         "incomplete_servers": log.map(|it| &it.incomplete_servers),
     })
+}
+
+/// The next step for a cluster that has just been made.
+pub(super) fn how_to_start(layout: &Layout, sites: &[Site]) -> String {
+    if sites.iter().all(|site| matches!(site.address, Address::Ip(it) if it.ip().is_loopback())) {
+        let directory = layout.0.display();
+        format!(
+            "Start the hosts with `amalgam up --dir {directory}`, or each with `amalgam daemon`."
+        )
+    } else {
+        "Move each directory to its machine, and start `amalgam daemon` on all of them.".into()
+    }
 }
 
 /// A host at the edge stays there.

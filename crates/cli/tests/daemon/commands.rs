@@ -52,6 +52,7 @@ fn one_host_goes_up_and_down_and_up_again_in_a_deep_directory() {
     run(&["status"], false, "amalgam up");
     run(&["up", "--hosts", "1"], true, "Each log has 1 replica");
     run(&["up"], false, "already");
+    run(&["up"], false, "a host that has died, run `amalgam down --dir .amalgam`");
     run(&["status", "--json"], true, "\"billing\"");
     run(&["down"], true, "Stopped");
     run(&["status"], false, "down");
@@ -102,6 +103,19 @@ fn outcome_answers_from_any_host_while_the_birth_host_is_dead() {
         });
         assert_eq!(said, words);
     }
+}
+
+#[test]
+fn shell_passes_over_a_dead_host_unless_it_was_named() {
+    let cluster = Fixture::plain(4);
+    let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    fs::write(cluster.directory().join("script"), "services").unwrap();
+    let (succeeded, said) = amalgam(cluster.directory(), &["shell", "script", "--dir", "."]);
+    assert!(succeeded, "{said}");
+    assert_says(said, "billing");
+    let (succeeded, said) =
+        amalgam(cluster.directory(), &["shell", "script", "--dir", ".", "--host", "0"]);
+    assert!(!succeeded, "{said}");
 }
 
 #[test]

@@ -57,6 +57,19 @@ async fn public_id_cannot_commit_a_transaction() {
 }
 
 #[tokio::test]
+async fn text_that_is_not_a_handle_is_refused_as_such() {
+    let (_fleet, gateway) = start(&[]).await;
+    for (verb, body) in
+        [("reply", json!({"reply": ""})), ("commit", json!({})), ("call", cells("get k"))]
+    {
+        let request = gateway.request("POST", &format!("/v1/transactions/null/{verb}"));
+        let answer = gateway.send(request.header("amalgam-answered", "0"), body.to_string()).await;
+        assert_eq!(summary(&answer), "400 refused", "{verb}");
+        assert!(answer.1["message"].as_str().unwrap().contains("not a handle"), "{}", answer.1);
+    }
+}
+
+#[tokio::test]
 async fn bad_input_is_refused_with_its_cause_and_the_transaction_goes_on() {
     let (fleet, gateway) = start(&["--idle-ms", "60000"]).await;
     let txn = gateway.begin(json!({"timeout_ms": 60_000})).await;

@@ -74,6 +74,20 @@ async fn a_named_service_is_called_without_its_host() {
 }
 
 #[tokio::test]
+async fn naming_a_running_server_reports_no_outage_even_if_its_standby_is_not_ready() {
+    let fleet = Fleet::start(&[]).await;
+    let _process = fleet.start_process(1);
+    fleet.wait_for_server(1, "shelf").await;
+    let mut add = amalgam(&["service", "add", "stock", "--is", "shelf@1", "--standby", "2"]);
+    let output = add.arg("--dir").arg(fleet.cluster.directory()).output().await.unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    assert!(!said.contains("no host runs") && !said.contains("[]"), "{said}");
+    let listed = fleet.operate("service list").await.expect("the service runs, so it exits with 0");
+    assert!(listed.contains("host 2 cannot take stock over now"), "{listed}");
+}
+
+#[tokio::test]
 async fn a_mistaken_command_names_its_cause_and_changes_nothing() {
     let fleet = Fleet::start(&["inventory"]).await;
     fleet.call(0, "inventory", "add tea 5").await;

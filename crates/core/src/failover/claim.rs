@@ -406,6 +406,7 @@ impl Candidate {
     pub fn state(&self, cx: &Context, transfers: &Transfers) -> Option<ServiceState> {
         let standing = match &self.role {
             Role::Standby => "standing by".into(),
+            Role::Asking(it) if it.asked.is_empty() => "starting".into(),
             Role::Asking(it) => {
                 format!("taking over: waiting for the groups of hosts {:?}", it.asked)
             }

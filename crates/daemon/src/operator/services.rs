@@ -187,6 +187,10 @@ impl Fleet {
                     && candidates.iter().all(|it| state.candidates.contains(it));
                 (!is_forced).then(|| format!("host {owner} has yet to log the standbys of {name}"))
             }
+            None if service.candidates.is_empty() => Some(format!(
+                "host {first} has yet to open the new service {name} ({})",
+                fleet.standby_view(&now, first).standing
+            )),
             None => fleet.service_view(&now).outage(),
         })
     }

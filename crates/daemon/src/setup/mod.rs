@@ -162,9 +162,9 @@ pub fn what_replicas_buy(replicas: u32) -> &'static str {
              with its memory can lose a commit"
         }
         4 | 5 => {
-            "commits survive a lost disk, and go on past a dead host and a restart, but after a \
-             power loss that leaves a host down the others wait for it or for an operator, which \
-             six replicas on six machines do not"
+            "commits survive a lost disk, and go on while one host is down. If a host stays down \
+             after a power loss, the others wait for it or for an operator. Six replicas on six \
+             machines avoid that wait"
         }
         _ => {
             "commits survive a lost disk, and go on past two dead hosts, or a power loss that \

@@ -15,7 +15,7 @@ use crate::{
     json::{Data, Json},
     problem::{Failure, Reason},
     services::Service,
-    sessions::{Role, is_handlers},
+    sessions::{Role, owned_txn},
 };
 
 const WAIT_MS: u16 = 20_000;
@@ -130,7 +130,7 @@ struct Replied {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/reply", params(InPath),
     request_body = Answer, responses((status = OK, body = Replied)))]
 async fn reply(handle: Handle, Json(answer): Json<Answer>) -> Response<Replied> {
-    if !is_handlers(&handle.text) {
+    if owned_txn(&handle.text).is_some() {
         return Err(Error::Refused("only a handler may reply".into()).into());
     }
     let (sessions, session) = (&handle.gateway.sessions, handle.session().await?);

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     operate::{
         init::{check_machines, explain_replicas, machine_sites},
-        rescue::move_to,
+        rescue::{how_to_start, move_to},
     },
     text::{self, count},
 };
@@ -91,16 +91,13 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
     let mut lines = vec![format!("Made a new cluster of {size} in {}.", layout.0.display())];
     lines.push(explain_replicas(replicas));
     let mut listed = Vec::new();
-    for ((host, _), site) in hosts.into_iter().zip(sites) {
+    for ((host, _), site) in hosts.into_iter().zip(&sites) {
         let directory = layout.host(host).display().to_string();
         lines.push(format!("{directory} is for {}.", site.address));
         listed.push(crate::operate::init::host_as_json(&layout, host, &site.address));
     }
-    lines.push(
-        "Move each directory to its machine, and start `amalgam daemon` on all of them. Keep the \
-         new authority.key safe."
-            .into(),
-    );
+    lines.push(how_to_start(&layout, &sites));
+    lines.push("Keep the new authority.key safe.".into());
     Ok((lines.join("\n"), json!({ "hosts": listed })))
 }
 

@@ -102,6 +102,8 @@ fn a_later_cut_copies_only_what_is_new_and_each_cut_can_be_restored() {
     refused(directory, "restore vault --dir new --at yesterday", "a time with its offset");
     refused(directory, "restore vault --dir restored-2", "exists");
     refused(directory, "restore host-0 --dir new", "holds no backup");
+    let said = amalgam(directory, &["restore", "vault", "--dir", "drill"]).1;
+    assert_says(said, "Start the hosts with `amalgam up --dir drill`");
     refused(directory, "backup --dir . --to host-0", "is not empty");
     let other = Fixture::plain(4);
     let command = format!("backup --dir {} --to vault", other.directory().display());
