@@ -56,8 +56,8 @@ pub struct Cleaner {
     /// What was live at the last save, if nothing was left to clean. A save makes garbage and a pass
     /// calls for a save. So none begins until more is written or less is live, and an idle log rests.
     rests_with: Option<u64>,
-    /// The last save was followed by a trim, so the next is not.
-    has_trimmed: bool,
+    /// How many entries were applied when a trim followed the last save. The next save is trimmed only if more are.
+    trimmed_with: Option<u64>,
     /// The last save rode on a write, and nothing has been written since: when the log counts as idle, and the
     /// segment in which that save began.
     trim_due: Option<(Time, u64)>,
@@ -151,7 +151,7 @@ impl Cleaner {
         Self {
             next_save: None,
             rests_with: None,
-            has_trimmed: false,
+            trimmed_with: None,
             trim_due: None,
             trims_below: None,
             pass: None,
@@ -172,13 +172,17 @@ impl Cleaner {
         {
             let head = *turn.disk.log.segments().end();
             self.save(groups, turn);
-            self.has_trimmed = !self.has_trimmed && !has_written && self.trim(head, groups, turn);
+            if self.trimmed_with.take() != Some(applied_entries(groups)) && !has_written {
+                self.trim(head, groups, turn);
+            }
             let may_need_trim =
                 has_written && self.rests_with.is_some() && is_save_large(groups, turn);
             self.trim_due = may_need_trim.then_some((turn.now + SAVE_DELAY, head));
         }
-        if let Some((_, saved_from)) = self.trim_due.take_if(|(at, _)| *at <= turn.now) {
-            self.has_trimmed = self.pass.is_none() && self.trim(saved_from, groups, turn);
+        if let Some((_, saved_from)) = self.trim_due.take_if(|(at, _)| *at <= turn.now)
+            && self.pass.is_none()
+        {
+            self.trim(saved_from, groups, turn);
         }
         self.rests_with.take_if(|live| live_bytes(groups, turn) < *live);
         if self.rests_with.is_none() || self.pass.is_some() || turn.disk.needs_room() {
@@ -269,13 +273,13 @@ impl Cleaner {
     }
 
     /// A save that is larger than the slack may leave an idle log far too long. One more pass, which need not
-    /// save what lies beyond `saved_from`, wins back that save and the one for which it calls. True if it begins.
-    fn trim(&mut self, saved_from: u64, groups: &mut [Group], turn: &mut Turn) -> bool {
+    /// save what lies beyond `saved_from`, wins back that save and the one for which it calls.
+    fn trim(&mut self, saved_from: u64, groups: &mut [Group], turn: &mut Turn) {
         let disk = &turn.disk;
         let has_room =
             !disk.needs_room() && !disk.log.is_cramped(room_to_save(groups, turn) as usize);
         if self.rests_with.is_none() || !is_save_large(groups, turn) || !has_room {
-            return false;
+            return;
         }
         let oldest = *disk.log.segments().start();
         let limit = saved_from.min(disk.first_hole.unwrap_or(u64::MAX));
@@ -286,7 +290,7 @@ impl Cleaner {
         let horizon = horizon.filter(|&it| it > oldest);
         self.pass = horizon.map(|horizon| Pass::begin(horizon, groups, turn));
         self.trims_below = horizon.and(Some(saved_from));
-        self.pass.is_some()
+        self.trimmed_with = horizon.map(|_| applied_entries(groups));
     }
 
     /// A trim that met live records has won back too little. It goes on until the next save fits too.
@@ -382,6 +386,10 @@ fn live_bytes(groups: &[Group], turn: &Turn) -> u64 {
         + saved_bytes(groups, turn)
 }
 
+fn applied_entries(groups: &[Group]) -> u64 {
+    groups.iter().fold(0, |sum, it| it.store.applied.index.wrapping_add(sum))
+}
+
 /// A snapshot is cut into chunks, each in a frame of its own.
 fn saved_bytes(groups: &[Group], turn: &Turn) -> u64 {
     let bytes: u64 = groups.iter().map(|group| group.store.saved_bytes()).sum();
@@ -429,10 +437,9 @@ fn horizon(sweep: &mut Sweep, groups: &[Group], turn: &Turn) -> Option<u64> {
     let live = live_bytes(groups, turn);
     let garbage = ((newest - oldest) * segment_bytes).saturating_sub(live);
     let worth_it = if disk.needs_room() {
-        let applied = groups.iter().fold(0, |sum, it| it.store.applied.index.wrapping_add(sum));
         // As a rule, large records leave at most a quarter of each segment unused.
         let is_worth_it = (garbage >= live / 3 + segment_bytes || sweep.goes_on(garbage, disk))
-            && sweep.lap.goes_on((live, applied), disk);
+            && sweep.lap.goes_on((live, applied_entries(groups)), disk);
         // A pass takes room before it frees any. One after another, they could prolong the shortage.
         (is_worth_it && !disk.log.is_making_room(turn.now)).then_some(oldest + 1)
     } else {

@@ -366,18 +366,25 @@ fn a_checkpoint_whose_records_leave_much_of_each_segment_unused_stops_only_its_s
     assert_all_hosts_work(&mut stage);
 }
 
-/// Seed 1792. Here nearly all that is live is the ledger, and nearly all garbage is its earlier saves.
-#[test]
-fn the_last_save_does_not_leave_an_idle_log_too_long() {
+fn force_a_byte(stage: &mut Stage, server: Process, lsn: u64) {
+    stage.ask(server, local::Write { lsn, txn: None, data: vec![0].into() });
+    stage.ask(server, local::Force { tag: lsn });
+}
+
+/// Nearly all that is live is the ledger, and nearly all garbage is its earlier saves.
+fn with_a_large_ledger() -> (Stage, Process) {
     let mut stage = Stage::with(4, |config| config.segment_bytes = 2048);
     let servers = Vec::from_iter((0..200).map(|it| stage.server(0, format!("{it:060}").leak())));
-    let write = |stage: &mut Stage, server, lsn| {
-        stage.ask(server, local::Write { lsn, txn: None, data: vec![0].into() });
-        stage.ask(server, local::Force { tag: lsn });
-    };
-    servers.iter().for_each(|&server| write(&mut stage, server, 0));
+    servers.iter().for_each(|&server| force_a_byte(&mut stage, server, 0));
+    (stage, servers[0])
+}
+
+/// Seed 1792.
+#[test]
+fn the_last_save_does_not_leave_an_idle_log_too_long() {
+    let (mut stage, server) = with_a_large_ledger();
     let lengths = Vec::from_iter((1..20).map(|lsn| {
-        write(&mut stage, servers[0], lsn);
+        force_a_byte(&mut stage, server, lsn);
         stage.pass_ms(15_000);
         stage.backup(1).used_bytes() / 2048
     }));
@@ -387,24 +394,48 @@ fn the_last_save_does_not_leave_an_idle_log_too_long() {
 /// Seed 273.
 #[test]
 fn an_idle_log_is_trimmed_after_a_save_that_shared_the_fsync_of_its_last_write() {
-    let mut stage = Stage::with(4, |config| config.segment_bytes = 2048);
-    let servers = Vec::from_iter((0..200).map(|it| stage.server(0, format!("{it:060}").leak())));
-    let write = |stage: &mut Stage, server, lsn| {
-        stage.ask(server, local::Write { lsn, txn: None, data: vec![0].into() });
-        stage.ask(server, local::Force { tag: lsn });
-    };
-    servers.iter().for_each(|&server| write(&mut stage, server, 0));
+    let (mut stage, server) = with_a_large_ledger();
     let mut lsns = 1..;
     let lengths = Vec::from_iter((1..20).map(|_| {
         let saves = stage.counter(1, "saves");
         while stage.counter(1, "saves") == saves {
             stage.pass_ms(900);
-            write(&mut stage, servers[0], lsns.next().unwrap());
+            force_a_byte(&mut stage, server, lsns.next().unwrap());
         }
         // Or it would still write that the record is committed.
         stage.lose(|from, to, _| (from, to) == (0, 1));
         stage.pass_ms(15_000);
         stage.heal();
+        stage.backup(1).used_bytes() / 2048
+    }));
+    assert!(lengths.iter().all(|&segments| segments <= 64), "it rests with {lengths:?} segments");
+}
+
+#[test]
+fn an_idle_log_is_trimmed_again_if_work_came_between_a_trim_and_its_save() {
+    let (mut stage, server) = with_a_large_ledger();
+    let mut lsns = 1..;
+    let mut make_garbage = |stage: &mut Stage| {
+        let lsn = lsns.next().unwrap();
+        stage.ask(server, local::Write { lsn, txn: None, data: vec![0; 400].into() });
+        stage.ask(server, local::MoveTail { lsn });
+        stage.ask(server, local::Force { tag: lsn });
+        stage.pass_ms(1);
+    };
+    let lengths = Vec::from_iter((1..20).map(|round| {
+        let mut is_trimmed = false;
+        while !is_trimmed {
+            make_garbage(&mut stage);
+            stage.pass_ms(500);
+            let [saves, cleanings] = ["saves", "cleanings"].map(|it| stage.counter(1, it));
+            while stage.counter(1, "saves") == saves {
+                stage.pass_ms(100);
+            }
+            stage.pass_ms(100);
+            is_trimmed = stage.counter(1, "cleanings") > cleanings;
+        }
+        (0..5 * round).for_each(|_| make_garbage(&mut stage));
+        stage.pass_ms(15_000);
         stage.backup(1).used_bytes() / 2048
     }));
     assert!(lengths.iter().all(|&segments| segments <= 64), "it rests with {lengths:?} segments");
