@@ -80,6 +80,17 @@ def committed(attempt):
     return attempt.get("resolved", attempt["outcome"]) == "committed"
 
 
+def runs_agree(runs: list[dict]) -> bool:
+    """Whether an owner that was reverted heard the same each time that it asked to commit, and its commits saw the same.
+
+    The log keeps no commit of a transaction that only read, so a later run of one may hear of a failure.
+    """
+    answered = [run for run in runs if "commit_us" in run and run["outcome"] != "unknown"]
+    if all(op["op"] == "read" for run in runs for op in run["ops"]):
+        answered[1:] = [run for run in answered[1:] if run.get("reason") != "failure"]
+    return len({repr(committed(run) and [op.get("saw") for op in run["ops"]]) for run in answered}) <= 1
+
+
 def told(attempt):
     """When the owner knew the outcome."""
     return attempt.get("resolved_us", inf) if attempt["outcome"] == "unknown" else attempt["end_us"]

@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 import promises
-from record import MS, SECOND, Record, places
+from record import MS, SECOND, Record, places, runs_agree
 from rules import RULES, judge
 from traffic import SERVICES, add, read, sleep
 from verdicts import PROMISES, Verdicts
@@ -447,6 +447,16 @@ class Rules(unittest.TestCase):
             handler_sees(story, (B, None), (A, "1.0"))
             beside(story, "revert", [reverted], at_s=at_s)
             self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)
+
+    def test_only_an_owner_that_has_only_read_may_hear_of_a_failure_after_its_commit(self):
+        for op in ("read", "add"):
+            commit = {"commit_us": 1, "outcome": "committed", "ops": [{"op": op, "saw": 1}]}
+            failure = commit | {"outcome": "aborted", "reason": "failure"}
+            self.assertTrue(runs_agree([commit, commit]) and runs_agree([failure, failure]))
+            self.assertEqual(runs_agree([commit, failure]), op == "read")
+            self.assertFalse(runs_agree([failure, commit]))
+            self.assertFalse(runs_agree([commit, failure | {"reason": "vetoed"}]))
+            self.assertFalse(runs_agree([commit, commit | {"ops": [{"op": op, "saw": 2}]}]))
 
     def test_a_cell_may_be_served_only_by_the_hosts_on_its_services_list(self):
         header = {"named": [{"service": 1, "hosts": [4, 0]}]}

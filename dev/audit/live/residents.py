@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from record import SECOND, cell, committed, name
+from record import SECOND, cell, committed, name, runs_agree
 
 from .snapshots import Revertible
 
@@ -67,19 +67,9 @@ def read_runs(output: str, epoch_us: int, now: int) -> list[tuple[Line, list[Lin
     return [(plans[each], list(lives.values())) for each, lives in runs.items()]
 
 
-def sights(run: Line) -> list[Any]:
-    return [op.get("saw") for op in run["ops"]]
-
-
 def replaced(run: Line) -> set[tuple[Any, str]]:
     adds = (op for op in run["ops"] if op["op"] == "add" and "saw" in op)
     return {(cell(op), op["saw"]["writer"]) for op in adds}
-
-
-def agree(runs: list[Line]) -> bool:
-    """Those that asked to commit and were answered heard the same, and commits saw the same."""
-    answered = [run for run in runs if "commit_us" in run and run["outcome"] != "unknown"]
-    return len({repr(committed(run) and sights(run)) for run in answered}) <= 1
 
 
 def settle(runs: list[Line], is_seen: bool, taken: set[tuple[Any, str]], now: int) -> list[Line]:
@@ -115,7 +105,7 @@ def add_to_history(cluster: Any, player: Any) -> None:
     for plan, runs in found:
         first = runs[0]
         if len(runs) > 1:
-            cluster.expect(f"whether the runs of {name(first)} agree", True, agree(runs))
+            cluster.expect(f"whether the runs of {name(first)} agree", True, runs_agree(runs))
         player.plans.append(
             plan | {"id": first["id"], "at_us": first["begin_us"], "from": first["from"]}
         )
