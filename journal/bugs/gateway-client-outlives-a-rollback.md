@@ -1,6 +1,6 @@
 # After a rollback, the gateway gave wrong outcomes to clients on other machines
 
-Fixed, for clients that send `amalgam-answered`.
+Fixed.
 Found by the audit's `gateways_beside_reverts`, whose owners are outside the machine that it reverts.
 
 ## How it showed
@@ -20,11 +20,16 @@ A program that uses an SDK is reverted with its daemon. A client of `--allow-rem
 | Prove each request before it is answered | It costs a round trip for each. And the next request after the rollback would repeat the lost one's pledge, so an idle host would not notice |
 | **The client says how many answers it has had** | **Chosen.** Only the client has survived, so only it can know |
 
-A gateway that remembers fewer answers aborts. For such a client it also asks the replicas before `commit` or `abort` reports an abort.
-It does not insist on the header, since a container on its own machine looks just like another machine.
+A gateway that remembers fewer answers aborts. It also asks the replicas before it reports an abort.
 
 ## Tests
 `gateways_beside_reverts` fails without the fix. `nothing_commits_if_a_client_has_had_answers_that_the_gateway_does_not_remember` covers owners and handlers.
 
 ## An independent check
-None yet: whoever found it has also fixed it.
+The header `amalgam-answered` was optional at first, so a client that left it out still got both wrong answers. Now every request with a handle is refused without it
+(`a_request_that_does_not_count_its_answers_is_refused_and_does_nothing`). Two milder rules were rejected:
+
+- Insist only with `--allow-remote`. A proxy that adds TLS, or a tunnel, brings remote clients in over loopback.
+- Insist only on `commit` and `reply`. A request without the header could raise the gateway's count to that of a `commit` that is sent beside it.
+
+By reading, `checkpoint` still reported an abort from memory. It now asks the replicas too. No test reverts a machine under it.

@@ -31,18 +31,19 @@ final class GatewayOwner implements AutoCloseable {
     var rest = ", \"service\": \"inventory\", \"request\": \"" + request + "\"}";
     String[] calls = {"{\"host\": 1" + rest, "{\"host\": 2" + rest};
     if (isOneRequest) {
-      post("transact", "{\"calls\": [" + String.join(", ", calls) + "]}");
+      post("transact", 0, "{\"calls\": [" + String.join(", ", calls) + "]}");
       return;
     }
-    var txn = "transactions/" + post("transactions", "").split("\"")[3];
-    for (var call : calls) {
-      post(txn + "/call", call);
+    var txn = "transactions/" + post("transactions", 0, "").split("\"")[3];
+    for (int i = 0; i < calls.length; i++) {
+      post(txn + "/call", i, calls[i]);
     }
-    post(txn + "/commit", "");
+    post(txn + "/commit", calls.length, "");
   }
 
-  private String post(String path, String body) throws IOException {
+  private String post(String path, int answered, String body) throws IOException {
     var head = " HTTP/1.1\r\nauthorization: Bearer x\r\ncontent-length: " + body.length();
+    head += "\r\namalgam-answered: " + answered;
     socket.getOutputStream().write(("POST /v1/" + path + head + "\r\n\r\n" + body).getBytes());
     var status = responses.readLine();
     int length = 0;

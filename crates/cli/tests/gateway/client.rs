@@ -1,6 +1,11 @@
 //! A client that checks every exchange against the OpenAPI file.
 
-use std::{cell::RefCell, collections::BTreeSet, fs, sync::LazyLock};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    sync::LazyLock,
+};
 
 use amalgam::HostId;
 use axum::{
@@ -24,6 +29,8 @@ pub struct Gateway {
     pub process: GatewayProcess,
     /// The paths, as the file spells them, of the requests that have succeeded.
     pub succeeded: RefCell<BTreeSet<String>>,
+    /// For `amalgam-answered`, by the path of each handle.
+    answered: RefCell<BTreeMap<String, u64>>,
 }
 
 /// Three hosts, of which host 1 has the Rust store "cells", and host 0 a gateway with these arguments.
@@ -41,7 +48,7 @@ pub fn cells(request: &str) -> Value {
 impl Gateway {
     pub async fn start(fleet: &Fleet, host: HostId, args: &[&str]) -> Self {
         let process = GatewayProcess::start(fleet, host, args).await;
-        let gateway = Self { process, succeeded: RefCell::default() };
+        let gateway = Self { process, succeeded: RefCell::default(), answered: RefCell::default() };
         eventually(async || {
             let status = gateway.get("/v1/status").await;
             status["ready"] == true
@@ -56,18 +63,29 @@ impl Gateway {
     }
 
     pub fn request(&self, method: &str, path: &str) -> Builder {
+        let answered = self.answered.borrow().get(path.rsplit_once('/').unwrap().0).copied();
+        self.uncounted(method, path).header("amalgam-answered", answered.unwrap_or(0))
+    }
+
+    pub fn uncounted(&self, method: &str, path: &str) -> Builder {
         self.anonymous(method, path).header("authorization", format!("Bearer {PASSWORD}"))
     }
 
     pub async fn send(&self, request: Builder, body: impl Into<Body>) -> (u16, Value) {
         let request = request.body(body.into()).unwrap();
-        let found = operation(request.method().as_str(), request.uri().path());
+        let uri = request.uri().clone();
+        let found = operation(request.method().as_str(), uri.path());
         let client = Client::builder(TokioExecutor::new()).build_http();
         let (head, body) = client.request(request).await.unwrap().into_parts();
         assert_eq!(head.headers["content-type"], "application/json");
         assert!(!head.headers.contains_key("access-control-allow-origin"));
         let body = to_bytes(Body::new(body), usize::MAX).await.unwrap();
         let (status, body) = (head.status.as_u16(), serde_json::from_slice(&body).unwrap());
+        if let (200 | 422, Some((handle, verb))) = (status, uri.path().rsplit_once('/'))
+            && verb != "keep-alive"
+        {
+            *self.answered.borrow_mut().entry(handle.into()).or_default() += 1;
+        }
         if let Some((path, operation)) = found {
             assert_fits(
                 &operation["responses"][if status == 200 { "200" } else { "default" }],
@@ -130,9 +148,9 @@ impl Handle<'_> {
         summary(&self.post(operation, body).await)
     }
 
-    /// The same, from a client that says how many answers it has had.
+    /// The same, from a client that says that it has had so many answers.
     pub async fn after(&self, answers: &str, operation: &str, body: Value) -> String {
-        let request = self.gateway.request("POST", &format!("{}/{operation}", self.path));
+        let request = self.gateway.uncounted("POST", &format!("{}/{operation}", self.path));
         let request = request.header("amalgam-answered", answers);
         summary(&self.gateway.send(request, body.to_string()).await)
     }

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    client::{Gateway, cells, start},
+    client::{Gateway, OPENAPI, cells, start},
     fleet::{Fleet, amalgam, eventually},
     process::PASSWORD,
 };
@@ -56,7 +56,8 @@ async fn hanging_up_during_a_call_aborts_the_transaction() {
     let mut stream = TcpStream::connect(&gateway.process.address).await.unwrap();
     let (path, body) = (&txn.path, cells("put contested 2").to_string());
     let head = format!("Authorization: Bearer {PASSWORD}\r\nContent-Length: {}", body.len());
-    let request = format!("POST {path}/call HTTP/1.1\r\n{head}\r\n\r\n{body}");
+    let request =
+        format!("POST {path}/call HTTP/1.1\r\namalgam-answered: 1\r\n{head}\r\n\r\n{body}");
     stream.write_all(request.as_bytes()).await.unwrap();
     wait_until_somebody_waits_for(&fleet, "contested").await;
     drop(stream);
@@ -186,6 +187,23 @@ async fn commit_tells_the_truth_when_the_daemon_is_killed_under_it() {
         assert_eq!(fleet.call(1, "cells", &format!("get {key}")).await, value);
     });
     futures::future::join_all(commits).await;
+}
+
+#[tokio::test]
+async fn a_request_that_does_not_count_its_answers_is_refused_and_does_nothing() {
+    let (fleet, gateway) = start(&["--idle-ms", "3600000"]).await;
+    let txn = gateway.begin(json!({"timeout_ms": HOUR_MS})).await;
+    txn.ok("call", cells("put k counted")).await;
+    for path in OPENAPI["paths"].as_object().unwrap().keys() {
+        let Some((_, operation)) = path.split_once("{handle}") else { continue };
+        let body = if operation == "/call" { cells("put k uncounted") } else { json!({}) };
+        let request = gateway.uncounted("POST", &format!("{}{operation}", txn.path));
+        let (status, problem) = gateway.send(request, body.to_string()).await;
+        assert_eq!(status, 400, "{operation}: {problem}");
+        assert!(problem["message"].as_str().unwrap().contains("amalgam-answered"), "{problem}");
+    }
+    txn.commit().await;
+    assert_eq!(fleet.call(1, "cells", "get k").await, "counted");
 }
 
 /// The audit's `gateways_beside_reverts` rolls real machines back.

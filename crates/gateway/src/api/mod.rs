@@ -11,14 +11,14 @@ use amalgam::{Abort, Error, Reason, Result};
 use axum::{
     Router,
     extract::{DefaultBodyLimit, FromRequestParts, Path, State},
-    http::{HeaderValue, StatusCode, request::Parts},
+    http::{StatusCode, request::Parts},
     routing::get,
 };
 use serde::Serialize;
 use utoipa::{
     IntoParams, Modify, OpenApi, PartialSchema, ToSchema,
     openapi::{
-        self, Content, Ref, ResponseBuilder,
+        self, Content, Ref, Required, ResponseBuilder,
         path::{ParameterBuilder, ParameterIn},
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
@@ -51,9 +51,10 @@ impl Modify for Document {
         let answered = ParameterBuilder::new()
             .name(ANSWERED)
             .parameter_in(ParameterIn::Header)
+            .required(Required::True)
             .description(Some(
                 "How many of your requests with this handle have got a 200 or a 422, apart from \
-                 `keep-alive`. A client on another machine must send it.",
+                 `keep-alive`. By it the gateway notices a rollback of its machine.",
             ))
             .schema(Some(u64::schema()))
             .build();
@@ -112,8 +113,6 @@ const ANSWERED: &str = "amalgam-answered";
 struct Handle {
     gateway: Arc<Gateway>,
     text: String,
-    /// The client's own [count](Session::answered), if it may outlive a rollback of this machine.
-    answered: Option<u64>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Handle {
@@ -121,20 +120,22 @@ impl FromRequestParts<Arc<Gateway>> for Handle {
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Failure> {
         let Segment(text) = Segment::from_request_parts(parts, state).await?;
-        let count = |it: &HeaderValue| {
-            let count = it.to_str().ok().and_then(|it| it.parse().ok());
-            count.ok_or_else(|| Error::Refused(format!("{ANSWERED} must be a whole number")))
-        };
-        let answered = parts.headers.get(ANSWERED).map(count).transpose()?;
-        if let Some(theirs) = answered
-            && let Some(session) = state.sessions.find(&text)
+        // Even a client on loopback must count, since it may be a proxy for another machine.
+        let count = parts.headers.get(ANSWERED).and_then(|it| it.to_str().ok()?.parse().ok());
+        let theirs: u64 = count.ok_or_else(|| {
+            Error::Refused(format!(
+                "send the header `{ANSWERED}: N`, where N counts your earlier requests with this \
+                 handle that got a 200 or a 422, apart from keep-alive"
+            ))
+        })?;
+        if let Some(session) = state.sessions.find(&text)
             && session.answered() < theirs
         {
             let ours = session.answered();
             let why = format!("{ANSWERED} is {theirs}, but the gateway remembers {ours} answers");
             state.sessions.abort(&session, Abort::new(Reason::Failure, why));
         }
-        Ok(Self { gateway: state.clone(), text, answered })
+        Ok(Self { gateway: state.clone(), text })
     }
 }
 
@@ -184,15 +185,19 @@ impl Handle {
 
     /// Fails with the abort, unless the transaction had committed before this machine was rolled back.
     async fn report(&self, abort: Abort) -> Result<()> {
-        match self.answered.and(owned_txn(&self.text)) {
+        match owned_txn(&self.text) {
             Some(txn) if self.gateway.host.resolve(txn).await? => Ok(()),
             _ => Err(abort.into()),
         }
     }
 
     async fn why_ended(&self) -> Error {
-        self.ending().await.err().unwrap_or(Error::Refused("the transaction has committed".into()))
+        self.ending().await.err().unwrap_or_else(has_committed)
     }
+}
+
+fn has_committed() -> Error {
+    Error::Refused("the transaction has committed".into())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use super::{
     Handle, InPath, Response, Routes, Segment, Shared,
     calls::{Call, Token},
+    has_committed,
 };
 use crate::{
     Gateway,
@@ -177,7 +178,10 @@ async fn checkpoint(handle: Handle, _: Json<Empty>) -> Response<Begun> {
     let idle = handle.session().await?.idle;
     let txn = handle.take_open().await?;
     let id = txn.id();
-    let heir = txn.checkpoint().await?;
+    let heir = match txn.checkpoint().await {
+        Err(Error::Aborted(abort)) => handle.report(abort).await.and(Err(has_committed()))?,
+        heir => heir?,
+    };
     // The work has committed, so a lack of room for the new handle must not be reported as an abort.
     handle.gateway.own(heir, idle).map_err(|_| Error::Unknown(id).into())
 }
