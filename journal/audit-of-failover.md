@@ -26,8 +26,9 @@ The "next release" of the upgrade was made by `scripts/test-upgrades`, from a so
 ## What it found
 1. [After a rollback, the gateway gave wrong outcomes to clients on other machines](bugs/gateway-client-outlives-a-rollback.md).
 2. Relays that named different hosts of one service delivered the same event under different ids. The id now has the service's first host.
-3. An owner that had only read heard "committed". It was reverted, asked again, and heard "aborted". The guarantees allow that, but P93 and the check that both runs agree do not.
-   We left the check as it is, so a scenario with reverts can fail this way. It did once.
+3. An owner that had only read heard "committed". It was reverted, asked again, and heard "aborted". The guarantees allow that, but P93 and the check that both runs agree did not.
+   An independent check found the rule wrong: the guarantees of `a3d0c0d2` say, as today's do, that a transaction which changed nothing may be called aborted.
+   The rule now lets a later run of such an owner hear of a `failure`, and is otherwise the same.
 
 We found no loss or wrong answer in the claim, the import, the roll call or the upgrade.
 

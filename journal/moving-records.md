@@ -31,6 +31,7 @@ An old answer with the same digest followed a fence with the same result, and is
 Our first version fenced every birth host that the source's log knew, as the model does. A planned move then waited for any group that was down, with the service already stopped.
 Now it does so only if that log has a [gap](../docs/commit.md#after-a-power-loss). Otherwise it fences the birth hosts of the open transactions that name the server, and after a planned move there are none.
 The host's own recovery relies on the same fact: a log without a gap shows every vote that may count. This step is reasoned, and not in the model.
+An independent check found no way to break it. It added the story `a_vote_in_a_log_without_a_gap_does_not_count_after_the_takeover`.
 
 ## Standbys that follow
 A standby with a process imports the decided records of a large service twice a second. Its stream is marked with the copy that it follows, and a claim goes on from there. An interrupted claim resumes in the same way.

@@ -49,7 +49,7 @@ Decrees spread unevenly, so the map only says which candidates the operator want
 | --- | --- |
 | 13 | `Adopted` holds the list, an import keeps it, and each answer shows it |
 | 14 | Only the host that serves changes it, by an `Adopted` with the next number |
-| 15 | A claim needs an answer from each host on the list of the highest number that it has heard, and the claimer must be on that list |
+| 15 | A claim needs an answer from each host on the list of the highest number that it has heard, and the claimer must be on that list. Beyond the model, it also needs the candidates in the map, [in case a log has lost its end](bugs/forgotten-standby.md) |
 | 16 | A discarded copy keeps its number and its list, which lead a claim to the newer one |
 | 17 | The first host gives its records the number 1. From then on its ledger keeps the server closed in a new term, even under a map that lacks the service |
 | 18 | No import replaces records that belong to some other server of the same name |

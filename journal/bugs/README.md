@@ -100,6 +100,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W15 | [PostgreSQL's idle timeout was reported as a failure](postgres-idle-timeout.md) | fixed |
 | W15 | [After `ADD COLUMN`, a sound `SELECT *` was vetoed](postgres-new-column.md) | fixed |
 | W15 | [A Python gateway that passed on the headers of a response aborted every time](python-gateway-receipt.md) | fixed |
+|  | [A host whose log had lost a move served its old copy beside the real one](forgotten-standby.md) | fixed |
 |  | [After a rollback, the gateway gave wrong outcomes to clients on other machines](gateway-client-outlives-a-rollback.md) | fixed |
 |  | [Half of the work of a streamed body committed behind other middleware](python-stream-behind-middleware.md) | fixed |
 |  | [Half of a streamed body's work commits behind middleware that is inside `Join`](python-middleware-hides-an-error.md) | fixed |

@@ -13,7 +13,7 @@ use amalgam_wire::{
 };
 
 use super::{
-    Epoch, Origin, Transfers, Want,
+    Epoch, Origin, Transfers, Want, is_member,
     policy::{self, PLAN_TIME_MAX, Policy},
     service_of,
 };
@@ -225,6 +225,9 @@ impl Candidate {
     fn ask(&mut self, cx: &mut Context) {
         let Role::Asking(claim) = &mut self.role else { return };
         let mut groups = BTreeSet::from_iter(claim.awaited());
+        // A log that has lost its end may have lost a change of the list, and then only the map leads to the newest copy.
+        let wanted = service_of(cx, &self.server).into_iter().flat_map(|it| &it.candidates);
+        groups.extend(wanted.filter(|&it| !claim.answers.contains_key(it) && is_member(cx, *it)));
         let has_enough = groups.is_empty()
             || planted!("claim-hears-a-majority") && groups.len() < claim.answers.len();
         if let Some((copy, host, term)) = claim.newest().filter(|_| has_enough) {

@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use amalgam_core::{Input, Placement, Service};
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Style, TxnId, Vote,
-    local::{Notice, Ready, Reply},
+    local::{Begin, Notice, Ready, Reply},
     peer::Message,
 };
 
@@ -469,4 +469,72 @@ fn the_host_goes_on_serving_until_the_target_of_a_planned_move_has_its_records()
     let second = play.commit_at(4);
     play.stage.heal();
     assert_eq!(play.open(8), [first, second]);
+}
+
+#[test]
+fn a_vote_in_a_log_without_a_gap_does_not_count_after_the_takeover() {
+    for vote in [Vote::Recoverable, Vote::Volatile, Vote::ReadOnly] {
+        let mut play = Play::new();
+        let other = play.stage.owner(1);
+        let first = play.stage.transact(other, &[play.stores[&4]]);
+        play.stage.ask(play.owner, Begin { tag: 1, timeout_ms: 60_000, ..Begin::default() });
+        let txn = hears!(play.stage, play.owner, Begun).txn;
+        play.stage.offer(play.stores[&4], txn, vote);
+        play.stage.call(txn, &[play.owner, play.stores[&4]]);
+        play.stage.pass_ms(play.stage.config(4).trust_idle.as_millis() as u64 + 2000);
+        play.stage.crash(4);
+        // With a gap, the standby would wait for this answer.
+        play.stage.lose(|_, _, it| matches!(it, Message::Fence(it) if it.birth == 1));
+        play.take(8);
+        assert_eq!(play.open(8), [first]);
+        play.stage.commit(play.owner, txn);
+        assert_eq!(play.stage.finished(play.owner), Err(Reason::Failure), "{vote:?}");
+    }
+}
+
+/// The service moves to a host that was added to its list. Then all replicas of its first host get old directories, from
+/// before the list had that host, and the operator accepts the loss. `listed` is the list of that time, if any.
+fn play_with_a_forgotten_move(listed: &[HostId], map_delay_ms: u64) -> (Play, Vec<TxnId>) {
+    let mut play = Play::unnamed();
+    if !listed.is_empty() {
+        play.set_candidates(listed);
+    }
+    play.stage.pass_ms(15_000);
+    let disks = Vec::from_iter((4..8).map(|host| (host, play.stage.backup(host))));
+    let old_map = play.stage.config(4).placement.clone();
+    play.set_candidates(&CANDIDATES);
+    play.start(12);
+    play.move_service(4, 12);
+    let commits = vec![play.commit_at(12)];
+    play.stage.pass_ms(15_000);
+    (4..8).for_each(|host| play.kill(host));
+    for (host, disk) in disks {
+        play.stage.restore_directory(host, disk, old_map.clone());
+    }
+    play.start(4);
+    play.stage.pass_ms(map_delay_ms);
+    play.set_candidates(&CANDIDATES);
+    for _ in 0..3 {
+        play.stage.pass_ms(3000);
+        let now = play.stage.now;
+        (0..HOSTS).for_each(|host| _ = play.stage.host(host).accept_losses(now));
+    }
+    assert!(play.stage.status(4).open, "{}", play.stage.status(4).standing);
+    play.stage.kill(play.stores[&4]);
+    play.start(4);
+    (play, commits)
+}
+
+#[test]
+fn a_first_host_whose_log_has_lost_a_move_serves_neither_an_empty_nor_an_old_copy() {
+    let lists = [&[][..], &[4, 8], &[4]];
+    for (listed, map_delay_ms) in [0, 5000].into_iter().flat_map(|ms| lists.map(|it| (it, ms))) {
+        let (mut play, commits) = play_with_a_forgotten_move(listed, map_delay_ms);
+        play.stage.lose(|from, to, _| (12..16).contains(&from) && (4..8).contains(&to));
+        play.stage.pass_ms(3000);
+        assert_eq!(play.serving(), [12], "{listed:?}, {map_delay_ms}");
+        play.stage.heal();
+        play.stage.pass_ms(3000);
+        assert_eq!(play.move_service(12, 4), commits, "{listed:?}");
+    }
 }
