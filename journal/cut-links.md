@@ -22,7 +22,7 @@ Now no cut excuses a cycle in the simulator (the old detector then fails seed 49
 
 The informant is the host whose letter said whom to ask. It always has a way there, since all that it can name is a callee, a queue of its own,
 or the root of a transaction that came to it down a tree. A search remembers by which route each answer came, and so builds routes
-from links that it knows to work. Nothing outlives the search, so no route has to expire. `deadlock/routes.rs` has the argument.
+from links that it knows to work. Nothing outlives the search, so no route has to expire. `crates/deadlock/src/routes.rs` has the argument.
 
 | case | before | by the informant only | both ways |
 | --- | --- | --- | --- |

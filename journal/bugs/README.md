@@ -513,7 +513,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | Each period's sweeps stopped the last one's, so a graph that took longer to read was never read whole | the same at 5% of loss | a sweep that has grown far goes on |
 | One waiter that ran out of time made an honest convoy count as jammed, and half of it was aborted as `overload` | the audit, `convoys_with_quitters` | timeouts and requested aborts are no evidence of a jam (`sdk/locks/table.rs`) |
 | A cut that began while a host was paused let packets through to that host, since only receivers enforced it | the audit, `storm_12` | senders enforce it too (`lab/faults/network.rs`) |
-| A member of a real cycle was aborted as `overload`, because the search for an obstruction took part of a long queue for all of it | reading; then the audit, `buried_cycles` | such a search follows everybody ahead, and gives no verdict on a queue that it cannot see whole (`deadlock/search.rs`) |
+| A member of a real cycle was aborted as `overload`, because the search for an obstruction took part of a long queue for all of it | reading; then the audit, `buried_cycles` | such a search follows everybody ahead, and gives no verdict on a queue that it cannot see whole (`crates/deadlock/src/search.rs`) |
 | A birth host that restarted unnoticed and stuck at its gate answered pings but no inquiries, so unprepared orphans kept their locks until their deadlines, and a cycle through one stood for over 3 s | one seed in a million (1808022) | a branch that has not promised lets go after twelve unanswered inquiries |
 | A waiter with a deadline of 20 ms was refused as `overload` by a queue of 50 ms on a healthy cluster | the audit's `convoys_with_quitters` | a queue of under half a second turns nobody away |
 | The cleaner counted a ledger at its last saved size, so an idle host kept the space of all that it had since forgotten | 30 seeds in a million (220623) | it is measured when it forgets ([second-attack.md](../second-attack.md), as are those below) |

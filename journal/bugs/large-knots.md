@@ -10,7 +10,7 @@ With cores to spare, one sweep of such a knot took a daemon ten seconds.
 Each suspect needs a search for a cycle among those that are kept. That walked every wait and obstacle on its way, also those of the transactions that had been taken out.
 
 ## The fix
-The sieve and the searches now walk an outline of the graph, which has the transactions and one obstacle in 16 (`deadlock/outline.rs`), and they no longer see the edges to those that are out.
+The sieve and the searches now walk an outline of the graph, which has the transactions and one obstacle in 16 (`crates/deadlock/src/outline.rs`), and they no longer see the edges to those that are out.
 In a test build on a busy machine, choosing all victims of 64,000 waits went from 6.4 s to 0.7 s, or from 6.8 s to 1.5 s with two waits for each member. For 20,000 upgrades it went from 15 s to 0.9 s.
 
 The Rust lock table also looked through all of a lock's holders for each request, check and release. It now keeps them sorted, and a newcomer to a queue no longer walks past all its upgrades.

@@ -10,7 +10,7 @@ A victim was in two cycles, and a server of the shorter one was stopped. The oth
 The daemon went on showing the paused server's waits. Every sweep accused the victim of the same cycle, and every confirmation was abandoned.
 
 ## The fix
-A server whose answer is 300 ms overdue has its waits hidden until it gives one (`deadlock/witnesses.rs`). While sweeps come, each server with waits is sent an empty `Check` twice a second, so several paused servers are found together.
+A server whose answer is 300 ms overdue has its waits hidden until it gives one (`crates/deadlock/src/witnesses.rs`). While sweeps come, each server with waits is sent an empty `Check` twice a second, so several paused servers are found together.
 
 ## What it costs
 Two small notices a second for each server whose waits last. A cycle through a server that has just slowed down may miss some sweeps.

@@ -6,7 +6,6 @@
 extern crate amalgam_planted;
 
 pub mod backup;
-mod bucket;
 mod comparison;
 mod config;
 mod context;
@@ -33,10 +32,10 @@ mod servers;
 mod stopping;
 mod txn;
 
-pub use amalgam_wire::Time;
+pub use amalgam_wire::{SessionId, Time};
 pub use config::{Config, Placement, Seal, Service, Site, State};
 pub use host::{Host, Input};
 pub use observer::{Operation, Span};
-pub use outbox::{Fatal, Outbox, Output, SessionId};
+pub use outbox::{Fatal, Outbox, Output};
 pub use room::{Recipient, UNREAD_BYTES_MAX};
 pub use txn::Intake;

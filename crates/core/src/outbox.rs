@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId,
+    Abort, Answer, CallResult, HostId, SessionId,
     inspect::Histogram,
     local::{Finished, Notice, Returned},
     peer::{self, Message, Return},
@@ -18,10 +18,6 @@ use crate::{
 
 /// About what a call or a reply takes besides its payload.
 const OVERHEAD_BYTES: usize = 64;
-
-/// A local connection. The driver never reuses one while the host runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SessionId(pub u64);
 
 /// One thing for the driver to do.
 #[derive(Debug)]

@@ -3,6 +3,7 @@
 
 mod abort;
 mod bounds;
+mod bucket;
 mod claim;
 mod commit;
 mod decrees;
@@ -19,6 +20,7 @@ mod words;
 pub use bounds::{
     CYCLE_WAITS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX, PAYLOAD_BYTES_MAX, TEXT_BYTES_MAX,
 };
+pub use bucket::Bucket;
 pub use id::{ParseIdError, plain_name};
 pub use marks::Marks;
 pub use time::Time;
@@ -31,6 +33,10 @@ pub use txn::{
 
 /// A host's place in the cluster file, from 0.
 pub type HostId = u32;
+
+/// A local connection. The driver never reuses one while the host runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SessionId(pub u64);
 
 /// The number of a record among those of its server, from 0.
 pub type Lsn = u64;

@@ -101,7 +101,7 @@ impl Host {
             streams: Streams::default(),
             backups: Backups::default(),
             succession: Succession::new(seed),
-            detector: Detector::new(&config, seed),
+            detector: Detector::new(config.host, config.placement.hosts(), seed),
             inspector: Inspector::new(now, seed),
             sessions: FxHashSet::default(),
             withheld_term: None,

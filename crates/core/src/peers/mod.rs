@@ -21,12 +21,12 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use amalgam_wire::{
-    HostId,
+    Bucket, HostId,
     peer::{Message, Ping},
 };
 use rustc_hash::FxHashMap;
 
-use crate::{Config, Outbox, Time, bucket::Bucket, hedge::Hedge, overload::Strain};
+use crate::{Config, Outbox, Time, hedge::Hedge, overload::Strain};
 
 /// Silence is measured in steps of this length, or of four round trips, up to the second length.
 const TICK: Duration = Duration::from_millis(25);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam::locks::Reporter;
-use amalgam_core::{Config, Outbox, Output, Placement, SessionId, Time, deadlock::Detector};
+use amalgam_core::{Outbox, Output, SessionId, Time, deadlock::Detector};
 use amalgam_wire::{
     HostId, TxnId,
     deadlock::{DetectorMessage, FromDetector, ToDetector, letter, to_detector},
@@ -140,7 +140,6 @@ pub(super) struct World {
     pub txns: Transactions,
     /// Kept only where photographs are too slow.
     pub census: Option<Census>,
-    placement: Placement,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
 }
@@ -148,9 +147,8 @@ pub(super) struct World {
 impl World {
     pub fn new(hosts: u32, weather: Weather, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let placement = Placement::ring(hosts, 1);
         let host = |host| Host {
-            detector: Detector::new(&Config::new(host, placement.clone()), random.random()),
+            detector: Detector::new(host, hosts, random.random()),
             out: Outbox::default(),
             wake_at: None,
             busy_until: Time(0),
@@ -163,7 +161,7 @@ impl World {
         };
         let hosts = (0..hosts).map(host).collect();
         let (now, txns, census, events, scheduled) = Default::default();
-        Self { now, random, weather, hosts, txns, census, placement, events, scheduled }
+        Self { now, random, weather, hosts, txns, census, events, scheduled }
     }
 
     pub fn schedule(&mut self, at: Time, event: Event) {
@@ -266,6 +264,7 @@ impl World {
 
     fn turn(&mut self, id: HostId, input: impl FnOnce(&mut Host, Time)) {
         let clock = self.clock(id);
+        let hosts = self.hosts.len() as u32;
         let host = &mut self.hosts[id as usize];
         let started = Instant::now();
         input(host, clock);
@@ -281,7 +280,7 @@ impl World {
         }
         if let Some(lull) = self.weather.lull {
             host.detector.set_lull(lull);
-            (0..self.placement.hosts()).for_each(|peer| host.detector.note_link(peer, true));
+            (0..hosts).for_each(|peer| host.detector.note_link(peer, true));
         }
         host.detector.flush(clock, &host.branches, &mut host.out);
         let took = started.elapsed();
@@ -350,9 +349,9 @@ impl World {
     fn restart(&mut self, id: HostId) {
         let doomed: Vec<TxnId> = self.txns.touching(id);
         self.photograph(doomed.clone());
+        let hosts = self.hosts.len() as u32;
         let host = &mut self.hosts[id as usize];
-        let config = Config::new(id, self.placement.clone());
-        host.detector = Detector::new(&config, self.random.random());
+        host.detector = Detector::new(id, hosts, self.random.random());
         host.servers = Default::default();
         host.run += 1;
         self.census.iter_mut().for_each(|census| census.forget(id));

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::Time;
+use amalgam_wire::Time;
 
 const ROUND_TRIP_MIN: Duration = Duration::from_micros(250);
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(500);

@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 
 use amalgam_wire::{
+    Time,
     deadlock::{Claim, Standing},
     inspect::{self, Lock, Question, Report},
 };
 use prost::Message as _;
 
 use super::{FRONT, QueueCopy, Queues};
-use crate::Time;
 
 const REPORT_BYTES_MAX: usize = 4 << 20;
 /// By waiters, and as many by the longest wait.

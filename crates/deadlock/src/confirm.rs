@@ -15,7 +15,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, TxnId, Wait,
+    HostId, SessionId, Time, TxnId, Wait,
     deadlock::{
         Accusation, AskActive, AskStands, Check, Checked, Edge, FromDetector, Look, QueueId, Route,
         Step, Testimony,
@@ -27,14 +27,13 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    Transactions,
+    Sink, Transactions,
     patience::Patience,
     post::Post,
     queues::Queues,
     routes::{Routes, direct, for_repeat},
     trees::routes_over,
 };
-use crate::{Outbox, Recipient, SessionId, Time};
 
 /// More than one, so that a stale accusation does not keep out a true one. Each look has so many of its own.
 const CONFIRMATIONS_PER_VICTIM_MAX: usize = 3;
@@ -101,7 +100,7 @@ impl Confirmations {
         mut accusation: Accusation,
         txns: &impl Transactions,
         post: &mut Post,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         let mut onward = Routes::default();
         accusation.detours.drain(..).for_each(|route| onward.note(route));
@@ -163,10 +162,10 @@ impl Confirmations {
         session: Option<SessionId>,
         queues: &mut Queues,
         post: &mut Post,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         let is_lasting = look <= i32::from(Look::Lasting);
-        let Some(session) = session.filter(|&it| out.reserve(Recipient::Session(it), 0)) else {
+        let Some(session) = session.filter(|&it| out.reserve_notice(it)) else {
             if is_lasting {
                 queues.witnesses.doubt(now, queue.reporter);
             }
@@ -191,10 +190,10 @@ impl Confirmations {
         now: Time,
         (session, reporter): (SessionId, u64),
         queues: &mut Queues,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         let Some(queue) = queues.reported_by(reporter).next() else { return };
-        if out.reserve(Recipient::Session(session), 0) {
+        if out.reserve_notice(session) {
             self.check(now, (session, queue), Vec::new(), queues, out);
         } else {
             queues.witnesses.note_check(now, reporter, self.last_check + 1);
@@ -207,7 +206,7 @@ impl Confirmations {
         (session, queue): (SessionId, QueueId),
         edges: Vec<Edge>,
         queues: &mut Queues,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) -> u64 {
         self.last_check += 1;
         queues.witnesses.note_check(now, queue.reporter, self.last_check);
@@ -246,7 +245,7 @@ impl Confirmations {
         testimony: Testimony,
         txns: &impl Transactions,
         post: &mut Post,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         let Some(confirmation) = self.running.get_mut(&id) else { return };
         let is_new = confirmation.unanswered.remove(&testimony.question);
@@ -275,7 +274,7 @@ impl Confirmations {
         }
     }
 
-    pub fn handle_time(&mut self, now: Time, post: &mut Post, out: &mut Outbox) {
+    pub fn handle_time(&mut self, now: Time, post: &mut Post, out: &mut impl Sink) {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
             let Some(confirmation) = self.running.get_mut(&id) else { continue };

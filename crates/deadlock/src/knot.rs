@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    TxnId,
+    Time, TxnId,
     deadlock::{Accusation, Edge, Look, Precedence, Step},
 };
 use petgraph::{Direction::Incoming, graph::NodeIndex};
@@ -19,7 +19,6 @@ use super::{
     graph::{Graph, Queues, Role},
     sieve::Sieve,
 };
-use crate::Time;
 
 /// How many members are tried as the only victim. Each try walks the whole knot, so a large one has fewer.
 const SOLE_VICTIM_TRIES_MAX: usize = 16;

@@ -9,10 +9,8 @@
 
 use std::time::Duration;
 
-use amalgam_wire::HostId;
+use amalgam_wire::{Bucket, HostId, Time};
 use rustc_hash::FxHashMap;
-
-use crate::{Time, bucket::Bucket};
 
 const QUESTIONS_PER_SECOND: f64 = 2000.0;
 const QUESTIONS_SAVED_MAX: f64 = 512.0;

@@ -18,7 +18,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, TxnId,
+    HostId, Time, TxnId,
     deadlock::{AskNeighbours, AskWaits, Look, Neighbours, Queue, QueueId, Rank, Route, Waits},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -29,7 +29,6 @@ use super::{
     trees::Trees,
     untangling::{STALE_AFTER, Untangling},
 };
-use crate::Time;
 
 /// A question is repeated after so long, at least. Where messages have run out, each way takes 20 ms.
 const SILENCE_MIN: Duration = Duration::from_millis(50);

@@ -11,9 +11,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::deadlock::{Checked, QueueId};
-
-use crate::Time;
+use amalgam_wire::{
+    Time,
+    deadlock::{Checked, QueueId},
+};
 
 /// A server whose answer is overdue by so long is hidden until it gives one.
 const OVERDUE_MAX: Duration = Duration::from_millis(300);

@@ -5,19 +5,18 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use amalgam_wire::{HostId, deadlock::Sighting};
+use amalgam_wire::{HostId, Time, deadlock::Sighting};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Transactions,
+    Sink, Transactions,
     budget::Purpose,
     post::Post,
     queues::{ClaimId, Queues},
     search::Search,
     suspects::{Suspect, Suspects},
 };
-use crate::{Outbox, Time};
 
 /// A crowd of suspects takes several turns. A search counts as a look at so many, since it may end in the same turn.
 const LOOKS_PER_TURN: usize = 512;
@@ -55,7 +54,7 @@ impl Searches {
         queues: &Queues,
         txns: &impl Transactions,
         post: &mut Post,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.remove(&(due, id));
@@ -94,7 +93,7 @@ impl Searches {
         id: u64,
         (from, sighting): (HostId, Sighting),
         post: &mut Post,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         let Some(mut running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.ends_at, id));
@@ -111,7 +110,14 @@ impl Searches {
         self.random.random()
     }
 
-    fn settle(&mut self, now: Time, id: u64, running: Running, post: &mut Post, out: &mut Outbox) {
+    fn settle(
+        &mut self,
+        now: Time,
+        id: u64,
+        running: Running,
+        post: &mut Post,
+        out: &mut impl Sink,
+    ) {
         if running.search.is_complete() {
             return self.conclude(now, running, post, out);
         }
@@ -120,7 +126,7 @@ impl Searches {
         self.running.insert(id, Running { ends_at, ..running });
     }
 
-    fn conclude(&mut self, now: Time, running: Running, post: &mut Post, out: &mut Outbox) {
+    fn conclude(&mut self, now: Time, running: Running, post: &mut Post, out: &mut impl Sink) {
         // An accusation may be lost or overtaken, and the wait that closes a cycle may come later.
         if running.search.is_worth_repeating() {
             self.suspects.repeat(now, running.start, post.round_trip);

@@ -10,13 +10,12 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, KEY_BYTES_MAX, TxnId,
+    HostId, KEY_BYTES_MAX, Time, TxnId,
     deadlock::{Claim, Edge, Open, Queue, QueueId, Report, Seek, Sighting, Standing, change::Kind},
 };
 use bytes::Bytes;
 
 use super::witnesses::Witnesses;
-use crate::Time;
 
 /// Queues and claims together. A queue of this length still fits in a frame.
 const ENTRIES_MAX: usize = 1 << 17;

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
-    TxnId,
+    Time, TxnId,
     deadlock::{Claim, Queue, Standing},
 };
 
@@ -17,7 +17,6 @@ use super::{
     patience::RoundTrip,
     queues::{ClaimId, Queues},
 };
-use crate::Time;
 
 /// A lock has stopped after this many round trips: enough for a holder's remaining calls.
 const STOP_ROUND_TRIPS: u32 = 6;

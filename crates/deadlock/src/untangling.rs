@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    TxnId,
+    Time, TxnId,
     deadlock::{Accusation, Look, Queue},
 };
 use rustc_hash::FxHashMap;
@@ -16,7 +16,6 @@ use super::{
     graph::{Builder, Knots, Queues},
     knot::{Culling, Knot, VISITS_PER_TURN},
 };
-use crate::Time;
 
 /// About how often each node of a knot is visited before its victims are chosen.
 const VISITS_PER_NODE: usize = 16;

@@ -14,7 +14,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
-    HostId, TxnId,
+    HostId, Time, TxnId,
     deadlock::{
         Active, AskNeighbours, AskWaits, Choosing, Neighbours, Nested, Rank, Route, TurnAway, Waits,
     },
@@ -22,10 +22,9 @@ use amalgam_wire::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
-    Transactions, post::Post, queues::Queues, routes::Routes, sweep::Sweep, trees::Trees,
+    Sink, Transactions, post::Post, queues::Queues, routes::Routes, sweep::Sweep, trees::Trees,
     untangling::Untangling,
 };
-use crate::{Outbox, Time};
 
 /// Sweeps concern only queues and transactions this old, so an ordinary load has none.
 const SWEEP_AGE: Duration = Duration::from_millis(100);
@@ -78,7 +77,7 @@ struct Gathered {
 }
 
 impl Gathered {
-    fn advance(&mut self, now: Time, post: &mut Post, out: &mut Outbox) {
+    fn advance(&mut self, now: Time, post: &mut Post, out: &mut impl Sink) {
         let mut accusations = self.untangling.advance(now);
         accusations.iter_mut().for_each(|it| it.links = self.trees.links(&it.steps));
         post.accuse(accusations, &self.routes, "sweep_accusations", out);
@@ -219,7 +218,13 @@ impl Sweeps {
         }
     }
 
-    pub fn handle_time(&mut self, now: Time, queues: &Queues, post: &mut Post, out: &mut Outbox) {
+    pub fn handle_time(
+        &mut self,
+        now: Time,
+        queues: &Queues,
+        post: &mut Post,
+        out: &mut impl Sink,
+    ) {
         if let Some((_, delay)) = self.next.take_if(|(due, _)| *due <= now) {
             let is_busy = self.gathering.is_some() || self.untangling.is_some();
             if !is_busy && queues.has_older_than(now, SWEEP_AGE) && !planted!("no-sweep") {

@@ -10,6 +10,9 @@
 //! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
 //! a link is cut, their letters find other `routes`.
 
+#[macro_use]
+extern crate amalgam_planted;
+
 mod budget;
 mod components;
 mod confirm;
@@ -34,9 +37,10 @@ mod untangling;
 mod witnesses;
 
 use amalgam_wire::{
-    HostId, TxnId, Wait,
+    HostId, SessionId, Time, TxnId, Wait,
     deadlock::{
-        Claim, DetectorMessage, Letter, Report, Sighting, ToDetector, letter::Kind, to_detector,
+        Claim, DetectorMessage, FromDetector, Letter, Report, Sighting, ToDetector, letter::Kind,
+        to_detector,
     },
     inspect::{self, Question},
 };
@@ -45,7 +49,6 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use self::{
     confirm::Confirmations, post::Post, queues::Queues, searches::Searches, sweeps::Sweeps,
 };
-use crate::{Config, Outbox, SessionId, Time};
 
 /// What the detector needs to know of this host's transactions.
 pub trait Transactions {
@@ -78,6 +81,23 @@ pub trait Transactions {
     fn server_name(&self, session: SessionId) -> Option<&str>;
 }
 
+/// Takes the detector's outputs.
+pub trait Sink {
+    /// A message for another host's detector.
+    fn send(&mut self, to: HostId, message: DetectorMessage);
+    /// Takes room for one notice to a local server. False if that server has left too much unread.
+    fn reserve_notice(&mut self, session: SessionId) -> bool;
+    /// A notice for a local server.
+    fn notify(&mut self, session: SessionId, notice: FromDetector);
+    /// Adds to a counter.
+    fn add(&mut self, counter: &'static str, amount: u64);
+
+    /// Adds one to a counter.
+    fn count(&mut self, event: &'static str) {
+        self.add(event, 1);
+    }
+}
+
 /// One host's detector.
 pub struct Detector {
     host: HostId,
@@ -92,18 +112,18 @@ pub struct Detector {
 }
 
 impl Detector {
-    /// A detector that knows nothing. `seed` differs from run to run.
-    pub fn new(config: &Config, seed: u64) -> Self {
+    /// The detector of one of so many hosts, which knows nothing yet. `seed` differs from run to run.
+    pub fn new(host: HostId, hosts: u32, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         Self {
-            host: config.host,
+            host,
             run: random.random(),
-            queues: Queues::new(config.host),
+            queues: Queues::new(host),
             searches: Searches::new(random.random()),
             sweeps: Sweeps::new(random.random()),
             confirmations: Confirmations::new(random.random()),
             turned_away: Vec::new(),
-            post: Post::new(config.host, config.placement.hosts()),
+            post: Post::new(host, hosts),
         }
     }
 
@@ -167,7 +187,7 @@ impl Detector {
         from: HostId,
         message: DetectorMessage,
         txns: &impl Transactions,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         self.queues.witnesses.now = now;
         for letter in self.post.open(now, from, message) {
@@ -186,7 +206,7 @@ impl Detector {
     }
 
     /// Fires timers, and sends what has gathered. Called at the end of every turn.
-    pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut Outbox) {
+    pub fn flush(&mut self, now: Time, txns: &impl Transactions, out: &mut impl Sink) {
         self.post.handle_time(now);
         self.queues.witnesses.now = now;
         self.searches.handle_time(now, &self.queues, txns, &mut self.post, out);
@@ -254,7 +274,7 @@ impl Detector {
         sender: HostId,
         letter: Letter,
         txns: &impl Transactions,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         if !letter.ahead.is_empty() {
             if sender != self.host {
@@ -321,7 +341,8 @@ impl Detector {
         }
     }
 
-    pub(crate) fn inspect(&self, now: Time, question: &Question, report: &mut inspect::Report) {
+    /// Adds the waits and the recent deadlocks that an operator has asked for.
+    pub fn inspect(&self, now: Time, question: &Question, report: &mut inspect::Report) {
         self.queues.inspect(now, question, report);
         if question.deadlocks {
             report.deadlocks = self.confirmations.recent(now);

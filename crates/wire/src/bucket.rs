@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// Earns tokens at a steady rate, up to its capacity.
 #[derive(Clone, Copy)]
-pub(crate) struct Bucket {
+pub struct Bucket {
     per_second: f64,
     capacity: f64,
     /// How many tokens it held at `counted_at`.
@@ -14,6 +15,7 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
+    /// One that begins with all the tokens that it can hold.
     pub fn full(per_second: f64, capacity: f64) -> Self {
         Self { per_second, capacity, tokens: capacity, counted_at: Time::default() }
     }
@@ -38,6 +40,7 @@ impl Bucket {
         is_ready
     }
 
+    /// Puts tokens in, or takes them out if the number is negative.
     pub fn add(&mut self, now: Time, tokens: f64) {
         let earned = now.since(self.counted_at).as_secs_f64() * self.per_second;
         self.tokens = (self.capacity.min(self.tokens + earned) + tokens).clamp(0.0, self.capacity);

@@ -1,18 +1,19 @@
 //! What one host's detector spends on reports and questions, whatever their number and their ids.
 
-use std::{cell::Cell, collections::BTreeMap, hash::BuildHasher, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    hash::BuildHasher,
+    time::Duration,
+};
 
-use amalgam_wire::{
-    deadlock::{
-        Active, AskNeighbours, AskWaits, Change, Close, Neighbours, Open, Queue, QueueId, Rank,
-        Standing, Waits, change,
-    },
-    peer::Message,
+use amalgam_wire::deadlock::{
+    Active, AskNeighbours, AskWaits, Change, Close, Neighbours, Open, Queue, QueueId, Rank,
+    Standing, Waits, change,
 };
 use rustc_hash::FxBuildHasher;
 
 use super::*;
-use crate::{Output, Placement};
 
 const START: Time = Time(1 << 40);
 
@@ -66,8 +67,30 @@ impl Transactions for Crowd {
     }
 }
 
+#[derive(Default)]
+struct Outbox {
+    messages: VecDeque<(HostId, DetectorMessage)>,
+    counters: BTreeMap<&'static str, u64>,
+}
+
+impl Sink for Outbox {
+    fn send(&mut self, to: HostId, message: DetectorMessage) {
+        self.messages.push_back((to, message));
+    }
+
+    fn reserve_notice(&mut self, _: SessionId) -> bool {
+        true
+    }
+
+    fn notify(&mut self, _: SessionId, _: FromDetector) {}
+
+    fn add(&mut self, counter: &'static str, amount: u64) {
+        *self.counters.entry(counter).or_default() += amount;
+    }
+}
+
 fn detector() -> Detector {
-    Detector::new(&Config::new(0, Placement::ring(4, 4)), 1)
+    Detector::new(0, 4, 1)
 }
 
 fn put(id: u64, txn: TxnId, standing: Standing) -> change::Kind {
@@ -149,7 +172,7 @@ fn a_crowd_of_suspects_is_searched_a_few_in_each_turn() {
     let mut searches = vec![0];
     while let Some(due) = detector.searches.wake_at().filter(|_| searches.len() <= 5) {
         detector.flush(due, &crowd, &mut out);
-        searches.extend(out.counters().filter(|it| it.0 == "searches").map(|it| it.1));
+        searches.extend(out.counters.get("searches").copied());
     }
     assert_eq!(searches, [0, 16, 32, 48, 64, 80]);
 }
@@ -188,7 +211,7 @@ fn stragglers_do_not_take_a_sweep_beyond_its_limit() {
         post.handle_time(now);
         sweep.handle_time(now, &mut post);
         post.flush(now, &mut out);
-        while let Some(Output::Message(to, Message::Deadlock(message))) = out.poll() {
+        while let Some((to, message)) = out.messages.pop_front() {
             for letter in message.letters {
                 if let Some(Kind::AskWaits(AskWaits { tries, entries_max, .. })) = letter.kind {
                     rations.insert(to, full.entries.min(entries_max.unwrap_or(u32::MAX)));
@@ -261,7 +284,7 @@ fn nor_does_it_put_a_host_on_rations() {
         sweep.handle_time(now, &mut post);
         post.flush(now, &mut out);
         let mut rations = 0;
-        while let Some(Output::Message(_, Message::Deadlock(message))) = out.poll() {
+        while let Some((_, message)) = out.messages.pop_front() {
             for letter in message.letters {
                 if let Some(Kind::AskWaits(AskWaits { entries_max: Some(_), .. })) = letter.kind {
                     rations += 1;

@@ -7,15 +7,14 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId,
+    HostId, Time,
     deadlock::{Accusation, DetectorMessage, Letter, Route, letter::Kind},
     frame::FRAME_BYTES_MAX,
 };
 use prost::Message as _;
 use rustc_hash::FxHashMap;
 
-use super::{budget::Budget, patience::RoundTrip, routes::Routes};
-use crate::{Outbox, Time};
+use super::{Sink, budget::Budget, patience::RoundTrip, routes::Routes};
 
 /// A message is closed once it is this large, so that a long answer does not hold up a link.
 const BATCH_BYTES: usize = 64 << 10;
@@ -79,7 +78,7 @@ impl Post {
         accusations: Vec<Accusation>,
         routes: &Routes,
         counter: &'static str,
-        out: &mut Outbox,
+        out: &mut impl Sink,
     ) {
         for mut accusation in accusations {
             out.count(counter);
@@ -105,7 +104,7 @@ impl Post {
         self.local.pop_front()
     }
 
-    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+    pub fn flush(&mut self, now: Time, out: &mut impl Sink) {
         if self.budget.silent_until().is_some() {
             // Time spent here says nothing of the network, or of the CPU.
             return self.echoes.clear();
