@@ -9,3 +9,4 @@ On one machine 40 hosts share a disk, and [that disk is their limit](commit-roof
 The first twelve machines raised a third question. A round trip took twice as long under our load as under that of `7223469`, and each machine sends all its packets through one thread.
 
 3. Is that thread the limit? The same cores for each host, as 24 machines of two cores with one host each, have four times as many. If their two cores are then the limit, 24 machines of four cores tell that apart, with one host each and with two.
+4. Before 100 machines are asked: are the runs with faults, with waits and with many hosts on each machine clean on twelve, if the keys are cool enough for them?
