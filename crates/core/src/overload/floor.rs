@@ -2,7 +2,7 @@
 //!
 //! Both act on delay. But a host that is merely slow works mostly for other hosts' transactions, so it would keep
 //! its own owners waiting for seconds to save them milliseconds. The floor gives way only when the delay does *harm*:
-//! calls take as long as a request may wait to begin, or full lock queues turn many tries away.
+//! calls or round trips take as long as a request may wait to begin, or full lock queues turn many tries away.
 
 use std::{mem, time::Duration};
 
@@ -17,7 +17,9 @@ const PLACES_MAX: usize = 64;
 /// About how far the averages look back: that of commits, and those of the signs of harm.
 const LONG: Duration = Duration::from_secs(1);
 const SHORT: Duration = Duration::from_millis(250);
-/// It is harm if this share of the tries is turned away, or this share of the calls is slow.
+/// The floor sinks more slowly than it rises, or a host that was held back for a moment would lose it.
+const SINKING: Duration = Duration::from_secs(5);
+/// It is harm if this share of the tries is turned away, or this share of the calls or of the epochs is slow.
 const REFUSED_MAX: f64 = 0.3;
 const SLOW_MAX: f64 = 0.5;
 /// The floor is back so long after the last harm.
@@ -27,8 +29,10 @@ const HARM_MEMORY: Duration = Duration::from_secs(1);
 pub(super) struct Floor {
     places: usize,
     commits: f64,
+    usual_commits: f64,
     refused: Share,
-    slow: Share,
+    slow_calls: Share,
+    slow_epochs: Share,
     ticked_at: Time,
     harmful_until: Time,
 }
@@ -52,20 +56,27 @@ impl Floor {
     }
 
     pub fn note_call(&mut self, took: Duration) {
-        self.slow.note(took >= FRESH);
+        self.slow_calls.note(took >= FRESH);
     }
 
-    pub fn tick(&mut self, now: Time) {
+    /// Ends an epoch of the limit. The round trip is the latest to the guardians.
+    pub fn tick(&mut self, now: Time, round_trip: Duration) {
         let passed = now.since(mem::replace(&mut self.ticked_at, now));
         let decay = |over| (-passed.div_duration_f64(over)).exp();
         self.commits *= decay(LONG);
-        for (share, max) in [(&mut self.refused, REFUSED_MAX), (&mut self.slow, SLOW_MAX)] {
+        self.usual_commits = self.commits.max(self.usual_commits * decay(SINKING));
+        self.slow_epochs.note(round_trip >= FRESH);
+        for (share, max) in [
+            (&mut self.refused, REFUSED_MAX),
+            (&mut self.slow_calls, SLOW_MAX),
+            (&mut self.slow_epochs, SLOW_MAX),
+        ] {
             if share.some > max * share.all.max(FEW as f64) {
                 self.harmful_until = now + HARM_MEMORY;
             }
             *share = Share { some: share.some * decay(SHORT), all: share.all * decay(SHORT) };
         }
-        let places = (self.commits * SPAN.div_duration_f64(LONG)) as usize;
+        let places = (self.usual_commits * SPAN.div_duration_f64(LONG)) as usize;
         let applies = places > FEW && now >= self.harmful_until;
         self.places = if applies { places.min(PLACES_MAX) } else { 0 };
     }

@@ -279,7 +279,10 @@ impl Admission {
             out.count("slow_start_rounds");
         }
         if self.limit.tick(now, signals.is_strained, signals.lull, self.queue.is_crowded(now)) {
-            self.floor.tick(now);
+            self.floor.tick(now, self.slow_start.round_trip);
+            if self.floor.places() > 0 {
+                self.slow_start.call_off();
+            }
             self.queue.backlog_begun = 0;
             self.windows.values_mut().for_each(|it| it.tick(now));
             for request in self.queue.extract(|it| now.since(it.since) >= it.wait_max()) {

@@ -73,6 +73,11 @@ impl SlowStart {
         if self.is_on() { self.began_at + self.interval } else { Time::default() }
     }
 
+    /// The delay does no harm. An interval that paced nobody would otherwise grow to its longest.
+    pub fn call_off(&mut self) {
+        (self.interval, self.jammed_until) = Default::default();
+    }
+
     pub fn note_begin(&mut self, now: Time) {
         self.began_at = now;
     }
