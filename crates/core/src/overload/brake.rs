@@ -25,7 +25,7 @@ pub(super) struct Brake {
     /// The usual time between two first tries, and when the last one asked.
     gap: Duration,
     asked_at: Time,
-    is_short_of_cpu: bool,
+    pub is_short_of_cpu: bool,
     held_until: Time,
     wary_until: Time,
     next_backlog_at: Time,

@@ -2,7 +2,7 @@
 //!
 //! Both act on delay. But a host that is merely slow works mostly for other hosts' transactions, so it would keep
 //! its own owners waiting for seconds to save them milliseconds. The floor gives way only when the delay does *harm*:
-//! calls or round trips take as long as a request may wait to begin, or full lock queues turn many tries away.
+//! most calls or round trips are slow, or full lock queues turn many tries away.
 
 use std::{mem, time::Duration};
 
@@ -22,6 +22,9 @@ const SINKING: Duration = Duration::from_secs(5);
 /// It is harm if this share of the tries is turned away, or this share of the calls or of the epochs is slow.
 const REFUSED_MAX: f64 = 0.3;
 const SLOW_MAX: f64 = 0.5;
+/// A call or a round trip is slow once it takes as long as a request may wait to begin. A delay that other hosts share
+/// counts sooner, since it ends if they all hold back.
+const SHARED_DELAY_MAX: Duration = Duration::from_millis(25);
 /// The floor is back so long after the last harm.
 const HARM_MEMORY: Duration = Duration::from_secs(1);
 
@@ -55,8 +58,9 @@ impl Floor {
         self.refused.note(abort.is_some_and(|it| it.reason() == Reason::Overload));
     }
 
-    pub fn note_call(&mut self, took: Duration) {
-        self.slow_calls.note(took >= FRESH);
+    /// The delay is this host's own if it is short of processors, and the callee is not.
+    pub fn note_call(&mut self, took: Duration, is_own_delay: bool) {
+        self.slow_calls.note(took >= if is_own_delay { FRESH } else { SHARED_DELAY_MAX });
     }
 
     /// Ends an epoch of the limit. The round trip is the latest to the guardians.

@@ -130,7 +130,7 @@ impl Admission {
         }
         if pause.until > now {
             out.count("retries_paused");
-        } else if !self.has_room(now, 1.0) {
+        } else if !self.has_room(now) {
             out.count("begins_delayed");
         }
         self.queue.push(pause.until.clamp(now, request.pause_ends_by()), request);
@@ -150,7 +150,8 @@ impl Admission {
 
     /// Another host has answered a call of a transaction that has met no lock wait.
     pub fn handle_return(&mut self, took: Duration, served_us: u32) {
-        self.floor.note_call(took);
+        // A host that is short of processors does not give its server's time.
+        self.floor.note_call(took, self.brake.is_short_of_cpu && served_us > 0);
         self.limit.note_call(took, Duration::from_micros(served_us.into()));
     }
 
@@ -203,7 +204,7 @@ impl Admission {
 
     /// The next request that may begin. `is_away` says whether a call to a host would fail at once.
     pub fn poll(&mut self, now: Time, mut is_away: impl FnMut(HostId) -> bool) -> Option<Admitted> {
-        while self.has_room(now, 1.0) && !self.brake.holds_all(now) {
+        while self.has_room(now) && !self.brake.holds_all(now) {
             if let Some(place) = self.windows.values_mut().find_map(|it| it.pop(now)) {
                 let Some(request) = self.queue.take(place) else { continue };
                 let mut marks = request.marks(now);
@@ -211,7 +212,7 @@ impl Admission {
                 let spends_budget = request.begin.age.is_some();
                 return Some(Admitted { request, marks, spends_budget });
             }
-            let has_spare = self.has_room(now, BACKLOG_SHARE) && self.retries.can_afford(true);
+            let has_spare = self.limit.has_room(BACKLOG_SHARE) && self.retries.can_afford(true);
             let (request, is_backlog) =
                 self.queue.pop(now, has_spare, self.brake.holds_backlog(now))?;
             let is_doomed = request.lost_host.is_some_and(&mut is_away);
@@ -244,10 +245,10 @@ impl Admission {
         None
     }
 
-    /// Whether another may begin now, within the floor or within this share of the limit.
-    fn has_room(&self, now: Time, share: f64) -> bool {
+    /// Whether another may begin now, within the floor or the limit. The floor has no spare room for a backlog.
+    fn has_room(&self, now: Time) -> bool {
         self.limit.running() < self.floor.places()
-            || self.limit.has_room(share) && now >= self.slow_start.next_at()
+            || self.limit.has_room(1.0) && now >= self.slow_start.next_at()
     }
 
     /// The host has begun what [`Self::poll`] gave it.
