@@ -310,6 +310,11 @@ impl Admission {
         self.slow_start.round_trip
     }
 
+    /// How much longer than the quickest it takes, on average.
+    pub fn queueing(&self) -> Duration {
+        self.slow_start.queueing
+    }
+
     pub fn is_network_full(&self) -> bool {
         self.slow_start.is_on()
     }

@@ -32,6 +32,8 @@ const JAM_MEMORY: Duration = Duration::from_secs(30);
 const DELAY_TARGET: Duration = Duration::from_millis(10);
 /// One slow round trip may be a stall or an outage, so it counts for at most so many times the delay before it.
 const RISE_MAX: u32 = 3;
+/// One round trip makes up this fraction of the average delay.
+const SMOOTHING: u32 = 32;
 /// The hosts of a smaller fleet may together begin as many as so many hosts would.
 const WIDE_FLEET_HOSTS: u32 = 32;
 /// The base round trip is the quickest of this window and the one before, so a lasting change becomes usual.
@@ -54,6 +56,8 @@ pub(super) struct SlowStart {
     last_delay: Duration,
     /// The latest, without the effect of a single stall. Zero once that is stale.
     pub round_trip: Duration,
+    /// The queueing delay, on average.
+    pub queueing: Duration,
     /// The least delay of this round.
     standing_delay: Option<Duration>,
     jammed_until: Time,
@@ -103,6 +107,7 @@ impl SlowStart {
         let delay = (latest - base).min(RISE_MAX * self.last_delay);
         if took.is_some() {
             self.last_delay = latest - base;
+            self.queueing = (self.queueing * (SMOOTHING - 1) + delay) / SMOOTHING;
             self.standing_delay = Some(self.standing_delay.map_or(delay, |it| it.min(delay)));
             (self.round_trip, self.awaited_until) = (Duration::ZERO, now + 2 * delay);
         }
@@ -121,7 +126,7 @@ impl SlowStart {
         }
         let rounds = now.since(mem::replace(&mut self.round_began, now)).div_duration_f64(ROUND);
         if now.since(self.awaited_until) > BASE_WINDOW {
-            self.round_trip = Duration::ZERO;
+            (self.round_trip, self.queueing) = Default::default();
         }
         let Answers { all, late, late_peers } = take_answers();
         let is_lossy = late > 1 && late >= all / LATE_ONE_IN;

@@ -83,6 +83,11 @@ impl Replicas {
         self.writer.send_proofs();
     }
 
+    /// Sets the least time between two entries of this host's log. Forces and proofs wait for it.
+    pub fn space_entries(&mut self, spacing: Duration) {
+        self.writer.spacing = spacing;
+    }
+
     /// A proof is late: sends to the guardians that rest too, and forces.
     pub fn hedge(&mut self, now: Time, out: &mut Outbox) -> Ticket {
         self.groups[OWN].hedge(&mut self.shared.turn(now, out));

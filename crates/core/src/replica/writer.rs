@@ -77,6 +77,9 @@ pub struct Writer {
     has_forced: bool,
     /// The records that wait for proofs are to leave with the next flush.
     are_proofs_due: bool,
+    /// The least time between two batches that are not full, and when the last was sealed.
+    pub spacing: Duration,
+    sealed_at: Time,
 }
 
 impl Writer {
@@ -194,6 +197,20 @@ impl Writer {
             let until = turn.now + if is_news { LINGER_BRIEFLY } else { LINGER };
             self.force_at = self.force_at.into_iter().chain([until]).min();
         }
+        if self.spacing.is_zero() || self.sealed_at + self.spacing <= turn.now {
+            self.seal_if_due(group, turn);
+        }
+        if self.open.is_some() {
+            self.propose(group, turn);
+            if let Some(ticket) = self.unpolled.take() {
+                turn.out.count("confirmations");
+                self.confirmations.push_back((ticket, group.poll_all(turn)));
+            }
+        }
+        self.observe(group, turn);
+    }
+
+    fn seal_if_due(&mut self, group: &Group, turn: &mut Turn) {
         let is_asked = self.has_forced;
         let has_proofs = std::mem::take(&mut self.are_proofs_due) && !self.listeners.is_empty();
         // A handover waits until all entries are committed, which lazy ones never are by themselves.
@@ -212,15 +229,10 @@ impl Writer {
         } else if has_proofs {
             turn.out.count("lazy_batches");
             self.seal();
+        } else {
+            return;
         }
-        if self.open.is_some() {
-            self.propose(group, turn);
-            if let Some(ticket) = self.unpolled.take() {
-                turn.out.count("confirmations");
-                self.confirmations.push_back((ticket, group.poll_all(turn)));
-            }
-        }
-        self.observe(group, turn);
+        self.sealed_at = turn.now;
     }
 
     /// Reports what the group has achieved.
@@ -269,10 +281,15 @@ impl Writer {
 
     pub fn wake_at(&self) -> Option<Time> {
         let must_poll = self.open.is_some() && self.unpolled.is_some();
-        if self.has_written > 0 || self.has_forced || must_poll {
+        if self.has_written > 0 || must_poll {
             return Some(Time::default());
         }
-        self.force_at
+        let next_at =
+            if self.spacing.is_zero() { Time::default() } else { self.sealed_at + self.spacing };
+        match self.has_forced || self.are_proofs_due {
+            true => Some(next_at),
+            false => self.force_at.map(|at| at.max(next_at)),
+        }
     }
 
     /// Whether this run wrote that batch before its machine was set back.

@@ -3,6 +3,10 @@
 //! Each entry costs four packets. Calls of one transaction often come to a host together, and their replies follow
 //! each other closely. Their caller most likely waits for all of them, so the first waits a moment for the others,
 //! and all share one entry. At the root, the records of its calls wait for its local replies in the same way.
+//!
+//! When packets queue, it is quicker to send fewer. A host whose round trips have grown is *congested*. It spaces its
+//! entries out, so that more records share each. Its guardians then tell only itself that they have an entry, and not
+//! each caller, and it sends the returns once they are proved. That takes half a round trip more, and half the packets.
 
 use std::time::Duration;
 
@@ -13,6 +17,15 @@ use crate::{Time, context::Context};
 
 /// The wait is at most so many times [`crate::Config::force_pace`].
 const PACES_MAX: u32 = 4;
+
+/// A host is congested if its round trips take this much longer than the quickest, on average.
+const QUEUEING_MAX: Duration = Duration::from_millis(2);
+/// Its entries are then as far apart as that delay, up to this.
+const SPACING_MAX: Duration = Duration::from_millis(8);
+
+pub(super) fn is_congested(cx: &Context) -> bool {
+    cx.strain.queueing > QUEUEING_MAX
+}
 
 #[derive(Default)]
 pub(super) struct Batching {
@@ -29,6 +42,8 @@ impl Batching {
     }
 
     pub fn flush(&mut self, cx: &mut Context, table: &Table) {
+        let spacing = is_congested(cx).then(|| cx.strain.queueing.min(SPACING_MAX));
+        cx.replicas.space_entries(spacing.unwrap_or_default());
         if self.txns.is_empty() {
             return;
         }

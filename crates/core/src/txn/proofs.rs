@@ -6,6 +6,7 @@
 //! trip after the return. Otherwise the host forces the entry. [`Basis`] is that choice.
 //!
 //! If the guardians are late, or cannot reach the receiver, it asks the host for the force.
+//! A [congested](super::batching) host hears its guardians itself, and sends the return only then.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,6 +21,7 @@ use amalgam_wire::{
 };
 use rustc_hash::FxHashMap;
 
+use super::batching::is_congested;
 use crate::{
     Time,
     context::{Awaiting, Context},
@@ -67,8 +69,9 @@ type Entry = (HostId, Point);
 
 #[derive(Default)]
 pub(super) struct Proofs {
-    /// Returns and votes that wait for their entry to be proposed, or else forced.
+    /// Returns and votes that wait for their entry to be proposed, to be proved to this host, or to be forced.
     proposing: Awaiting<(HostId, Message)>,
+    proving: Awaiting<(HostId, Message)>,
     forcing: Awaiting<(HostId, Message)>,
     /// This host's own entries are proved up to here.
     proved: Ticket,
@@ -112,9 +115,12 @@ impl Proofs {
     /// Sends a return or a vote, whose record has just been written.
     pub fn send(&mut self, cx: &mut Context, to: HostId, message: Message, basis: Basis) {
         let (queue, ticket) = match basis {
-            Basis::Memory if !planted!("return-unproved") => {
-                (&mut self.proposing, cx.replicas.prove(to))
+            Basis::Memory if planted!("return-unproved") => return cx.send(to, message),
+            Basis::Memory if is_congested(cx) => {
+                self.wanted = cx.replicas.prove(cx.config.host);
+                (&mut self.proving, self.wanted)
             }
+            Basis::Memory => (&mut self.proposing, cx.replicas.prove(to)),
             Basis::Disks if !planted!("vote-before-force") => {
                 (&mut self.forcing, cx.replicas.force())
             }
@@ -206,7 +212,8 @@ impl Proofs {
 
     /// The calls of that host whose returns wait here.
     pub fn returns_to(&self, caller: HostId) -> impl Iterator<Item = Stamp> {
-        self.proposing.iter().chain(self.forcing.iter()).filter_map(move |waiting| match waiting {
+        let queues = [&self.proposing, &self.proving, &self.forcing];
+        queues.into_iter().flat_map(Awaiting::iter).filter_map(move |waiting| match waiting {
             (to, Message::Return(returned)) if *to == caller => Some(returned.call),
             _ => None,
         })
@@ -233,7 +240,12 @@ impl Proofs {
         self.timed.map(|(_, since)| since)
     }
 
-    fn note_proved(&mut self, cx: &Context, ticket: Ticket) {
+    fn note_proved(&mut self, cx: &mut Context, ticket: Ticket) {
+        while let Some((to, message)) = self.proving.pop_done(ticket) {
+            cx.out.count("returns_proved_first");
+            self.bytes -= message.encoded_len();
+            send_if_room(cx, to, message);
+        }
         self.proved = self.proved.max(ticket);
         self.waits.retain(|&(of, _), wait| of != cx.config.host || wait.ticket > ticket);
         if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= ticket) {
@@ -308,8 +320,10 @@ impl Proofs {
     }
 
     pub fn is_empty(&self) -> bool {
-        let is_sent =
-            self.proposing.is_empty() && self.forcing.is_empty() && self.askers.is_empty();
+        let is_sent = self.proposing.is_empty()
+            && self.proving.is_empty()
+            && self.forcing.is_empty()
+            && self.askers.is_empty();
         is_sent && self.for_proof.is_empty() && self.for_force.is_empty() && self.waits.is_empty()
     }
 
@@ -325,7 +339,7 @@ impl Proofs {
         self.waits.entry((host, entry)).or_insert_with(new)
     }
 
-    fn conclude(&mut self, cx: &Context, entry @ (host, _): Entry) {
+    fn conclude(&mut self, cx: &mut Context, entry @ (host, _): Entry) {
         let Some((wait, tally)) = self.waits.get(&entry).zip(self.tallies.get(&entry)) else {
             return;
         };
