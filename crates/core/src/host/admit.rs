@@ -22,7 +22,10 @@ impl Host {
             false if cx.config.placement.services().iter().any(|it| it.hosts.contains(&host)) => {
                 false
             }
-            false => host < cx.config.placement.hosts() && cx.peers.is_down(cx.now, host),
+            false => {
+                host < cx.config.placement.hosts()
+                    && (cx.peers.is_down(cx.now, host) || cx.peers.is_closed(cx.now, host))
+            }
         };
         let Some(admitted) = admission.poll(cx.now, is_away) else { return false };
         let request = &admitted.request;

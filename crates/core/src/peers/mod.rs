@@ -52,6 +52,8 @@ const MEMORY: Duration = Duration::from_secs(2);
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 /// A silent peer is checked for this long after anybody last cared. The news of a takeover counts as long.
 const INTEREST: Duration = Duration::from_secs(30);
+/// All hosts together send a closed host one retry in this time.
+const CLOSED_PAUSE: Duration = Duration::from_millis(2);
 /// The first check of a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
 
@@ -108,6 +110,8 @@ struct Peer {
     reported_at: Time,
     /// Its group has begun a new term, and it has said nothing since. That counts until then.
     deposed_until: Time,
+    /// It has refused a call because it is not open. That counts until then.
+    closed_until: Time,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
 }
@@ -354,6 +358,19 @@ impl Peers {
     pub fn is_down(&mut self, now: Time, host: HostId) -> bool {
         self.peers[host as usize].wanted_at = now;
         self.health(host) == Health::Down
+    }
+
+    /// The host has answered a call, or has refused it because it is not open.
+    pub fn note_return(&mut self, now: Time, host: HostId, is_closed: bool) {
+        let pause = (CLOSED_PAUSE * self.peers.len() as u32).min(INTERVAL_MAX);
+        if let Some(peer) = self.peers.get_mut(host as usize) {
+            peer.closed_until = if is_closed { now + pause } else { Time::default() };
+        }
+    }
+
+    /// Whether retries should leave this host alone. Those of a whole fleet would keep it too busy to open.
+    pub fn is_closed(&self, now: Time, host: HostId) -> bool {
+        now < self.peers[host as usize].closed_until
     }
 
     /// Those that are known to be down.

@@ -8,7 +8,7 @@
 //! a root that was rolled back may have ended the transaction, and have forgotten that.
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Reason, Stamp,
+    Abort, Answer, HostId, Marks, Reason, Stamp,
     local::Invoke,
     peer::{self, CallChain, CallKind, HostTerm},
     record::Data,
@@ -120,6 +120,8 @@ impl Branch {
         };
         if host >= cx.config.placement.hosts()
             || redeems.is_none() && cx.peers.is_down(cx.now, host)
+            || cx.peers.is_closed(cx.now, host)
+                && Marks::from(cx.marks.of(self.txn)).contains(Marks::RETRY | Marks::CAN_YIELD)
         {
             cx.out.count("calls_to_down_hosts");
             return self.fail_call(cx, shared, caller, unreachable(host));
