@@ -606,3 +606,27 @@ fn nor_does_it_when_the_near_peer_fails_to_answer() {
         }
     }
 }
+
+#[test]
+fn retries_leave_a_closed_host_alone_for_a_moment_and_first_tries_do_not() {
+    let mut stage = Stage::new(12);
+    let (owner, server) = (stage.owner(0), stage.server(4, "s"));
+    let calls = Rc::new(Cell::new(0));
+    let counted = calls.clone();
+    stage.lose(move |from, to, message| {
+        counted.set(counted.get() + u32::from(matches!(message, Message::Call(_))));
+        from.min(to) == 4
+    });
+    stage.restart(4);
+    stage.pass_ms(2000);
+    for (pause_ms, age, sent) in [(0, None, 1), (0, Some(1), 1), (0, None, 2), (50, Some(2), 3)] {
+        stage.pass_ms(pause_ms);
+        let begin = Begin { timeout_ms: 10_000, age, can_yield: Some(true), ..Default::default() };
+        stage.ask(owner, begin);
+        let txn = hears!(stage, owner, Begun).txn;
+        stage.send_call(owner, None, txn, server);
+        assert_eq!((stage.returned(owner), calls.get()), (Err(Reason::Failure), sent));
+        stage.ask(owner, Cancel { txn });
+        while stage.next(owner).is_some() {}
+    }
+}
