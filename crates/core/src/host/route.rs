@@ -1,7 +1,7 @@
 //! Passes every input to the part that handles it, and what the parts produce to each other.
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Marks, Reason, VERSION,
+    Abort, HostId, Marks, Reason, VERSION,
     deadlock::to_detector,
     local::{AskOutcome, FirstHost, HandOver, Refused, Request, Status, Terminate, Welcome},
     peer::{Call, Message, Objection, Ping, Pong},
@@ -233,11 +233,7 @@ impl Host {
                 }
             }
             Message::Return(ref returned) => {
-                // An open host logs even a refusal, and has it proved.
-                let is_closed = returned.proof.is_none()
-                    && returned.ballots.is_empty()
-                    && matches!(&returned.result.answer, Some(Answer::Aborted(it)) if it.lost_host == Some(from));
-                cx.peers.note_return(cx.now, from, is_closed);
+                cx.peers.note_return(cx.now, from, returned.is_closed());
                 if let Some((txn, call, sent_at)) = txns.outstanding(returned.call.sequence)
                     && call == returned.call
                 {

@@ -198,8 +198,10 @@ impl Manager {
 
     /// Logs the refusal if it can, since in another history this host might take the call.
     fn refuse_call(&mut self, cx: &mut Context, from: HostId, call: &Call, abort: Abort) {
+        let refusal = Return { call: call.call, result: abort.into(), ..Return::default() };
         if !self.shared.can_log(cx) {
-            return Caller::Peer { host: from, call: call.call }.abort(cx, abort);
+            let is_closed = super::not_open(cx).map(|_| true);
+            return cx.send(from, Return { may_run_on: Some(true), is_closed, ..refusal });
         }
         let basis =
             if planted!("refusal-not-pledged") { Basis::Nothing } else { Basis::cheapest(cx) };
@@ -207,7 +209,6 @@ impl Manager {
             let checksum = digest_of("refusal", (from, call.call));
             cx.replicas.write(amalgam_wire::record::Pledge { checksum }.into());
         }
-        let refusal = Return { call: call.call, result: abort.into(), ..Return::default() };
         self.shared.proofs.send(cx, from, refusal.into(), basis);
         self.batching.note_record(call.txn);
     }
