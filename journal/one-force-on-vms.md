@@ -11,3 +11,4 @@ The first twelve machines raised a third question. A round trip took twice as lo
 3. Is that thread the limit? The same cores for each host, as 24 machines of two cores with one host each, have four times as many. If their two cores are then the limit, 24 machines of four cores tell that apart, with one host each and with two.
 4. Before 100 machines are asked: are the runs with faults, with waits and with many hosts on each machine clean on twelve, if the keys are cool enough for them?
 5. On 100 machines the packets queued. Does it pay to send fewer of them, at the price of more waiting? Twelve machines with many hosts each queue in the same way.
+6. It does. Do 400 hosts then carry their load, and 1,000?
