@@ -17,6 +17,8 @@ use crate::history::{Attempt, Op, Outcome, Reason};
 const LIMIT_US: u64 = 5_000_000;
 /// Replies that the root lets go at once reach their owner within this time.
 const TOGETHER_US: u64 = 1000;
+/// The nested call's own reply may need one more proof, and so come this much later than those that it held.
+const PROOF_US: u64 = 200_000;
 
 type Use<'a> = (&'a Attempt, &'a Op);
 
@@ -69,8 +71,9 @@ fn pending((attempt, op): Use) -> Span {
 /// call that has a nested one, since the root holds all replies until it has heard of that from both ends.
 fn is_alone((attempt, op): Use) -> bool {
     let ends_with_it = |it: &Op| {
-        it.sent_us < attempt.over_us(op)
-            && attempt.over_us(it).abs_diff(attempt.over_us(op)) <= TOGETHER_US
+        let over_us = attempt.over_us(op);
+        let together = over_us.saturating_sub(TOGETHER_US)..=over_us.saturating_add(PROOF_US);
+        it.sent_us < over_us && together.contains(&attempt.over_us(it))
     };
     !attempt.ops.iter().any(|it| it.nested && (it.sent_us == op.sent_us || ends_with_it(it)))
 }

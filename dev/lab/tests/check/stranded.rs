@@ -74,3 +74,16 @@ fn a_reply_that_is_held_for_a_nested_call_is_no_wait_for_its_lock() {
     beside_nested(None).passes();
     beside_nested(Some(1_500_000)).breaks(Rule::StrandedLock);
 }
+
+#[test]
+fn a_held_reply_may_come_one_round_trip_before_that_of_the_nested_call() {
+    let nested_later_by = |us: u64| {
+        let mut waiter = waiter(9000);
+        (waiter.ops[0].done_us, waiter.ops[0].saw) = (Some(8_000_000), Some(EMPTY));
+        let (key, sent_us, done_us) = ("b".into(), waiter.ops[0].sent_us + 1, Some(8_000_000 + us));
+        waiter.ops.push(Op { key, sent_us, done_us, nested: true, ..waiter.ops[0].clone() });
+        run([holding().at(2000).abort(Reason::Requested), waiter])
+    };
+    nested_later_by(12_000).passes();
+    nested_later_by(300_000).breaks(Rule::StrandedLock);
+}
