@@ -45,7 +45,7 @@ A property test runs five transactions through adds, reads, writes, checkpoints 
 and fails with each of the planted bugs `add-ignores-other-bounds` and `chunk-forgets-adders`. The detector's races with adders fail with `adder-counts-as-reader`.
 
 A bump returns nothing, so the history checker cannot chain versions. It bounds each read by the clock, and tries all subsets of up to 8 concurrent commits. On a very busy counter only the bounds, the floor and the exact final sum are checked.
-`chaos --counters` passed with 56 faults and 17,364 commits. The simulator's whole-system runs have no counters yet.
+`chaos --counters` passed with 56 faults and 17,364 commits. `sim-load --bumps` plays counters, but the simulator's judged runs do not.
 
 ## Measurements
 All hosts and the driver shared 6 cores of a machine whose load was 50 to 70, in a development build, with the default settings. So these compare the two kinds of update, and are no benchmark. Every history passed the checker.

@@ -620,3 +620,4 @@ Bugs that were found while a part was being built are with that part.
 | [redo that rides the vote](../redo-rides-the-vote.md#what-the-simulator-found), which was not kept | the simulator |
 | [replies to a transaction that can no longer commit](../doomed-readers.md) | the audit |
 | [services that fail over](../service-failover.md#the-stories-and-the-simulator) | stories and the simulator |
+| | [A wide fleet on slow machines jams](wide-fleet-jams-on-slow-machines.md) | **open** |
