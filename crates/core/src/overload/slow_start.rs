@@ -32,6 +32,8 @@ const JAM_MEMORY: Duration = Duration::from_secs(30);
 const DELAY_TARGET: Duration = Duration::from_millis(10);
 /// One slow round trip may be a stall or an outage, so it counts for at most so many times the delay before it.
 const RISE_MAX: u32 = 3;
+/// The first has none before it. If it is longer than any distance that the promises allow, it met a stall.
+const FIRST_ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 /// One round trip makes up this fraction of the average delay.
 const SMOOTHING: u32 = 32;
 /// The hosts of a smaller fleet may together begin as many as so many hosts would.
@@ -95,11 +97,15 @@ impl SlowStart {
         hosts: u32,
     ) {
         if let Some(took) = took {
+            let is_first = self.quickest == [None; 2];
             // A round trip so long that peers seem down never becomes the base.
             if now.since(self.window_began) >= BASE_WINDOW && took < 4 * DELAY_SCALE {
                 (self.quickest, self.window_began) = ([None, self.quickest[0]], now);
             }
             self.quickest[0] = Some(self.quickest[0].map_or(took, |it| it.min(took)));
+            if is_first && took > FIRST_ROUND_TRIP_MAX {
+                return;
+            }
         }
         let Some(latest) = took.or(awaited_since.map(|at| now.since(at))) else { return };
         let Some(quickest) = self.quickest.into_iter().flatten().min() else { return };

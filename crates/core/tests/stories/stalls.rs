@@ -86,6 +86,28 @@ fn but_locks_that_somebody_waits_for_are_free_within_a_quarter_of_a_second() {
 }
 
 #[test]
+fn a_guardian_whose_first_round_trip_met_a_stall_delays_no_takeover() {
+    let mut stage = with_default_patience();
+    // A callee begins to rely on proofs from memory, but times none.
+    let (caller, callee) = (stage.owner(7), stage.server(3, "store"));
+    stage.transact(caller, &[callee]);
+    let (first_owner, first_store) = (stage.owner(3), stage.server(7, "store"));
+    let txn = stage.begin(first_owner);
+    stage.lose(|from, to, _| from == 3 && (4..7).contains(&to));
+    stage.send_call(first_owner, None, txn, first_store);
+    stage.pass_ms(600);
+    stage.deliver_lost();
+    stage.pass_ms(100);
+
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    report_wait(&mut stage, store, txn);
+    stage.crash(0);
+    stage.pass_ms(240);
+    assert!(!stage.ended(store));
+}
+
+#[test]
 fn new_work_waits_for_a_deposed_host_to_lead_again() {
     let mut stage = with_default_patience();
     let (owner, store) = (stage.owner(0), stage.server(4, "store"));
