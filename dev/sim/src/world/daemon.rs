@@ -272,6 +272,11 @@ impl World {
             Output::Message(_, Message::Fence(fence)) if fence.host == host => {
                 self.health.note_fence(host, fence.birth, self.now());
             }
+            Output::Message(_, Message::Fences(batch)) => {
+                for fence in batch.to_pass_on.iter().filter(|it| it.host == host) {
+                    self.health.note_fence(host, fence.birth, self.now());
+                }
+            }
             Output::Message(_, Message::ClaimService(_) | Message::ClaimAnswer(_)) => {
                 self.health.roamed_until = self.now();
             }
