@@ -23,7 +23,11 @@ fn a_store_that_fails_over_breaks_no_promise() {
             "claims_yielded_to",
             "claims_answered_by_takeover",
         ] {
-            assert!(campaign.reached[path] > SEEDS / 10, "few seeds reached {path}");
+            // The faults of amnesia aim at another store, and seldom keep a candidate down.
+            let is_rare = first & AMNESIA != 0 && path == "claims_answered_by_takeover";
+            let (reached, floor) =
+                (campaign.reached[path], campaign.runs / if is_rare { 20 } else { 10 });
+            assert!(reached > floor, "only {reached} seeds from {first} on reached {path}");
         }
     }
 }

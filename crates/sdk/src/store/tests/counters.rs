@@ -170,7 +170,8 @@ fn records_from_before_there_were_counters_still_open() {
         |lsn, txn, data: &'static [u8]| LogRecord { lsn, txn, data: data.into(), aborted: false };
     let chunk = record(0, None, b"\x08\x00\0\0\0\0\0\0\0\0\x01\x02c7\x01\x02d1");
     let log = vec![chunk, record(1, Some(id(1)), b"\x01\x00d\x01\x03e42")];
-    let mut rig = Rig::start(Durability::Recoverable, log, 0, BTreeMap::new(), [id(1)].into());
+    let mut rig =
+        Rig::start(Durability::Recoverable, log, 0, BTreeMap::new(), [id(1)].into(), false);
     assert_eq!(rig.add(2, take(2)), YES);
     rig.decide(2);
     let expected = [("c", "5"), ("e", "42")].map(|(key, value)| (key.into(), value.into()));

@@ -26,6 +26,7 @@ struct Rig {
     tail: Lsn,
     voted: BTreeMap<TxnId, Vote>,
     committed: BTreeSet<TxnId>,
+    is_standby: bool,
     forcing: bool,
     now: Duration,
     to_detector: Vec<amalgam_wire::deadlock::to_detector::Kind>,
@@ -45,7 +46,7 @@ fn get(key: &'static str) -> Operation {
 
 impl Rig {
     fn new(durability: Durability) -> Self {
-        Self::start(durability, Vec::new(), 0, BTreeMap::new(), BTreeSet::new())
+        Self::start(durability, Vec::new(), 0, BTreeMap::new(), BTreeSet::new(), false)
     }
 
     fn start(
@@ -54,6 +55,7 @@ impl Rig {
         tail: Lsn,
         voted: BTreeMap<TxnId, Vote>,
         committed: BTreeSet<TxnId>,
+        is_standby: bool,
     ) -> Self {
         let machine = Machine::new("store", durability);
         let mut rig = Self {
@@ -62,6 +64,7 @@ impl Rig {
             tail,
             voted,
             committed,
+            is_standby,
             forcing: false,
             now: Duration::ZERO,
             to_detector: Vec::new(),
@@ -71,14 +74,24 @@ impl Rig {
         rig
     }
 
-    /// What would come back if the process died now.
+    /// What would come back if the process died now. A standby must come to the same contents.
     fn restarted(&self) -> Self {
         let mut voted = self.voted.clone();
         voted.retain(|_, vote| *vote == Vote::Recoverable);
         let mut log = self.log.clone();
         let stands = |txn| voted.contains_key(&txn) || self.committed.contains(&txn);
         log.iter_mut().for_each(|record| record.aborted = !record.txn.is_none_or(stands));
-        Self::start(Durability::Recoverable, log, self.tail, voted, self.committed.clone())
+        let start = |is_standby| {
+            let (log, voted, committed) = (log.clone(), voted.clone(), self.committed.clone());
+            Self::start(Durability::Recoverable, log, self.tail, voted, committed, is_standby)
+        };
+        let cold = start(false);
+        if log.len().is_multiple_of(2) || !voted.is_empty() {
+            return cold;
+        }
+        let standby = start(true);
+        assert!(standby.contents() == cold.contents(), "a standby differs from a cold start");
+        standby
     }
 
     fn contents(&self) -> BTreeMap<Bytes, Bytes> {
@@ -96,7 +109,7 @@ impl Rig {
             let next = self.log.len() as Lsn;
             match request {
                 Request::Attach(local::Attach { tag, .. }) => {
-                    if next % 2 == 1 && self.voted.is_empty() {
+                    if self.is_standby {
                         self.preview();
                     }
                     let in_doubt = self.voted.keys().copied().collect();
