@@ -255,6 +255,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An idle log was not trimmed if work had come just after its last trim](work-after-a-trim.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
+|  | [A veto can be reported as a rollback if further calls reach the vetoing host](veto-beside-later-calls.md) | **open** |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](late-checks-counted-for-nothing.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
