@@ -105,3 +105,14 @@ The run with counters had no control without gathering, so we do not know whethe
 
 The checker reported three stranded locks. In two, the waiter's reply came 8 and 12 ms before that of its own nested call. The root holds replies until it has heard of that call, and the checker allowed only 1 ms between them.
 The third fits a holder whose reply was held in the same way. The checker now allows a round trip. **We lost that history before we could check it again.**
+
+## All of it, on one machine
+Three alternating runs of release builds, with seed 1021, on a machine that withheld several percent of its CPU at 40 hosts. Everything committed, and the checker passed every history.
+Both builds jam there. Far past the limit the new one has a lower p50 and a higher p99.
+
+| p50; p99 | `89db7f92` | `bab11c70` |
+| --- | --- | --- |
+| 40 hosts, 6,000 a second | 22, 96, 46; 1,018, 7,401, 4,133 | 27, 25, 33; 2,261, 1,276, 2,723 |
+| 8 hosts, 3,000 | 5.4, 5.9, 5.5; 11, 13, 12 | 5.7, 5.8, 5.5; 13, 13, 11 |
+| 8 hosts, 14,000 | 56, 71, 73; 2,854, 6,710, 4,228 | 54, 157, 42; 3,561, 4,845, 4,513 |
+| 8 hosts, 20,000 | 121, 473, 173; 10,191, 12,959, 9,802 | 109, 93, 89; 13,373, 14,362, 14,466 |

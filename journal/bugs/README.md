@@ -109,6 +109,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W16 | [A handler could see a mix, in a transaction that was bound to abort](handler-sees-a-mix.md) | fixed |
 | W16 | [A veto could rest on a mix](veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](cycles-in-a-rush.md) | **open** |
+| | [A wide fleet on slow machines jams](wide-fleet-jams-on-slow-machines.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](full-network.md) | fixed |
 | H1 | [A herd that comes all at once can keep a narrow network full until a cycle or a decision is late](herd-jams-a-narrow-network.md) | **open** |
 | H1 | [After an outage, one lost request for a voucher could stop a host for over 5 s](outage-taken-for-a-round-trip.md) | fixed |
@@ -623,4 +624,3 @@ Bugs that were found while a part was being built are with that part.
 | [redo that rides the vote](../redo-rides-the-vote.md#what-the-simulator-found), which was not kept | the simulator |
 | [replies to a transaction that can no longer commit](../doomed-readers.md) | the audit |
 | [services that fail over](../service-failover.md#the-stories-and-the-simulator) | stories and the simulator |
-| | [A wide fleet on slow machines jams](wide-fleet-jams-on-slow-machines.md) | **open** |
