@@ -104,7 +104,7 @@ The first of those three had a p99 of 180 to 500 ms from its third to its eighth
 The run with counters had no control without gathering, so we do not know whether the spacing helped to jam it.
 
 The checker reported three stranded locks. In two, the waiter's reply came 8 and 12 ms before that of its own nested call. The root holds replies until it has heard of that call, and the checker allowed only 1 ms between them.
-The third fits a holder whose reply was held in the same way. The checker now allows a round trip. **We lost that history before we could check it again.**
+The third fits a holder whose reply was held in the same way. The checker now allows 50 ms, after an independent check found 200 too loose. **We lost that history before we could check it again.**
 
 ## All of it, on one machine
 Three alternating runs of release builds, with seed 1021, on a machine that withheld several percent of its CPU at 40 hosts. Everything committed, and the checker passed every history.

@@ -18,7 +18,7 @@ const LIMIT_US: u64 = 5_000_000;
 /// Replies that the root lets go at once reach their owner within this time.
 const TOGETHER_US: u64 = 1000;
 /// The nested call's own reply may need one more proof, and so come this much later than those that it held.
-const PROOF_US: u64 = 200_000;
+const PROOF_US: u64 = 50_000;
 
 type Use<'a> = (&'a Attempt, &'a Op);
 

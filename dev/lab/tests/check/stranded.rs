@@ -85,5 +85,5 @@ fn a_held_reply_may_come_one_round_trip_before_that_of_the_nested_call() {
         run([holding().at(2000).abort(Reason::Requested), waiter])
     };
     nested_later_by(12_000).passes();
-    nested_later_by(300_000).breaks(Rule::StrandedLock);
+    nested_later_by(60_000).breaks(Rule::StrandedLock);
 }

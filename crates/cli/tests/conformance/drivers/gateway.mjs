@@ -2,27 +2,27 @@
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Problem, request, serve } from "../../../../../examples/node/gateway.mjs";
+import { Problem, Txn, request, serve } from "../../../../../examples/node/gateway.mjs";
 
 const bytes = (data) =>
   typeof data === "string" ? Buffer.from(data) : Buffer.from(data.base64, "base64");
 
-// It does not use Txn, so that each answer is the gateway's own.
-let handle;
-const send = (operation, body = {}) => request(`transactions/${handle}/${operation}`, body);
+// It does not use Txn.send or Txn.commit, so that each answer is the gateway's own.
+let owned;
+const send = (operation, body = {}) => owned.post(operation, body);
 
 async function end(operation) {
   const answer = await send(operation);
-  handle = answer.handle;
+  owned = answer.handle && new Txn(answer);
   return answer.token;
 }
 
 async function obey(command, ...words) {
   switch (command) {
     case "begin": {
-      if (handle) await end("abort");
+      if (owned) await end("abort");
       const begun = await request("transactions", { timeout_ms: Number(words[0]) });
-      handle = begun.handle;
+      owned = new Txn(begun);
       return begun.id;
     }
     case "call": {
@@ -36,7 +36,7 @@ async function obey(command, ...words) {
         if (outcome !== "undecided") return outcome;
       }
     case "take-over":
-      return void ({ handle } = await request("take-over", { token: words[0] }));
+      return void (owned = new Txn(await request("take-over", { token: words[0] })));
     case "confirm":
       return void (await send(command));
     default:
