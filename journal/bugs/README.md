@@ -109,6 +109,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | W16 | [A handler could see a mix, in a transaction that was bound to abort](handler-sees-a-mix.md) | fixed |
 | W16 | [A veto could rest on a mix](veto-rests-on-a-mix.md) | fixed |
 | H1 | [A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet](cycles-in-a-rush.md) | **open** |
+| | [A rescue failed if the last force had reached only the mirror](rescue-ignored-the-mirror.md) | fixed |
 | | [A wide fleet on slow machines jams](wide-fleet-jams-on-slow-machines.md) | **open** |
 | H1 | [A fleet whose network was briefly full collapsed, and stayed down under its usual load](full-network.md) | fixed |
 | H1 | [A herd that comes all at once can keep a narrow network full until a cycle or a decision is late](herd-jams-a-narrow-network.md) | **open** |

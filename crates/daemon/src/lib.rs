@@ -17,6 +17,7 @@ mod guard;
 mod links;
 pub mod machine;
 pub mod operator;
+mod overlay;
 mod poller;
 mod privacy;
 mod probe;

@@ -307,3 +307,27 @@ fn rescue_makes_nothing_beside_a_running_daemon_without_consent_or_from_wrong_di
     assert_says(fs::read_to_string(old.directory().join("new/host-2/amalgam.toml")).unwrap(), "77");
     assert_says(try_rescue(&old, &[1], CONSENT).1, "new exists");
 }
+
+/// A kill between the two writes of a force leaves a log like this.
+#[test]
+fn records_that_only_the_mirror_has_are_rescued() {
+    const MARK: &str = "only-in-the-mirror";
+    let old = Fixture::start(4, |spec| spec.service("files", ["freight", "files"]));
+    eventually(|| {
+        let mut txn = old.begin(0)?;
+        txn.call(0, "files", &format!("append papers {MARK}"))?;
+        txn.commit()
+    });
+    fleet(old.directory(), "show --wait");
+    let _killed = old.apply(Fault::Kill, &old.hosts()).unwrap();
+    for host in 0..3 {
+        let find = |bytes: &[u8]| bytes.windows(MARK.len()).position(|it| it == MARK.as_bytes());
+        let mut segments = files(&old.layout().log(host)).into_iter();
+        if let Some((path, at)) = segments.find_map(|(path, bytes)| Some((path, find(&bytes)?))) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            file.write_all_at(&vec![0; 64 << 10], at as u64).unwrap();
+        }
+    }
+    let (new, _) = rescue(&old, &[0, 1, 2], "");
+    assert_eq!(eventually(|| new.begin(0)?.call(0, "files", "pieces papers")), "1");
+}

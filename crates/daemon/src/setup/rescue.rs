@@ -32,8 +32,8 @@ use crate::{
     Cluster, Files, HostConfig, Member, Settings,
     certificate::{self, Der, Facts, Holder},
     disk,
-    examine::ReadOnly,
     links::Credentials,
+    overlay::Overlay,
 };
 
 /// For an answer from an old host's address.
@@ -55,7 +55,7 @@ pub trait Logs {
 
 /// The logs in the directories of old hosts.
 pub struct Disks {
-    rescue: Rescue<ReadOnly>,
+    rescue: Rescue<Overlay>,
     narrate: fn(&str),
 }
 
@@ -121,7 +121,7 @@ impl Remains {
                 Settings::default().core_config(name, host, cluster.placement()),
             );
             narrate(&format!("reading {}", log.display()));
-            let mut storage = ReadOnly::new(&log);
+            let mut storage = Overlay::new(&log);
             let read = disk::name::check(&log, &mut storage, name)
                 .and_then(|()| Ok(logs.read(&config, storage)?));
             let has_log = read.with_context(|| format!("cannot read {}", log.display()))?;

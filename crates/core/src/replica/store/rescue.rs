@@ -26,7 +26,7 @@ use crate::{
     },
 };
 
-/// The disks that are left. It never writes to them, provided that `S` drops what a start would write.
+/// The disks that are left. It never writes to them, provided that `S` keeps what a start writes in memory.
 pub struct Rescue<S> {
     disks: Vec<OldDisk<S>>,
 }
