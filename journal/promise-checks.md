@@ -9,8 +9,15 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## At 59e5f5b5, on an idle machine
+This repeats [the independent scenarios for failover, the gateway and the roll call](audit-of-failover.md), and five older ones, after the last fixes. It is not the whole audit, and an author of those fixes started it.
+It used a release build without LTO, the real disk, seed 21, and five scenarios at a time.
+
+**All 28 scenarios passed,** with 170,435 commits, 865 faults, 387 moves and 49 failovers. `convoys_and_chains` refused nobody.
+`birth_hosts_lost` missed aims that are no promises: bystanders' worst p99 was 109 ms, not 50, and callers of a lost host had their answers after 1.0 to 2.2 s, not 1. `long_logs_restart` was not repeated, and its bug is open.
+
 ## At e8edf107, on an idle machine
-This is the latest check, by somebody who wrote neither the product nor the audit. It repeats scenarios that had failed on the crowded machine, and some of reverts and lost memory. It is not the whole audit.
+This check was by somebody who wrote neither the product nor the audit. It repeats scenarios that had failed on the crowded machine, and some of reverts and lost memory. It is not the whole audit.
 It used a release build of e8edf107 without LTO, the real disk, seed 21, and two scenarios at a time on 32 cores. The load average was 7 to 21, and no sleeper woke more than 8 ms late.
 
 **15 of 17 scenarios passed. No history had a lost, mixed or stale value, a late decision or a false victim,** in 185,622 commits, 952 faults and 72 reverts.
