@@ -42,7 +42,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [Coordinator survival](coordinator-survival.md) | Who decides when the birth host dies? | Its replicated log. One election settles all that it had begun |
 | [**One force**](one-force.md) | How does a commit survive a rollback, and still take one force? | Each return is proved from the memory of three replicas, and the decision holds the redo |
 | [What limits a commit](commit-roofline.md) | Why is it slower than the unsafe one? | Cold wake-ups, one core that finishes all writes, and the slower of two guardians. A spare witness halves the tail |
-| [On many machines](one-force-on-vms.md) | Does the commit with one force carry the target? | No. Packets queue, and hot keys are past their limit. A congested host now sends half as many |
+| [On many machines](one-force-on-vms.md) | Does the commit with one force carry the target? | No. Packets queue, and hot keys are past their limit. A congested host now sends a third fewer packets |
 | [Fences through relays](fence-relays.md) | How do 1,000 hosts fence at each other after a power loss? | Through one relay each, with about 2√n links for a host |
 | [Starting a wide fleet](wide-starts.md) | What does a start cost that grows with the fleet? | Links to strangers. The roll call now takes the relays, and guardians answer for a dead host |
 | [A model of that commit](commit-model.md) | Does it hold under rollbacks and losses of memory? | After the holes of two drafts were mended. Some rules could go |

@@ -6,7 +6,7 @@
 //!
 //! When packets queue, it is quicker to send fewer. A host whose round trips have grown is *congested*. It spaces its
 //! entries out, so that more records share each. Its guardians then tell only itself that they have an entry, and not
-//! each caller, and it sends the returns once they are proved. That takes half a round trip more, and half the packets.
+//! each caller, and it sends the returns once they are proved. That takes half a round trip more, and a third fewer packets.
 
 use std::time::Duration;
 
