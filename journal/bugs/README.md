@@ -1,7 +1,7 @@
 # Bugs, and what found them
 
 Each bug that was found at `7223469` or since has a file of its own. Independent reviews found those with an id: L for lost data, S for security, G for the gate, W for a wrong answer and H
-for a hang. The rest came to light while those were fixed and the fixes attacked. Those that are open are also [known issues](../../docs/known-issues.md).
+for a hang. The rest came to light while those were fixed and the fixes attacked. Those that are open are also [known issues](../../README.md#known-issues).
 
 | id | what was wrong | |
 | --- | --- | --- |
