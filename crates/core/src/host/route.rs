@@ -122,7 +122,7 @@ impl Host {
             Request::Hello(_) => {
                 sessions.insert(session);
                 let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
-                cx.notify(session, Welcome { host, hosts });
+                cx.notify(session, Welcome { host, hosts, cluster: Some(cx.config.cluster) });
             }
             _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
 

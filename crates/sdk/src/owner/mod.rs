@@ -125,6 +125,11 @@ impl Host {
         self.connection.welcome.host
     }
 
+    /// What tells its cluster from others, whose transaction ids may be the same. Earlier daemons do not say.
+    pub fn cluster(&self) -> Option<u64> {
+        self.connection.welcome.cluster
+    }
+
     /// The size of the cluster.
     pub fn hosts(&self) -> u32 {
         self.connection.welcome.hosts
