@@ -10,7 +10,7 @@ use std::{
 };
 
 use amalgam_core::{Input, Time};
-use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
+use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
 
 /// What is ready. Numbers are never reused, so a late event finds nothing.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +62,10 @@ impl Poller {
         Waker::new(self.0.registry(), Source::Wake.into())
     }
 
+    pub fn unwatcher(&self) -> io::Result<Unwatcher> {
+        self.0.registry().try_clone().map(Unwatcher)
+    }
+
     /// Reports `source` when there is something to read, until the file is closed.
     pub fn watch(&self, file: BorrowedFd, source: Source) -> io::Result<()> {
         let file = &mut SourceFd(&file.as_raw_fd());
@@ -81,6 +85,16 @@ impl Poller {
                 result => return result,
             }
         }
+    }
+}
+
+/// Takes files away from a [`Poller`].
+pub struct Unwatcher(Registry);
+
+impl Unwatcher {
+    /// Does nothing if the file is not watched.
+    pub fn unwatch(&self, file: BorrowedFd) {
+        let _ = self.0.deregister(&mut SourceFd(&file.as_raw_fd()));
     }
 }
 

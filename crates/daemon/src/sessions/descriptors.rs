@@ -9,7 +9,7 @@
 use std::{
     io::{self, ErrorKind, IoSliceMut},
     net::Shutdown,
-    os::fd::AsRawFd,
+    os::fd::{AsFd, AsRawFd},
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -34,6 +34,8 @@ use nix::{
 };
 use socket2::Socket;
 
+use crate::poller::{Poller, Unwatcher};
+
 /// A few, since the close of a large file that has been deleted cannot be interrupted.
 const CLOSERS: usize = 8;
 /// With so many connections yet to be closed, no more are accepted, and the log keeps its share of open files.
@@ -44,12 +46,12 @@ const INTERRUPT: Signal = Signal::SIGURG;
 
 pub enum Descriptors {
     RefusedByKernel,
-    Possible { closers: Sender<Arc<Socket>>, unclosed: Arc<AtomicUsize> },
+    Possible { closers: Sender<Arc<Socket>>, unclosed: Arc<AtomicUsize>, poller: Unwatcher },
 }
 
 impl Descriptors {
     /// Must come before the socket listens, since connections inherit its options.
-    pub fn keep_off(listener: &Socket) -> io::Result<Self> {
+    pub fn keep_off(listener: &Socket, poller: &Poller) -> io::Result<Self> {
         if setsockopt(listener, kernel::PassRights, &false).is_ok() {
             return Ok(Self::RefusedByKernel);
         }
@@ -65,7 +67,7 @@ impl Descriptors {
             let (sockets, unclosed) = (sockets.clone(), unclosed.clone());
             thread::Builder::new().name("closer".into()).spawn(move || run(&sockets, &unclosed))?;
         }
-        Ok(Self::Possible { closers, unclosed })
+        Ok(Self::Possible { closers, unclosed, poller: poller.unwatcher()? })
     }
 
     /// Prepares a new connection. A read would otherwise drop an urgent byte, and what came with it, unseen.
@@ -95,7 +97,9 @@ impl Descriptors {
 
     /// Takes the last reference to a connection. The other end hears of it at once.
     pub fn close(&self, socket: Arc<Socket>) {
-        if let Self::Possible { closers, unclosed } = self {
+        if let Self::Possible { closers, unclosed, poller } = self {
+            // `epoll_wait` holds each ready socket for a moment, and could be the last to let go.
+            poller.unwatch(socket.as_fd());
             let _ = socket.shutdown(Shutdown::Both);
             unclosed.fetch_add(1, Relaxed);
             closers.send(socket).expect("the closers outlive their sender");
@@ -145,4 +149,26 @@ mod kernel {
         /// Whether the other end may send descriptors.
         PassRights, SetOnly, libc::SOL_SOCKET, SO_PASSRIGHTS, bool
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+    use crate::poller::Source;
+
+    #[test]
+    fn the_event_loop_never_touches_a_socket_that_waits_for_a_closer() {
+        let (mut poller, (closers, _waiting)) = (Poller::new().unwrap(), mpsc::channel());
+        let (unclosed, unwatcher) = (Arc::default(), poller.unwatcher().unwrap());
+        let (socket, _other_end) = UnixStream::pair().unwrap();
+        poller.watch(socket.as_fd(), Source::Session(1)).unwrap();
+
+        Descriptors::Possible { closers, unclosed, poller: unwatcher }
+            .close(Arc::new(socket.into()));
+        let mut events = mio::Events::with_capacity(1);
+        poller.wait(&mut events, Some(Duration::ZERO)).unwrap();
+        assert!(events.is_empty());
+    }
 }

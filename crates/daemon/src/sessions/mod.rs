@@ -107,7 +107,7 @@ impl Sessions {
         let short = SocketPath::new(path)?;
         let address = SockAddr::unix(short.as_path())?;
         let socket = Listener::socket_for(&address)?;
-        let descriptors = Descriptors::keep_off(&socket)?;
+        let descriptors = Descriptors::keep_off(&socket, poller)?;
         let listener = Listener::on(socket, &address, Source::SessionListener, poller)?;
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
         serve::warn_of_unknown(&config.access);
