@@ -7,6 +7,7 @@ use amalgam_wire::{
     local::{Notice, Refused},
     peer::Message,
 };
+use rustc_hash::FxHashMap;
 
 use crate::{
     Config, Outbox, Recipient, SessionId, Time,
@@ -32,6 +33,8 @@ pub(crate) struct Context {
     pub strain: Strain,
     pub marks: MarkTable,
     pub observer: Observer,
+    /// The local user of each session, as far as the driver has said.
+    pub users: FxHashMap<SessionId, u32>,
     /// Messages from this host to itself, which are handled within the turn.
     pub loopback: VecDeque<Message>,
 }
@@ -70,6 +73,10 @@ impl Context {
     /// See [`Replicas::is_reopening`].
     pub fn is_reopening(&self) -> bool {
         self.replicas.is_reopening(self.now, self.config.patience)
+    }
+
+    pub fn user(&self, session: SessionId) -> u32 {
+        self.users.get(&session).copied().unwrap_or(0)
     }
 
     pub fn notify(&mut self, session: SessionId, notice: impl Into<Notice>) {

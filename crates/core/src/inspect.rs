@@ -1,7 +1,13 @@
 //! Lets a process on any host look into every other. Each part of a host describes itself in a
 //! file of this name; this one passes questions on, and joins the descriptions into a report.
+//!
+//! A report costs far more than its question. So each user has one question under way to each host, and a host
+//! spends only a part of its time on answers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId, PEER_VERSION,
@@ -22,13 +28,35 @@ const ABOUT_MAX: usize = 64;
 const SLOW_KEPT: usize = 256;
 const ABORT_CHARS_MAX: usize = 300;
 const REPORT_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
+/// A question or its answer may be lost, so the next waits no longer than this.
+const TURN_TIME_MAX: Duration = Duration::from_millis(500);
+/// Of one host's questions, so many wait for their answers. The oldest is dropped.
+const UNANSWERED_MAX: usize = 64;
+/// A report earns a rest of a few times what it takes to make: so much for each transaction or claim that the host
+/// has, and for each kilobyte that is sent.
+const REST_PER_ENTRY: Duration = Duration::from_micros(1);
+const REST_PER_KIB: Duration = Duration::from_micros(100);
+/// Rests add up to this before the first is taken.
+const REST_OWED_MAX: Duration = Duration::from_millis(100);
+
+/// A local process's question.
+struct Errand {
+    id: u64,
+    tag: u64,
+    /// Until it is sent.
+    question: Option<Question>,
+}
 
 pub(crate) struct Inspector {
     started: Time,
     /// Starts at random, so that an answer to an earlier run finds nobody.
     last_id: u64,
-    /// The id and the tag of each question that is under way.
-    waiting: BTreeMap<(HostId, SessionId), (u64, u64)>,
+    waiting: BTreeMap<(HostId, SessionId), Errand>,
+    /// By host and local user: the id of the question that is under way, and when its turn ends.
+    under_way: BTreeMap<(HostId, u32), (u64, Time)>,
+    /// The hosts that have asked this one, which take turns.
+    askers: VecDeque<(HostId, VecDeque<Asked>)>,
+    rested_at: Time,
     processes: BTreeMap<SessionId, Process>,
     /// Each with the time of its end.
     slow: VecDeque<(Time, Slow)>,
@@ -41,6 +69,9 @@ impl Inspector {
             started: now,
             last_id: seed,
             waiting: BTreeMap::new(),
+            under_way: BTreeMap::new(),
+            askers: VecDeque::new(),
+            rested_at: now,
             processes: BTreeMap::new(),
             slow: VecDeque::new(),
             vm_generation: None,
@@ -73,23 +104,59 @@ impl Inspector {
             Some(_) => {
                 question.about.truncate(ABOUT_MAX);
                 self.last_id = self.last_id.wrapping_add(1);
-                self.waiting.insert((host, session), (self.last_id, tag));
-                cx.send(host, Asked { id: self.last_id, question });
+                let errand = Errand { id: self.last_id, tag, question: Some(question) };
+                self.waiting.insert((host, session), errand);
+                self.send_next(cx, host, cx.user(session));
             }
         }
     }
 
+    fn send_next(&mut self, cx: &mut Context, host: HostId, user: u32) {
+        if self.under_way.contains_key(&(host, user)) {
+            return;
+        }
+        let errands = self.waiting.range_mut(askers_of(host));
+        let unsent =
+            errands.filter(|((_, asker), it)| it.question.is_some() && cx.user(*asker) == user);
+        if let Some((_, oldest)) = unsent.max_by_key(|(_, it)| self.last_id.wrapping_sub(it.id))
+            && let Some(question) = oldest.question.take()
+        {
+            self.under_way.insert((host, user), (oldest.id, cx.now + TURN_TIME_MAX));
+            cx.send(host, Asked { id: oldest.id, question });
+        }
+    }
+
+    /// Sends the questions whose turn has come.
+    pub fn flush(&mut self, cx: &mut Context) {
+        let over = self.under_way.extract_if(.., |_, (_, ends_at)| *ends_at <= cx.now);
+        for ((host, user), _) in Vec::from_iter(over) {
+            self.send_next(cx, host, user);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let turns = self.under_way.values().map(|&(_, ends_at)| ends_at);
+        turns.chain(self.askers.front().map(|_| self.answer_at())).min()
+    }
+
     pub fn handle_answered(&mut self, cx: &mut Context, host: HostId, answered: Answered) {
-        let asked =
-            self.waiting.extract_if(askers_of(host), |_, (id, _)| *id == answered.id).next();
-        if let Some(((_, session), (_, tag))) = asked {
-            let report = Some(answered.report);
-            cx.notify(session, Inspected { tag, host, report, removed: false });
+        let Answered { id, report } = answered;
+        let asked = self.waiting.extract_if(askers_of(host), |_, it| it.id == id).next();
+        if let Some(((_, session), Errand { tag, .. })) = asked {
+            cx.notify(session, Inspected { tag, host, report: Some(report), removed: false });
+        }
+        let turn =
+            self.under_way.extract_if((host, 0)..=(host, u32::MAX), |_, it| it.0 == id).next();
+        if let Some(((_, user), _)) = turn {
+            self.send_next(cx, host, user);
         }
     }
 
     pub fn handle_link_lost(&mut self, cx: &mut Context, host: HostId) {
-        for ((_, session), (_, tag)) in self.waiting.extract_if(askers_of(host), |_, _| true) {
+        self.under_way.retain(|&(asked, _), _| asked != host);
+        for ((_, session), Errand { tag, .. }) in
+            self.waiting.extract_if(askers_of(host), |_, _| true)
+        {
             cx.notify(session, Inspected { tag, host, report: None, removed: false });
         }
     }
@@ -99,7 +166,43 @@ impl Inspector {
         self.waiting.retain(|&(_, asker), _| asker != session);
     }
 
-    pub fn answer(&self, cx: &Context, txns: &Table, waits: &Detector, asked: Asked) -> Answered {
+    pub fn handle_asked(&mut self, from: HostId, asked: Asked) {
+        let Some((_, questions)) = self.askers.iter_mut().find(|(host, _)| *host == from) else {
+            return self.askers.push_back((from, [asked].into()));
+        };
+        if questions.len() == UNANSWERED_MAX {
+            questions.pop_front();
+        }
+        questions.push_back(asked);
+    }
+
+    fn answer_at(&self) -> Time {
+        Time(self.rested_at.0.saturating_sub((Time(0) + REST_OWED_MAX).0))
+    }
+
+    /// The next answer and who gets it, unless this host must rest first.
+    pub fn answer_next(
+        &mut self,
+        cx: &Context,
+        txns: &Table,
+        waits: &Detector,
+    ) -> Option<(HostId, Answered)> {
+        if cx.now < self.answer_at() {
+            return None;
+        }
+        let (asker, mut questions) = self.askers.pop_front()?;
+        let answer = self.answer(cx, txns, waits, questions.pop_front()?);
+        if !questions.is_empty() {
+            self.askers.push_back((asker, questions));
+        }
+        let entries = answer.report.summary.transactions as usize + waits.entries();
+        let rest = REST_PER_ENTRY * entries as u32
+            + REST_PER_KIB * answer.encoded_len().div_ceil(1024) as u32;
+        self.rested_at = self.rested_at.max(cx.now) + rest;
+        Some((asker, answer))
+    }
+
+    fn answer(&self, cx: &Context, txns: &Table, waits: &Detector, asked: Asked) -> Answered {
         let Asked { id, mut question } = asked;
         question.oldest = question.oldest.min(OLDEST_MAX);
         question.about.truncate(ABOUT_MAX);

@@ -29,7 +29,7 @@ use crate::{
     machine::Machine,
     poller::{Source, Turn},
     privacy,
-    sessions::Sessions,
+    sessions::{Sessions, claim_socket},
     steward::{Parts, Steward},
     stop::Stop,
     supervisor::Supervisor,
@@ -85,6 +85,7 @@ fn serve<S: Storage + Clone + Send + 'static>(
     let mut files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
     privacy::enforce(&config)?;
     let lock = disk::lock(&config.log)?;
+    let _socket_lock = claim_socket(&config)?;
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
 

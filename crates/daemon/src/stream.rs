@@ -37,6 +37,10 @@ impl Listener {
         poller: &Poller,
     ) -> io::Result<Self> {
         socket.set_reuse_address(true)?;
+        if address.is_ipv6() {
+            // `[::]` means every address, whatever the machine's `net.ipv6.bindv6only` says.
+            socket.set_only_v6(false)?;
+        }
         socket.bind(address)?;
         socket.listen(4096)?;
         poller.watch(socket.as_fd(), source)?;
@@ -175,6 +179,18 @@ impl Taken {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listener_on_every_address_takes_both_families_whatever_the_machines_default() {
+        let address = "[::]:0".parse::<std::net::SocketAddr>().unwrap().into();
+        let Ok(socket) = Listener::socket_for(&address) else {
+            return eprintln!("skipped: this machine has no IPv6");
+        };
+        socket.set_only_v6(true).unwrap();
+        let listener =
+            Listener::on(socket, &address, Source::LinkListener, &Poller::new().unwrap());
+        assert!(!listener.unwrap().socket.only_v6().unwrap());
+    }
 
     #[test]
     fn one_byte_that_is_left_does_not_keep_a_large_buffer() {

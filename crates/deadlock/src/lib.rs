@@ -46,6 +46,7 @@ use amalgam_wire::{
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+pub use self::queues::Entries;
 use self::{
     confirm::Confirmations, post::Post, queues::Queues, searches::Searches, sweeps::Sweeps,
 };
@@ -67,6 +68,11 @@ pub trait Transactions {
 
     /// The transaction's age, if it has come to this host.
     fn age(&self, txn: TxnId) -> Option<u64>;
+
+    /// Who began the transaction, on its birth host. By default one user runs them all.
+    fn user(&self, _: TxnId) -> u32 {
+        0
+    }
 
     /// The other hosts to which this one has calls outstanding for the transaction.
     fn callees(&self, txn: TxnId) -> Vec<HostId>;
@@ -170,9 +176,14 @@ impl Detector {
         Vec::new()
     }
 
-    /// From now on, reports may add so many queues and claims to those that it holds.
-    pub fn allow_entries(&mut self, more: usize) {
-        self.queues.allow(more);
+    /// From now on, whoever reports may have so many queues and claims.
+    pub fn allow_entries(&mut self, most: Entries) {
+        self.queues.allow(most);
+    }
+
+    /// How many a session has, and all those of its user.
+    pub fn entries_of(&self, session: SessionId) -> Entries {
+        self.queues.entries_of(self.reporter(session))
     }
 
     /// The session is this local user's. Servers of one user are doubted and rationed together.
@@ -259,13 +270,15 @@ impl Detector {
         let age_of = |wait: &Claim| {
             txns.has_joined(wait.txn, session).then(|| txns.age(wait.txn).unwrap_or(wait.age))
         };
-        let mut applied = self.queues.apply(now, self.reporter(session), server, report, age_of);
+        let applied =
+            self.queues
+                .apply(now, self.reporter(session), server, report, age_of, |txn| txns.user(txn));
         for claim in applied.moved {
             self.searches.handle_claim(now, claim);
             self.sweeps.handle_claim(now, &self.post);
         }
-        applied.turned_away.retain(|&txn| txns.has_joined(txn, session));
-        applied.turned_away
+        let has_joined = |&(txn, reporter): &_| txns.has_joined(txn, self.session(reporter));
+        applied.turned_away.into_iter().filter(has_joined).map(|(txn, _)| txn).collect()
     }
 
     fn handle_letter(
@@ -306,7 +319,8 @@ impl Detector {
                 let session = |reporter: u64| SessionId(reporter.wrapping_sub(self.run));
                 queues.retain_waits(|txn, reporter| txns.has_joined(txn, session(reporter)));
                 if let Some(entries_max) = ask.entries_max {
-                    self.turned_away.extend(queues.shrink_to(entries_max as usize));
+                    self.turned_away
+                        .extend(queues.shrink_to(entries_max as usize, |txn| txns.user(txn)));
                 }
                 for part in sweeps.show(now, ask, queues, txns, post) {
                     post.send(from.clone(), topic, part);

@@ -12,6 +12,7 @@ mod histogram;
 mod id;
 mod marks;
 mod notice;
+mod shares;
 mod time;
 mod token;
 mod traceparent;
@@ -23,6 +24,7 @@ pub use bounds::{
 pub use bucket::Bucket;
 pub use id::{ParseIdError, plain_name};
 pub use marks::Marks;
+pub use shares::{Share, Shares};
 pub use time::Time;
 pub use token::{Secret, Token};
 pub use traceparent::Traceparent;

@@ -69,7 +69,8 @@ fn reports() {
         assert!(matches!(attached, Notice::Attached(_)), "{attached:?}");
         cluster.tell(server, Ready {});
         let txns = callers(&mut cluster, *[1, 2, 10, 60, 300].choose(rng).unwrap());
-        cluster.hosts[0].as_mut().unwrap().allow_waits(ENTRIES);
+        let most = amalgam_core::deadlock::Entries { of_server: ENTRIES, of_user: usize::MAX };
+        cluster.hosts[0].as_mut().unwrap().allow_waits(most);
         cluster.tell(server, ToDetector { kind: Some(report(rng, &txns).into()) });
         // It denies whatever it is asked, so all that it has reported stays.
         for _ in 0..TICKS {

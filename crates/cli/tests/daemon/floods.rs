@@ -71,11 +71,11 @@ fn large() -> Bytes {
     vec![b'x'; PAYLOAD_BYTES_MAX].into()
 }
 
-fn call(tag: u64, txn: TxnId, service: &str, payload: Bytes) -> Call {
+pub fn call(tag: u64, txn: TxnId, service: &str, payload: Bytes) -> Call {
     Call { tag, txn, host: Some(0), service: service.into(), payload, within: None }
 }
 
-fn answer(probe: &mut Probe) -> Answer {
+pub fn answer(probe: &mut Probe) -> Answer {
     match probe.receive().unwrap() {
         Notice::Returned(returned) => returned.result.answer.unwrap(),
         other => panic!("{other:?}"),
@@ -105,7 +105,7 @@ fn times(count: usize, hosts: Range<HostId>) -> Vec<HostId> {
 }
 
 #[track_caller]
-fn assert_overload(answer: &Answer) {
+pub fn assert_overload(answer: &Answer) {
     let is_overload = matches!(answer, Answer::Aborted(it) if it.reason() == Reason::Overload);
     assert!(is_overload, "{:.300}", format!("{answer:?}"));
 }

@@ -117,6 +117,7 @@ impl Host {
                 strain: Default::default(),
                 marks: Default::default(),
                 observer: Default::default(),
+                users: Default::default(),
                 loopback: Default::default(),
                 config,
             },
@@ -152,6 +153,18 @@ impl Host {
     /// Aborts a call's transaction instead of making the call.
     pub fn push_back(&mut self, session: SessionId, call: &Call, abort: Abort) {
         self.txns.push_back(&mut self.cx, session, call, abort);
+    }
+
+    /// Whether the session owns the transaction, or is a server that it has called.
+    pub fn has_part(&self, txn: TxnId, session: SessionId) -> bool {
+        self.txns.is_owner(session, txn)
+            || self.cx.servers.of(session).is_some_and(|it| self.txns.table().has_joined(txn, it))
+    }
+
+    /// Aborts a transaction that holds too much of what the driver rations.
+    pub fn displace(&mut self, txn: TxnId, abort: Abort) {
+        self.cx.out.count("pushed_back");
+        self.txns.fail(&mut self.cx, txn, abort);
     }
 
     /// Begins to move a guardian of a group that this host leads, to the best host if none is named.
@@ -236,6 +249,7 @@ impl Host {
             self.compare();
             self.lost_terms.flush(&mut self.cx, self.txns.table());
             self.flush_admission();
+            self.answer_inspectors();
             let Self { cx, txns, fencing, failover, transfers, streams, detector, .. } = self;
             detector.set_lull(cx.strain.sweep_lull(cx.peers.lull(), cx.config.placement.hosts()));
             detector.set_strained(cx.strain.is_high());
@@ -322,6 +336,7 @@ impl Host {
             self.cx.marks.wake_at(),
             self.detector.wake_at(),
             self.gossip.wake_at(),
+            self.inspector.wake_at(),
             self.cx.replicas.wake_at(),
             self.cx.replicas.look_at(),
             self.cx.servers.wake_at(),

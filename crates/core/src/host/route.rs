@@ -209,7 +209,7 @@ impl Host {
                 let view = View { txns: txns.table(), servers: &cx.servers };
                 for txn in detector.handle_request(cx.now, session, request, &view) {
                     cx.out.count("waits_turned_away");
-                    let detail = "its server has more waits than it may report";
+                    let detail = "its server or that host has more waits than it may report";
                     txns.fail(cx, txn, Abort::new(Reason::Overload, detail));
                 }
             }
@@ -302,11 +302,7 @@ impl Host {
             Message::Mark(mark) => self.succession.handle_mark(cx, txns.table(), from, mark),
             Message::Marked(marked) => self.succession.handle_marked(cx, from, marked),
 
-            Message::Asked(asked) => {
-                let mut answer = self.inspector.answer(cx, txns.table(), detector, asked);
-                answer.report.summary.awaited_groups = self.fencing.awaited();
-                cx.send(from, answer);
-            }
+            Message::Asked(asked) => self.inspector.handle_asked(from, asked),
             Message::Answered(answered) => self.inspector.handle_answered(cx, from, answered),
 
             Message::Suspect(it) => cx.replicas.doubt(cx.now, it.host, &mut cx.out),
@@ -338,6 +334,7 @@ impl Host {
     fn handle_disconnected(&mut self, session: SessionId) {
         let Self { cx, txns, streams, detector, sessions, .. } = self;
         sessions.remove(&session);
+        cx.users.remove(&session);
         self.admission.handle_disconnected(session);
         detector.handle_disconnected(session);
         self.inspector.handle_disconnected(session);

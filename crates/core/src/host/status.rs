@@ -7,6 +7,7 @@ use amalgam_wire::{HostId, TxnId, fleet::ServiceState, local::Status};
 use super::Host;
 use crate::{
     SessionId,
+    deadlock::Entries,
     replica::{Replicas, Standing},
 };
 
@@ -100,15 +101,35 @@ impl Host {
         self.detector.entries()
     }
 
-    /// From now on, reports may add so many. A transaction whose wait does not fit is aborted as overload.
-    pub fn allow_waits(&mut self, more: usize) {
-        self.detector.allow_entries(more);
+    /// How many of those are from this session, and from all of its user's.
+    pub fn waits_of(&self, session: SessionId) -> Entries {
+        self.detector.entries_of(session)
+    }
+
+    /// From now on, whoever reports may have so many. Beyond that, some waiter is aborted as overload.
+    pub fn allow_waits(&mut self, most: Entries) {
+        self.detector.allow_entries(most);
+    }
+
+    /// Who began a transaction, on its birth host.
+    pub fn user_of(&self, txn: TxnId) -> u32 {
+        self.txns.table().user(txn)
+    }
+
+    pub(super) fn answer_inspectors(&mut self) {
+        let Self { cx, inspector, txns, detector, fencing, .. } = self;
+        inspector.flush(cx);
+        while let Some((to, mut answer)) = inspector.answer_next(cx, txns.table(), detector) {
+            answer.report.summary.awaited_groups = fencing.awaited();
+            cx.send(to, answer);
+        }
     }
 
     /// A session that says hello is this local user's.
     pub fn note_user(&mut self, session: SessionId, user: u32) {
         self.detector.note_user(session, user);
         self.admission.note_user(session, user);
+        self.cx.users.insert(session, user);
     }
 
     /// Says who is behind a session, for operators to see.

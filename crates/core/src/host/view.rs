@@ -30,6 +30,10 @@ impl Transactions for View<'_> {
         self.txns.age(txn)
     }
 
+    fn user(&self, txn: TxnId) -> u32 {
+        self.txns.user(txn)
+    }
+
     fn callees(&self, txn: TxnId) -> Vec<HostId> {
         self.txns.callees(txn)
     }

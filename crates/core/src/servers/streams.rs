@@ -84,7 +84,8 @@ pub(crate) struct Streams {
     /// Attach requests that wait for the host to open, or for their server to.
     waiting: Vec<(SessionId, u64)>,
     forces: Awaiting<(SessionId, AfterForce)>,
-    /// The forces that are done, of servers that must not go on before the disks have more room.
+    /// The forces that are done, of servers that must not go on before the disks have more room, or
+    /// before their host knows that it still has their service.
     withheld: Vec<(SessionId, u64)>,
     asks_for_room_at: Time,
     /// Some server's redo would be refused, unless the disks have got room since they last said.
@@ -166,6 +167,11 @@ impl Streams {
     fn answer_forces(&mut self, cx: &mut Context) {
         self.withheld.retain(|&(session, tag)| {
             let Some(cursor) = self.cursors.get_mut(&session) else { return false };
+            // A standby may have taken over with a copy that lacks these records. Only the claim will tell.
+            let duty = cx.servers.of(session).map(|id| cx.servers[id].duty);
+            if matches!(duty, Some(Duty::Claiming | Duty::Standby)) {
+                return true;
+            }
             if cursor.is_out_of_room(cx) {
                 cursor.ask_for_small_checkpoint(cx, session, self.quota);
             }

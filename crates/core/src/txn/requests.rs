@@ -45,6 +45,7 @@ impl Manager {
             .unwrap_or_else(|| self.table.next_age(since));
         let deadline = since + Duration::from_millis(begin.timeout_ms.into());
         let mut root = Branch::root(cx.now, txn, age, session, deadline);
+        root.user = cx.user(session);
         root.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
         self.table.insert(root);
         cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });

@@ -189,6 +189,11 @@ impl Table {
         self.get(txn).map(Branch::age)
     }
 
+    /// Who began the transaction, on its birth host.
+    pub fn user(&self, txn: TxnId) -> u32 {
+        self.get(txn).map_or(0, |branch| branch.user)
+    }
+
     /// The host that first called this one for the transaction.
     pub fn superior(&self, txn: TxnId) -> Option<HostId> {
         self.get(txn)?.superior()

@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use amalgam_core::{Input, Placement, Service};
 use amalgam_wire::{
     Abort, HostId, Outcome, Reason, Style, TxnId, Vote,
-    local::{Begin, Notice, Ready, Reply},
+    local::{Begin, Force, Notice, Ready, Reply, Write},
     peer::Message,
 };
 
@@ -537,4 +537,22 @@ fn a_first_host_whose_log_has_lost_a_move_serves_neither_an_empty_nor_an_old_cop
         play.stage.pass_ms(3000);
         assert_eq!(play.move_service(12, 4), commits, "{listed:?}");
     }
+}
+
+#[test]
+fn a_former_host_confirms_no_force_while_it_asks_who_has_the_service() {
+    let mut play = Play::new();
+    let former = play.stores[&4];
+    play.stage.lose(|from, to, _| from == 4 || to == 4);
+    play.take(8);
+    play.open(8);
+
+    play.stage.lose(|_, _, it| is_role(it) || matches!(it, Message::ClaimService(_)));
+    play.stage.ask(former, Write { lsn: 0, txn: None, data: "diary".into() });
+    play.stage.ask(former, Force { tag: 5 });
+    play.stage.pass_ms(2000);
+    assert!(play.stage.status(4).open);
+    play.stage.heal();
+    play.stage.pass_ms(1000);
+    hears!(play.stage, former, Refused);
 }

@@ -630,3 +630,16 @@ fn retries_leave_a_closed_host_alone_for_a_moment_and_first_tries_do_not() {
         while stage.next(owner).is_some() {}
     }
 }
+
+#[test]
+fn a_host_rests_between_reports_however_many_it_is_asked_for() {
+    use amalgam_wire::{inspect::Asked, peer::Message};
+    let mut stage = Stage::new(4);
+    stage.lose(|_, _, it| matches!(it, Message::Answered(_)));
+    for (id, from) in (0..).zip([1; 5000].into_iter().chain([2])) {
+        stage.input(0, amalgam_core::Input::Message(from, Asked { id, ..Asked::default() }.into()));
+    }
+    assert!(stage.lost.len() < 2000, "it made {} reports at once", stage.lost.len());
+    stage.pass_ms(1);
+    assert!(stage.lost.iter().any(|&(_, to, _)| to == 2), "one asker keeps another waiting");
+}

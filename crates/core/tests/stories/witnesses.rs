@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use amalgam_core::Time;
+use amalgam_core::{Time, deadlock::Entries};
 use amalgam_wire::{
     Reason, Style, TxnId,
     deadlock::{
@@ -181,7 +181,7 @@ fn a_pool_counts_its_holders_once_for_each_wait() {
     let mut stage = Stage::new(8);
     let [holder, waiter] = parties(&mut stage);
     let server = called_by(&mut stage, (4, "s"), &[waiter]);
-    stage.host(4).allow_waits(1000);
+    stage.host(4).allow_waits(Entries { of_server: 1000, of_user: usize::MAX });
     report(&mut stage, server, queue(1, true, &[holder.1; 30], &[waiter.1; 30]));
     assert_eq!(stage.host(4).reported_waits(), 1 + 30 * 31);
     assert_eq!(stage.next(waiter.0), None);
@@ -573,4 +573,26 @@ fn nor_do_many_small_servers_of_one_user() {
     }
     assert_eq!(SlowServers::new(&servers, 0).pass_ms(&mut stage, 1000, &[honest]), None);
     assert_eq!(stage.returned(hog.0), Err(Reason::Overload));
+}
+
+#[test]
+fn one_users_many_waits_at_another_server_give_way_to_a_second_users_wait() {
+    let mut stage = Stage::new(8);
+    let mut party_of = |user| {
+        let owner = stage.owner(0);
+        stage.host(0).note_user(owner.session, user);
+        (owner, stage.begin(owner))
+    };
+    let (greedy, modest) = ([1000; 10].map(&mut party_of), party_of(2000));
+    let holder = TxnId::none_at(1);
+    stage.host(4).allow_waits(Entries { of_server: 100, of_user: 30 });
+    let crowded = called_by(&mut stage, (4, "crowded"), &greedy);
+    for (number, (_, txn)) in (1..).zip(greedy) {
+        report(&mut stage, crowded, queue(number, false, &[holder], &[txn]));
+    }
+    let quiet = called_by(&mut stage, (4, "quiet"), &[modest]);
+    report(&mut stage, quiet, queue(1, false, &[holder], &[modest.1]));
+    assert_eq!(stage.next(modest.0), None);
+    assert_eq!(stage.returned(greedy[9].0), Err(Reason::Overload));
+    assert_eq!(stage.host(4).waits_of(crowded.session), Entries { of_server: 27, of_user: 30 });
 }

@@ -78,7 +78,7 @@ impl Address {
     pub(crate) fn to_bind(&self) -> SocketAddr {
         let has_dual_stack = || {
             let socket = Socket::new(Domain::IPV6, Type::STREAM, None);
-            matches!(socket.and_then(|it| it.only_v6()), Ok(false))
+            socket.and_then(|it| it.set_only_v6(false)).is_ok()
         };
         match *self {
             Self::Ip(socket) => socket,

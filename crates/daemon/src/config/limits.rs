@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
+/// A transaction counts twice while it makes a checkpoint.
+const CHECKPOINT: usize = 2;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -27,7 +30,7 @@ struct Shares {
 }
 
 /// What a connection holds of the daemon.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Resource {
     Transactions,
     Requests,
@@ -67,11 +70,11 @@ impl Default for Limits {
 
 impl Limits {
     pub fn per_connection(&self, transactions_max: usize) -> Amounts {
-        self.connection.or([transactions_max.max(256) / 4 * 3, 8192, 32, 64, 3 << 15])
+        self.connection.or([(transactions_max * 3 / 4).max(CHECKPOINT), 8192, 32, 64, 3 << 15])
     }
 
     pub fn per_user(&self, transactions_max: usize) -> Amounts {
-        self.user.or([transactions_max.max(256) / 2, 8192, 32, 128, 1 << 16])
+        self.user.or([(transactions_max / 2).max(CHECKPOINT), 8192, 32, 128, 1 << 16])
     }
 
     pub fn transaction_time(&self) -> Duration {

@@ -41,7 +41,11 @@ pub struct Account {
 pub enum Debt {
     Request {
         call_bytes: usize,
+        /// The transaction whose abort would answer it.
+        txn: Option<TxnId>,
     },
+    /// Its transaction has been aborted to make room, and the answer is on its way.
+    WrittenOff,
     /// It may bring a transaction.
     Begin {
         age: Option<u64>,
@@ -99,6 +103,24 @@ impl Account {
         is_new
     }
 
+    /// The transaction of each request that has one, and the bytes of its call.
+    pub fn requests(&self) -> impl Iterator<Item = (TxnId, usize)> {
+        self.unanswered.values().filter_map(|debt| match *debt {
+            Debt::Request { call_bytes, txn } => Some((txn?, call_bytes)),
+            _ => None,
+        })
+    }
+
+    /// Stops counting a transaction's requests. False if it has none.
+    pub fn write_off(&mut self, user: &mut User, aborted: TxnId) -> bool {
+        let is_its =
+            |debt: &&mut Debt| matches!(debt, Debt::Request { txn, .. } if *txn == Some(aborted));
+        let debts = self.unanswered.values_mut().filter(is_its);
+        let debts = Vec::from_iter(debts.map(|debt| std::mem::replace(debt, Debt::WrittenOff)));
+        debts.iter().for_each(|&debt| self.count(user, debt, -1));
+        !debts.is_empty()
+    }
+
     pub fn awaits_heir(&self, tag: u64) -> bool {
         matches!(self.unanswered.get(&tag), Some(Debt::End { has_heir: true, .. }))
     }
@@ -147,10 +169,10 @@ impl Account {
     }
 
     fn count(&mut self, user: &mut User, debt: Debt, sign: isize) {
-        if let Debt::Request { call_bytes } = debt {
+        if let Debt::Request { call_bytes, .. } = debt {
             self.add(user, Resource::Requests, sign);
             self.add(user, Resource::CallBytes, sign * call_bytes as isize);
-        } else {
+        } else if !matches!(debt, Debt::WrittenOff) {
             let has_heir = matches!(debt, Debt::End { has_heir: true, .. });
             self.add(user, Resource::Transactions, sign * (1 + isize::from(has_heir)));
         }
@@ -160,7 +182,7 @@ impl Account {
 impl Debt {
     fn age(self) -> Option<u64> {
         match self {
-            Self::Request { .. } => None,
+            Self::Request { .. } | Self::WrittenOff => None,
             Self::Begin { age } => age,
             Self::End { age, .. } | Self::HandOver { age, .. } => Some(age),
         }

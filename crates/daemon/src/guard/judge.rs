@@ -8,7 +8,7 @@ use amalgam_wire::{
 use super::{Client, Guard, Role, account::Debt};
 use crate::config::Resource;
 
-const PLAIN: Debt = Debt::Request { call_bytes: 0 };
+const PLAIN: Debt = Debt::Request { call_bytes: 0, txn: None };
 
 #[derive(Debug)]
 pub enum Ruling {
@@ -51,10 +51,10 @@ impl Guard {
             Request::Call(_) => self
                 .check(client, Resource::Requests)
                 .and_then(|()| self.check(client, Resource::CallBytes)),
-            Request::Issue(_)
-            | Request::Confirm(_)
-            | Request::Redeem(_)
-            | Request::AskOutcome(_) => self.check(client, Resource::Requests),
+            Request::Issue(_) | Request::Confirm(_) | Request::AskOutcome(_) => {
+                self.check(client, Resource::Requests)
+            }
+            Request::Redeem(_) => self.check_token(client),
             Request::TakeOver(_) => self.check_transactions(client, &is_active),
             // Forces too, since a server's callers can use up its requests. The core bounds them.
             _ => Ok(()),
@@ -150,13 +150,13 @@ impl Guard {
                 return Ok(None);
             }
             Request::Call(it) => {
-                (it.tag, Debt::Request { call_bytes: it.payload.len() + it.service.len() })
+                (it.tag, Debt::Request { call_bytes: call_bytes(it), txn: Some(it.txn) })
             }
             Request::Issue(it) => {
                 second_tag = Some(it.returned_tag);
-                (it.tag, PLAIN)
+                (it.tag, Debt::Request { call_bytes: 0, txn: Some(it.txn) })
             }
-            Request::Confirm(it) => (it.tag, PLAIN),
+            Request::Confirm(it) => (it.tag, Debt::Request { call_bytes: 0, txn: Some(it.txn) }),
             Request::Redeem(it) => (it.tag, PLAIN),
             Request::AskOutcome(it) => (it.tag, PLAIN),
             Request::Terminate(it) => (it.tag, PLAIN),
@@ -173,7 +173,7 @@ impl Guard {
             _ => return Ok(None),
         };
         let is_new = account.charge(user, tag, debt)
-            && second_tag.is_none_or(|tag| account.charge(user, tag, PLAIN));
+            && second_tag.is_none_or(|tag| account.charge(user, tag, debt));
         is_new.then_some(Some(tag)).ok_or_else(|| Ruling::Expel(format!("tag {tag} is in use")))
     }
 
@@ -191,6 +191,10 @@ impl Guard {
             self.check(client, Resource::Transactions)
         })
     }
+}
+
+pub(super) fn call_bytes(call: &Call) -> usize {
+    call.payload.len() + call.service.len()
 }
 
 fn overload(tag: u64, why: String) -> Ruling {

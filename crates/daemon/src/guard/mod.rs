@@ -7,20 +7,22 @@ mod account;
 #[cfg(test)]
 mod fuzz;
 mod judge;
+mod shortage;
 #[cfg(test)]
 mod tests;
 mod turns;
 
 use std::collections::hash_map::Entry;
 
+use amalgam_core::deadlock::Entries;
 use amalgam_wire::local::Notice;
 use rustc_hash::FxHashMap;
 
-pub use self::judge::Ruling;
 use self::{
     account::{Account, User},
     turns::OwnRecords,
 };
+pub use self::{judge::Ruling, shortage::Shortage};
 use crate::config::{Access, Amounts, Identity, Limits, Resource, Rights};
 
 pub struct Guard {
@@ -169,21 +171,21 @@ impl Guard {
         self.limits.log_bytes()
     }
 
-    /// How many more claims a server may report. Its callers make those, so it is the waiter that is
+    /// How many claims a server may report. Its callers make those, so it is a waiter that is
     /// aborted when they do not fit. A little of each limit is left for queues that have just been opened.
-    pub fn room_for_waits(&self, client: &Client) -> usize {
-        let (at, user) = (Resource::Waits as usize, &self.users[&client.identity.uid]);
-        let room = |limit: usize, used: usize| limit.saturating_sub(used + limit / 64 + 1);
-        let of_user =
-            if user.is_trusted { usize::MAX } else { room(self.per_user[at], user.used[at]) };
-        room(self.per_connection[at], client.account.used[at]).min(of_user)
+    pub fn waits_max(&self, client: &Client) -> Entries {
+        let most = |limits: &Amounts| {
+            let limit = limits[Resource::Waits as usize];
+            limit.saturating_sub(limit / 64 + 1)
+        };
+        let of_user = if client.identity.is_trusted { usize::MAX } else { most(&self.per_user) };
+        Entries { of_server: most(&self.per_connection), of_user }
     }
 
-    /// A report has changed how much the detector holds. Fails if that is too much, which takes queues
+    /// A report has added to what the detector holds. Fails if that is too much, which takes queues
     /// with nobody in them, and so is the server's own doing.
-    pub fn note_waits(&mut self, client: &mut Client, change: isize) -> Result<(), String> {
-        let waits = client.account.used[Resource::Waits as usize].saturating_add_signed(change);
-        self.remeasure(client, Resource::Waits, waits)
+    pub fn check_waits(&self, client: &Client, held: Entries) -> Result<(), String> {
+        self.check_amounts(client, Resource::Waits, held.of_server, held.of_user)
     }
 
     fn remeasure(&mut self, client: &mut Client, it: Resource, now: usize) -> Result<(), String> {
@@ -197,9 +199,20 @@ impl Guard {
 
     fn check(&self, client: &Client, resource: Resource) -> Result<(), String> {
         let (at, user) = (resource as usize, &self.users[&client.identity.uid]);
-        let (scope, limit) = if client.account.used[at] > self.per_connection[at] {
+        self.check_amounts(client, resource, client.account.used[at], user.used[at])
+    }
+
+    fn check_amounts(
+        &self,
+        client: &Client,
+        resource: Resource,
+        own: usize,
+        of_user: usize,
+    ) -> Result<(), String> {
+        let at = resource as usize;
+        let (scope, limit) = if own > self.per_connection[at] {
             ("connection", self.per_connection[at])
-        } else if !user.is_trusted && user.used[at] > self.per_user[at] {
+        } else if !client.identity.is_trusted && of_user > self.per_user[at] {
             ("user", self.per_user[at])
         } else {
             return Ok(());

@@ -1,8 +1,11 @@
 //! Connections from the processes of this host, over a Unix socket. Here are their bytes, and in
 //! [`serve`] their requests.
 
+mod claim;
 mod descriptors;
 mod identity;
+mod reload;
+mod room;
 mod serve;
 
 use std::{
@@ -11,12 +14,12 @@ use std::{
     io,
     net::Shutdown,
     os::unix::fs::{FileTypeExt, PermissionsExt},
-    path::PathBuf,
     time::Duration,
 };
 
 use amalgam_core::{Input, Outbox, Recipient, SessionId, Time};
 use amalgam_wire::{
+    Shares,
     frame::Framed,
     local::{Notice, Refused},
 };
@@ -25,10 +28,11 @@ use mio::event::Event;
 use rustc_hash::{FxHashMap, FxHashSet};
 use socket2::{SockAddr, Socket};
 
-use self::descriptors::Descriptors;
+pub use self::claim::claim_socket;
+use self::{descriptors::Descriptors, reload::Reloader, room::Scope};
 use crate::{
     HostConfig, SocketPath,
-    config::Identity,
+    config::{Identity, Resource},
     guard::{Client, Guard},
     poller::{Poller, Source, Turn},
     stream::{Listener, Stream, Taken},
@@ -53,7 +57,9 @@ pub struct Sessions {
     open_max: usize,
     accepted: u64,
     guard: Guard,
-    config_file: PathBuf,
+    /// Who holds how much, of each limit that has lately been reached.
+    shares: FxHashMap<(Scope, Resource), Shares>,
+    reloader: Reloader,
     complaints: Complaints,
     /// Kept for a while, or their hello would fail before they had read why they are refused.
     turned_away: VecDeque<Socket>,
@@ -92,8 +98,8 @@ struct Complaints {
 }
 
 impl Sessions {
-    /// Takes the place of the socket that an earlier run left behind. Anybody who can reach it may
-    /// connect, and is then asked who they are.
+    /// Takes the place of the socket that an earlier run left behind, after [`claim_socket`]. Anybody
+    /// who can reach it may connect, and is then asked who they are.
     pub fn listen(
         config: &HostConfig,
         transactions_max: usize,
@@ -119,7 +125,8 @@ impl Sessions {
             open_max: SESSIONS_MAX.min(files_max / 2) as usize,
             accepted: 0,
             guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max),
-            config_file: config.path.clone(),
+            shares: FxHashMap::default(),
+            reloader: Reloader::new(config.path.clone()),
             complaints: Complaints::default(),
             turned_away: VecDeque::new(),
             waiting: Vec::new(),
@@ -159,7 +166,7 @@ impl Sessions {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.accept_at
+        self.accept_at.into_iter().chain(self.reloader.wake_at()).min()
     }
 
     fn admit(&mut self, identity: Identity) -> Result<Client, String> {

@@ -7,7 +7,7 @@ use amalgam_wire::{
 };
 
 use super::{Hearing, Sessions};
-use crate::{HostConfig, config::Access, guard::Ruling, poller::Turn, privacy};
+use crate::{HostConfig, config::Access, guard::Ruling, poller::Turn};
 
 enum Progress {
     Done,
@@ -21,6 +21,7 @@ impl Sessions {
     pub fn serve(&mut self, host: &mut Host, turn: &Turn) {
         let mut waiting = std::mem::take(&mut self.waiting);
         let share = self.guard.begin_turn(waiting.len());
+        self.shares.retain(|_, shares| shares.is_fresh(turn.now));
         let mut served = Vec::new();
         waiting.retain(|&id| {
             match self.serve_one(id, share, host, turn) {
@@ -35,6 +36,7 @@ impl Sessions {
         });
         waiting.append(&mut served);
         self.waiting = waiting;
+        self.finish_reloads(host, turn);
     }
 
     /// Whether another turn would serve somebody.
@@ -75,6 +77,8 @@ impl Sessions {
             let frame_bytes = before - session.received.len();
             session.served.note(frame_bytes, &mut session.received);
             effort += self.guard.spend(client, &request, frame_bytes);
+            self.make_room(id, &request, host, turn.now);
+            let client = &mut self.open.get_mut(&id).expect("only a flush removes one").client;
             match self.guard.judge(
                 client,
                 &mut request,
@@ -133,12 +137,7 @@ impl Sessions {
         turn: &Turn,
     ) -> Result<(), String> {
         if let Request::Reload(reload) = request {
-            let tag = reload.tag;
-            let answer: Notice = match self.reload(host, turn) {
-                Ok(unknown) => Reloaded { tag, unknown }.into(),
-                Err(error) => Refused { tag, why: format!("{error:#}") }.into(),
-            };
-            host.outbox().notify(id, answer);
+            self.reloader.ask((id, reload.tag));
             return Ok(());
         }
         if let (Request::Seize(seize), Some(session)) = (&request, self.open.get(&id)) {
@@ -148,15 +147,16 @@ impl Sessions {
         if let (Request::Terminate(it), Some(session)) = (&request, self.open.get(&id)) {
             tracing::warn!(uid = session.client.identity.uid, txn = %it.txn, "an admin asks to abort");
         }
+        let mut waits = None;
         if let (Request::Deadlock(_), Some(session)) = (&request, self.open.get(&id)) {
-            host.allow_waits(self.guard.room_for_waits(&session.client));
+            host.allow_waits(self.guard.waits_max(&session.client));
+            waits = Some(host.waits_of(id).of_server);
         }
         if let (Request::Hello(_), Some(session)) = (&request, self.open.get(&id)) {
             host.note_user(id, session.client.identity.uid);
             host.note_process(id, session.client.identity.pid, session.client.identity.uid);
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
-        let waits = host.reported_waits();
         let own_bytes = match &request {
             Request::Write(write) if write.txn.is_none() => Some(write.data.len()),
             _ => None,
@@ -165,17 +165,30 @@ impl Sessions {
         if let (Some(bytes), Some(session)) = (own_bytes, self.open.get_mut(&id)) {
             session.client.note_own_record(host.replicas().last_batch(), bytes);
         }
-        match host.reported_waits() as isize - waits as isize {
-            0 => Ok(()),
-            change => (self.open.get_mut(&id))
-                .map_or(Ok(()), |session| self.guard.note_waits(&mut session.client, change)),
+        match waits.and_then(|before| Some((before, host.waits_of(id), self.open.get(&id)?))) {
+            Some((before, held, it)) if held.of_server > before => {
+                self.guard.check_waits(&it.client, held)
+            }
+            _ => Ok(()),
         }
     }
 
     /// A config with any mistake changes nothing.
-    fn reload(&mut self, host: &mut Host, turn: &Turn) -> anyhow::Result<Vec<String>> {
-        privacy::protect_policy(&self.config_file)?;
-        let HostConfig { access, limits, .. } = HostConfig::load(&self.config_file)?;
+    fn finish_reloads(&mut self, host: &mut Host, turn: &Turn) {
+        while let Some((config, askers)) = self.reloader.poll(turn.now) {
+            let unknown = config.map(|config| self.reload(config, host, turn));
+            for (id, tag) in askers {
+                let answer: Notice = match &unknown {
+                    Ok(unknown) => Reloaded { tag, unknown: unknown.clone() }.into(),
+                    Err(error) => Refused { tag, why: format!("{error:#}") }.into(),
+                };
+                host.outbox().notify(id, answer);
+            }
+        }
+    }
+
+    fn reload(&mut self, config: HostConfig, host: &mut Host, turn: &Turn) -> Vec<String> {
+        let HostConfig { access, limits, .. } = config;
         let unknown = warn_of_unknown(&access);
         self.guard.reload(access, limits);
         tracing::info!("reloaded [access] and [limits]");
@@ -183,7 +196,7 @@ impl Sessions {
         for (id, review) in reviews.collect::<Vec<_>>() {
             review.unwrap_or_else(|why| self.expel(id, why, host, turn));
         }
-        Ok(unknown)
+        unknown
     }
 
     fn expel(&mut self, id: SessionId, why: String, host: &mut Host, turn: &Turn) {

@@ -91,7 +91,7 @@ struct Queue {
 impl Write for &Queue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         self.unwritten.fetch_add(1, Ordering::Relaxed);
-        if self.lines.try_send(line.to_vec()).is_err() {
+        if self.lines.try_send(as_one_line(line)).is_err() {
             self.unwritten.fetch_sub(1, Ordering::Relaxed);
             DROPPED.fetch_add(1, Ordering::Relaxed);
         }
@@ -101,6 +101,20 @@ impl Write for &Queue {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// Clients and peers choose some of the text. It must not begin a line of its own, or steer a terminal.
+fn as_one_line(event: &[u8]) -> Vec<u8> {
+    let mut line = String::with_capacity(event.len());
+    for it in String::from_utf8_lossy(event.strip_suffix(b"\n").unwrap_or(event)).chars() {
+        if it.is_control() || matches!(it, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+            // This form is valid in JSON too.
+            line += &format!("\\u{:04x}", u32::from(it));
+        } else {
+            line.push(it);
+        }
+    }
+    (line + "\n").into_bytes()
 }
 
 #[derive(Default)]

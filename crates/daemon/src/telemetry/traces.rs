@@ -11,13 +11,18 @@ use std::{
 
 use amalgam_core::{Span, Time};
 use amalgam_wire::HostId;
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use http_body_util::{BodyExt, Limited};
-use hyper::{Request, Uri, header::CONTENT_TYPE};
+use hyper::{
+    Request, Uri,
+    header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue},
+};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::TokioExecutor,
 };
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::{runtime, time::timeout};
@@ -47,7 +52,9 @@ pub fn spans_dropped() -> u64 {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Collector {
+    /// Without any user and password.
     url: Uri,
+    authorization: Option<HeaderValue>,
     encode: Encode,
 }
 
@@ -62,8 +69,35 @@ impl TryFrom<String> for Collector {
             .context(
                 "a collector's URL ends in /v1/traces for OTLP, or /api/v2/spans for Zipkin",
             )?;
-        Ok(Self { url, encode })
+        let rest = url.path_and_query().map_or("", |it| it.as_str());
+        ensure!(
+            !rest.contains('@'),
+            "in a collector's user and password, write / as %2F and ? as %3F"
+        );
+        let Some((login, machine)) = url.authority().and_then(|it| it.as_str().rsplit_once('@'))
+        else {
+            return Ok(Self { url, authorization: None, encode });
+        };
+        let authorization = Some(basic_authorization(login)?);
+        Ok(Self { url: format!("http://{machine}{rest}").parse()?, authorization, encode })
     }
+}
+
+fn basic_authorization(login: &str) -> Result<HeaderValue> {
+    let (user, password) = login.split_once(':').unwrap_or((login, ""));
+    let login = Vec::from_iter(percent_decode_str(&format!("{user}:{password}")));
+    let mut value = HeaderValue::try_from(format!("Basic {}", BASE64_STANDARD.encode(login)))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+/// How many spans an OTLP collector has rejected although it answers 200, and why.
+fn rejections(response: &[u8]) -> Option<(u64, Error)> {
+    let partial = &serde_json::from_slice::<Value>(response).ok()?["partialSuccess"];
+    let count = &partial["rejectedSpans"];
+    let count = count.as_u64().or_else(|| count.as_str()?.parse().ok()).filter(|&it| it > 0)?;
+    let why = partial["errorMessage"].as_str().unwrap_or_default();
+    Some((count, anyhow!("it rejects some: {why:.300}")))
 }
 
 impl Collector {
@@ -77,25 +111,35 @@ impl Collector {
                 Vec::from_iter([first].into_iter().chain(queue.try_iter()).take(BATCH_SPANS_MAX));
             let post = self.post(&client, (self.encode)(host, &batch).to_string());
             let posted = runtime.block_on(async { timeout(POST_TIME_MAX, post).await? });
-            if let Err(error) = &posted {
-                DROPPED.fetch_add(batch.len() as u64, Relaxed);
+            let loss = posted.unwrap_or_else(|error| Some((u64::MAX, error)));
+            if let Some((count, error)) = &loss {
+                DROPPED.fetch_add((batch.len() as u64).min(*count), Relaxed);
                 if !is_failing {
-                    tracing::warn!("drops spans until {} takes them: {error:#}", self.url);
+                    // The rest of the URL may hold a secret.
+                    let machine = self.url.authority().map_or("", |it| it.as_str());
+                    tracing::warn!("drops spans until {machine} takes them: {error:#}");
                 }
             }
-            is_failing = posted.is_err();
+            is_failing = loss.is_some();
             if batch.len() < BATCH_SPANS_MAX {
                 thread::sleep(BATCH_PAUSE);
             }
         }
     }
 
-    async fn post(&self, client: &Client<HttpConnector, String>, body: String) -> Result<()> {
-        let request = Request::post(&self.url).header(CONTENT_TYPE, "application/json");
+    async fn post(
+        &self,
+        client: &Client<HttpConnector, String>,
+        body: String,
+    ) -> Result<Option<(u64, Error)>> {
+        let mut request = Request::post(&self.url).header(CONTENT_TYPE, "application/json");
+        if let Some(authorization) = &self.authorization {
+            request = request.header(AUTHORIZATION, authorization);
+        }
         let (head, body) = client.request(request.body(body)?).await?.into_parts();
-        _ = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
+        let body = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
         ensure!(head.status.is_success(), "it answers {}", head.status);
-        Ok(())
+        Ok(body.ok().and_then(|it| rejections(&it.to_bytes())))
     }
 }
 

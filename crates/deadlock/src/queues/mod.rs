@@ -3,9 +3,10 @@
 //! Servers choose all the numbers in a report. So nothing here is kept in a hash table, in which they could collide.
 
 mod inspect;
+mod room;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, BinaryHeap},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -15,6 +16,8 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
+pub use self::room::Entries;
+use self::room::Room;
 use super::witnesses::Witnesses;
 
 /// Queues and claims together. A queue of this length still fits in a frame.
@@ -52,12 +55,9 @@ pub(super) struct Queues {
     copies: BTreeMap<QueueId, QueueCopy>,
     waits: BTreeSet<(TxnId, ClaimId)>,
     pub witnesses: Witnesses,
-    /// The sum of the queues' sizes.
-    entries: usize,
+    room: Room,
     /// How many changes it has taken.
     version: u64,
-    /// With so many entries it takes no new claim from whoever reports now.
-    limit: usize,
 }
 
 /// What came of a report.
@@ -66,7 +66,8 @@ pub(super) struct Applied {
     /// The claims that have begun to wait, or that have waited and now hold.
     pub moved: Vec<ClaimId>,
     /// Those with a wait for which there is no room. It could hide a cycle, so it must not go on.
-    pub turned_away: Vec<TxnId>,
+    /// Each is given with the reporter of that wait.
+    pub turned_away: Vec<(TxnId, u64)>,
 }
 
 struct QueueCopy {
@@ -91,14 +92,9 @@ impl Queues {
             copies: BTreeMap::new(),
             waits: BTreeSet::new(),
             witnesses: Witnesses::default(),
-            entries: 0,
+            room: Room::default(),
             version: 0,
-            limit: ENTRIES_MAX,
         }
-    }
-
-    pub fn allow(&mut self, more: usize) {
-        self.limit = self.entries().saturating_add(more).min(ENTRIES_MAX);
     }
 
     /// `age_of` knows the transactions that have called this server, and no others can wait there.
@@ -109,9 +105,11 @@ impl Queues {
         server: &str,
         Report { table, changes }: Report,
         age_of: impl Fn(&Claim) -> Option<u64>,
+        user_of: impl Fn(TxnId) -> u32,
     ) -> Applied {
         let mut applied = Applied::default();
         self.witnesses.note_report(now, reporter);
+        self.room.forget_old_counts(now);
         for change in changes {
             self.version += 1;
             let id = QueueId { host: self.host, reporter, table, queue: change.queue };
@@ -125,10 +123,11 @@ impl Queues {
                         };
                         claim.age = age;
                     }
-                    if self.has_room(id, claim) {
+                    if self.make_room(now, id, claim, &user_of, &mut applied.turned_away) {
                         applied.moved.extend(self.put(now, id, claim));
                     } else {
-                        applied.turned_away.extend(self.turn_away(id, claim));
+                        let waiters = self.turn_away(id, claim).into_iter();
+                        applied.turned_away.extend(waiters.map(|txn| (txn, reporter)));
                     }
                 }
                 Some(Kind::Remove(claim)) => _ = self.remove(id, claim),
@@ -155,47 +154,6 @@ impl Queues {
         }
     }
 
-    /// Drops waits until it shows no more entries than this, and returns their transactions. Each is the newest
-    /// at the fullest server of the user that then has the most, so that nobody can have the callers of another turned away.
-    pub fn shrink_to(&mut self, entries_max: usize) -> Vec<TxnId> {
-        if self.entries <= entries_max {
-            return Vec::new();
-        }
-        let mut servers = BTreeMap::<u64, (usize, BinaryHeap<_>)>::new();
-        for (id, copy) in &self.copies {
-            servers.entry(id.reporter).or_default().0 += copy.shown_size();
-        }
-        for &(txn, wait) in &self.waits {
-            let since = self.copies[&wait.queue].places[&wait.place.2].1;
-            servers.entry(wait.queue.reporter).or_default().1.push((since, txn, wait));
-        }
-        let mut users = BTreeMap::<u32, (usize, BinaryHeap<_>)>::new();
-        for (&reporter, &(size, _)) in &servers {
-            let (of_user, fullest) = users.entry(self.witnesses.user(reporter)).or_default();
-            *of_user += size;
-            fullest.push((size, reporter));
-        }
-        let mut fullest = BinaryHeap::from_iter(users.iter().map(|(&user, it)| (it.0, user)));
-        let (mut shown, mut turned_away) = (fullest.iter().map(|it| it.0).sum::<usize>(), vec![]);
-        while shown > entries_max
-            && let Some((of_user, user)) = fullest.pop()
-            && let Some((_, own_servers)) = users.get_mut(&user)
-            && let Some((size, reporter)) = own_servers.pop()
-            && let Some((_, txn, ClaimId { queue, place: (.., id) })) =
-                servers.get_mut(&reporter).and_then(|(_, waits)| waits.pop())
-        {
-            let before = self.copies[&queue].shown_size();
-            self.version += 1;
-            self.remove(queue, id);
-            let freed = before - self.copies[&queue].shown_size();
-            shown -= freed;
-            own_servers.push((size - freed, reporter));
-            fullest.push((of_user - freed, user));
-            turned_away.push(txn);
-        }
-        turned_away
-    }
-
     pub fn reported_by(&self, reporter: u64) -> impl Iterator<Item = QueueId> {
         let first = QueueId { host: self.host, reporter, table: 0, queue: 0 };
         self.copies.range(first..).map(|(&id, _)| id).take_while(move |id| id.reporter == reporter)
@@ -219,7 +177,7 @@ impl Queues {
     }
 
     pub fn entries(&self) -> usize {
-        self.entries
+        self.room.total()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -318,16 +276,6 @@ impl Queues {
         self.witnesses.is_believed(id.reporter, |queue| self.version(queue))
     }
 
-    fn has_room(&self, id: QueueId, claim: Claim) -> bool {
-        let Some(copy) = self.copies.get(&id) else { return false };
-        let old = copy.places.get(&claim.id).map(|&(place, _)| place);
-        let holds = |place: Option<Place>| usize::from(place.is_some_and(|it| it < FRONT));
-        let holders = copy.holders + holds(Some(place_of(claim))) - holds(old);
-        let size =
-            size_of_queue(copy.pool, copy.claims.len() + usize::from(old.is_none()), holders);
-        size <= copy.size() || self.entries + size - copy.size() <= self.limit
-    }
-
     /// Returns those whose waits cannot be known without this claim. Without a holder that is the whole
     /// queue, and so also whoever joins it before its server has closed it.
     fn turn_away(&mut self, id: QueueId, claim: Claim) -> Vec<TxnId> {
@@ -363,13 +311,13 @@ impl Queues {
             opened: now,
             moved: now,
         };
-        self.entries += copy.size();
+        self.room.resize(id, &self.witnesses, 0, copy.size());
         self.copies.insert(id, copy);
     }
 
     fn close(&mut self, id: QueueId) {
         let Some(copy) = self.copies.remove(&id) else { return };
-        self.entries -= copy.size();
+        self.room.resize(id, &self.witnesses, copy.size(), 0);
         for (&place, wait) in copy.claims.range(FRONT..) {
             self.waits.remove(&(wait.txn, ClaimId { queue: id, place }));
         }
@@ -378,11 +326,11 @@ impl Queues {
     fn put(&mut self, now: Time, queue: QueueId, claim: Claim) -> Option<ClaimId> {
         let was_known = self.remove(queue, claim.id);
         let (copy, place) = (self.copies.get_mut(&queue)?, place_of(claim));
-        self.entries -= copy.size();
+        let before = copy.size();
         copy.claims.insert(place, claim);
         copy.places.insert(claim.id, (place, now));
         (copy.holders, copy.version) = (copy.holders + usize::from(place < FRONT), self.version);
-        self.entries += copy.size();
+        self.room.resize(queue, &self.witnesses, before, copy.size());
         let id = ClaimId { queue, place };
         if place < FRONT {
             if was_known {
@@ -397,10 +345,10 @@ impl Queues {
     fn remove(&mut self, queue: QueueId, id: u64) -> bool {
         let Some(copy) = self.copies.get_mut(&queue) else { return false };
         let Some((place, _)) = copy.places.remove(&id) else { return false };
-        self.entries -= copy.size();
+        let before = copy.size();
         let claim = copy.claims.remove(&place).expect("every place has its claim");
         (copy.holders, copy.version) = (copy.holders - usize::from(place < FRONT), self.version);
-        self.entries += copy.size();
+        self.room.resize(queue, &self.witnesses, before, copy.size());
         self.waits.remove(&(claim.txn, ClaimId { queue, place }));
         true
     }

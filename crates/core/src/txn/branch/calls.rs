@@ -147,6 +147,7 @@ impl Branch {
             marks: cx.marks.of(self.txn),
             is_chained: self.chain.is_chained.then_some(true),
             trace: self.observed.trace(),
+            user: Some(self.user).filter(|&it| it != 0),
         };
         let digest = self.accounts.make(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;

@@ -56,6 +56,7 @@ impl Branch {
         if self.is_root() {
             heir.ballots = self.ballots.without_votes();
         }
+        heir.user = self.user;
         heir.observed = self.observed.clone();
         heir.chain.is_chained = true;
         (heir.chain.previous, self.chain.next) = (Some(self.txn), Some(next));

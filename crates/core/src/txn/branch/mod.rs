@@ -63,6 +63,8 @@ pub(super) struct Branch {
     /// Tells this branch from an earlier one of the same transaction, which was lost.
     stamp: Stamp,
     age: u64,
+    /// Who began it, on its birth host.
+    pub user: u32,
     role: Role,
     /// It is kept when the owner has had its answer, or has handed the transaction over.
     last_owner: Option<SessionId>,
@@ -165,6 +167,7 @@ impl Branch {
         let deadline = now + Duration::from_millis(call.timeout_ms.into()) + DEADLINE_SLACK;
         let mut branch =
             Self::new(now, call.txn, stamp, call.age, Role::Subordinate { superior }, deadline);
+        branch.user = call.user();
         branch.chain.is_chained = call.is_chained();
         branch.observed = Observed::joining(superior, call);
         branch
@@ -189,6 +192,7 @@ impl Branch {
             txn,
             stamp,
             age,
+            user: 0,
             role,
             last_owner,
             state: State::Working,
