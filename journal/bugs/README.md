@@ -480,6 +480,37 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java transaction committed although its XA resource had rolled back](xa-silent-rollback.md) | fixed |
 |  | [The Java pool ran statements in the wrong transaction, and could lose them](java-statement-in-the-wrong-transaction.md) | fixed |
 |  | [The gateway changed its answer to a repeated commit, and its example clients changed values](gateway-changed-its-answer.md) | fixed |
+|  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice](abandoned-body-commits-twice.md) | **open** |
+|  | [`Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit](abort-from-a-closed-door-commits.md) | **open** |
+|  | [A client could write lines of its own into the daemon's log](client-forges-lines-for-the-operator.md) | fixed |
+|  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
+|  | [A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry](cut-grpc-upload-becomes-a-veto.md) | **open** |
+|  | [After a failover, the former host confirmed forces of records that the service never got](former-host-confirms-a-lost-force.md) | fixed |
+|  | [A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up](former-primary-shuts-out-its-successor.md) | **open** |
+|  | [A flood of questions from an inspector froze the host that they were about](inspector-freezes-another-host.md) | fixed |
+|  | [If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there](install-host-overwrites-a-linked-log.md) | **open** |
+|  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
+|  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | **open** |
+|  | [One client could use up a service's calls, and so abort all of its other callers](one-client-uses-up-a-services-calls.md) | fixed |
+|  | [One client's waits had every other waiter on a host aborted](one-clients-waits-abort-all-waiters.md) | fixed |
+|  | [While one host's disk hangs, no backup of the cluster can be taken](one-hung-disk-stops-all-backups.md) | **open** |
+|  | [One user could take all transactions of a host with a small `transactions_max`](one-user-fills-a-small-host.md) | fixed |
+|  | [Before Linux 6.16, a client could freeze its daemon by passing it a socket that lingers](passed-socket-freezes-the-daemon.md) | fixed |
+|  | [The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there](promoted-standby-is-called-ahead.md) | **open** |
+|  | [Spans that a collector rejected were not counted as dropped](rejected-spans-are-not-counted.md) | fixed |
+|  | [A rejection beside a parallel HTTP request is reported as `failure` with no fault, and `transact` repeats the work until its patience ends](rejection-beside-a-request-becomes-failure.md) | **open** |
+|  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | **open** |
+|  | [After a restore in place, aborted and erased transactions are called committed](restore-in-place-repeats-transaction-ids.md) | **open** |
+|  | [A Java program in a restore drill rolls back the live cluster's confirmed commits](restored-java-copy-rolls-back-live-commits.md) | **open** |
+|  | [In a restored cluster, a standby cannot take over from a host that has not started yet](restored-service-cannot-fail-over.md) | **open** |
+|  | [A second daemon took the socket of a running one, so that processes reached the wrong cluster](second-daemon-steals-the-socket.md) | fixed |
+|  | [After a promotion, the PostgreSQL adapter goes back to the former primary when that restarts, and confirms commits there](service-returns-to-a-former-primary.md) | **open** |
+|  | [systemd left a daemon down that SIGHUP had killed](sighup-keeps-the-daemon-down.md) | fixed |
+|  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one](silent-primary-hides-its-successor.md) | **open** |
+|  | [A slow user directory froze a host during a reload](slow-user-lookup-freezes-a-host.md) | fixed |
+|  | [A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction](stalled-backup-misses-an-added-host.md) | **open** |
+|  | [In Python, a timeout of a request's streamed body is reported as the transaction's deadline, so `transact` retries and commits an empty body](stream-timeout-commits-an-empty-upload.md) | **open** |
+|  | [A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried](unsendable-statement-is-retried-as-failure.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
