@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use amalgam::{Abort, Error, Host, TxnId, Vote};
+use amalgam::{Abort, Error, Host, TxnId};
 use futures::FutureExt;
 use jni::{
     JNIEnv,
@@ -25,7 +25,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::{
     Task,
     owner::Owner,
-    resource::{Resource, failure},
+    resource::{Prepared, Resource, failure},
     upcalls::Manager,
 };
 
@@ -93,14 +93,15 @@ fn text(env: &mut JNIEnv, string: &JString) -> jni::errors::Result<String> {
     env.get_string(string).map(String::from)
 }
 
-/// `AmalgamTransaction.prepare` says whether the resource has changes. It keeps what it throws, for its caller.
-fn prepare(env: &mut JNIEnv, transaction: &JObject, index: usize) -> Result<Vote, Abort> {
-    let answer = env.call_method(transaction, "prepare", "(I)Z", &[(index as jint).into()]);
+/// `AmalgamTransaction.prepare` gives the vote of the resource. It keeps what it throws, for its caller.
+fn prepare(env: &mut JNIEnv, transaction: &JObject, index: usize) -> Result<Prepared, Abort> {
+    let answer = env.call_method(transaction, "prepare", "(I)I", &[(index as jint).into()]);
     _ = env.exception_clear();
-    match answer.and_then(|it| it.z()) {
-        Ok(true) => Ok(Vote::Recoverable),
-        Ok(false) => Ok(Vote::ReadOnly),
-        Err(_) => Err(failure("an XA resource could not prepare")),
+    match answer.and_then(|it| it.i()) {
+        Ok(0) => Ok(Prepared::Nothing),
+        Ok(1) => Ok(Prepared::Branches { has_receipt: false }),
+        Ok(2) => Ok(Prepared::Branches { has_receipt: true }),
+        _ => Err(failure("an XA resource could not prepare")),
     }
 }
 
@@ -137,6 +138,10 @@ export! {
 
     fn host(_env, host: jlong) -> jint {
         Ok(HOSTS.get(host)?.0.id().try_into()?)
+    }
+
+    fn cluster(_env, host: jlong) -> jlong {
+        Ok(HOSTS.get(host)?.0.cluster().unwrap_or_default().cast_signed())
     }
 
     fn resolve(env, host: jlong, txn: JString) -> jboolean {
@@ -193,7 +198,7 @@ export! {
     }
 
     fn abort(_env, owner: jlong) -> () {
-        OWNERS.get(owner)?.abort();
+        _ = OWNERS.get(owner).inspect(|owner| owner.abort());
         Ok(())
     }
 
@@ -206,6 +211,11 @@ export! {
         let (host, socket) = HOSTS.get(host)?.as_ref().clone();
         let (name, manager) = (text(env, &name)?, Manager::new(env, &resource)?);
         Ok(RESOURCES.add(wait(Resource::open(host, socket, name, manager))?))
+    }
+
+    fn claim(env, resource: jlong) -> jstring {
+        let votes = RESOURCES.get(resource)?.0.votes()?;
+        Ok(env.new_string(votes.claim())?.into_raw())
     }
 
     fn close(_env, resource: jlong) -> () {

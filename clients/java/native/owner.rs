@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use amalgam::{Abort, Caller, Error, Host, Result, Transaction, Vote};
+use amalgam::{Abort, Caller, Error, Host, Result, Transaction};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
@@ -10,7 +10,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::resource::{Part, Prepare, Resource, failure};
+use crate::resource::{Part, Prepare, Prepared, Resource, failure};
 
 pub struct Owner {
     pub caller: Caller,
@@ -64,7 +64,7 @@ impl Owner {
     /// `prepare` gets the index of a resource, and may block. An unknown outcome is resolved if it can be.
     pub async fn commit(
         &self,
-        mut prepare: impl FnMut(usize) -> Result<Vote, Abort>,
+        mut prepare: impl FnMut(usize) -> Result<Prepared, Abort>,
     ) -> Result<()> {
         let Active { txn, mut prepares, joins } = self.end().ok_or_else(has_ended)?;
         for join in joins {

@@ -6,7 +6,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use amalgam::{Outcome, Result, TxnId};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{resource::Resource, votes::Votes};
 
@@ -17,14 +17,30 @@ const PAUSE: Duration = Duration::from_millis(100);
 pub async fn run(resource: &Resource, votes: &Votes) {
     loop {
         let pause = if sweep(resource, votes).await == Ok(true) { PERIOD } else { PAUSE };
-        _ = resource.manager.tidy().await;
         _ = timeout(pause, resource.has_orphans.notified()).await;
     }
 }
 
+/// Drops the votes of a pool's commits once their receipts show that the database has them.
+pub async fn settle(resource: &Resource, votes: &Votes) {
+    loop {
+        _ = settle_once(resource, votes).await;
+        sleep(PERIOD).await;
+    }
+}
+
+async fn settle_once(resource: &Resource, votes: &Votes) -> Result<()> {
+    let Some((counter, mut txns)) = resource.manager.count_receipts().await? else { return Ok(()) };
+    txns.retain(|&txn| !votes.is_in_doubt(txn));
+    if votes.settle(counter, &txns).await? && !txns.is_empty() {
+        resource.manager.delete_receipts(&txns).await?;
+    }
+    Ok(())
+}
+
 /// True if nothing was left to do.
 async fn sweep(resource: &Resource, votes: &Votes) -> Result<bool> {
-    // These were prepared before the list is made. So any that the list lacks has been committed.
+    // These have no receipt, and were prepared before the list is made. So any that it lacks counts as committed.
     // An error from `commit` would not show that: MariaDB denies knowing a branch that another session has.
     let commits = votes.unfinished_commits();
     let mut orphans = prepared(resource, votes).await?;
@@ -35,29 +51,35 @@ async fn sweep(resource: &Resource, votes: &Votes) -> Result<bool> {
         return Ok(true);
     }
     // An owner may have finished its branch and let go since the first list was made.
+    let mut is_done = true;
     for &txn in orphans.intersection(&prepared(resource, votes).await?) {
-        if let Some(committed) = outcome(resource, votes, txn).await? {
-            resource.manager.finish(votes.global_id(txn), committed).await?;
+        let (outcome, id) = (outcome(resource, votes, txn).await?, votes.global_id(txn));
+        match outcome {
+            Outcome::Undecided => {}
+            Outcome::Committed => resource.manager.finish(id, true).await?,
+            Outcome::Aborted => resource.manager.finish(id, false).await?,
+            Outcome::Forgotten => _ = resource.manager.finish_forgotten(id).await,
         }
+        is_done &= outcome == Outcome::Forgotten;
     }
-    Ok(false)
+    Ok(is_done)
 }
 
 async fn prepared(resource: &Resource, votes: &Votes) -> Result<HashSet<TxnId>> {
     Ok(resource.manager.list_prepared().await?.iter().filter_map(|id| votes.txn_of(id)).collect())
 }
 
-async fn outcome(resource: &Resource, votes: &Votes, txn: TxnId) -> Result<Option<bool>> {
+async fn outcome(resource: &Resource, votes: &Votes, txn: TxnId) -> Result<Outcome> {
     if votes.is_in_doubt(txn) {
-        return Ok(None);
+        return Ok(Outcome::Undecided);
     }
     if votes.is_committed(txn) {
-        return Ok(Some(true));
+        return Ok(Outcome::Committed);
     }
     // A commit that we took for finished is prepared again if a standby that lagged has taken over.
-    Ok(match resource.host.outcome(txn).await? {
-        Outcome::Undecided => None,
-        Outcome::Committed => Some(true),
-        Outcome::Aborted | Outcome::Forgotten => votes.force_header().await.map(|_| Some(false))?,
-    })
+    let outcome = resource.host.outcome(txn).await?;
+    if matches!(outcome, Outcome::Aborted | Outcome::Forgotten) {
+        votes.force_header().await?;
+    }
+    Ok(outcome)
 }

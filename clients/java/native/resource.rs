@@ -14,7 +14,6 @@ use amalgam::{
     Abort, Bytes, Caller, Door, Error, Host, Reason, Result, Style, TxnId, Vote,
     server::{Server, Start, Visit},
 };
-use futures::{FutureExt, future::pending};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
@@ -24,7 +23,6 @@ use tokio::{
 use crate::{Task, recovery, upcalls::Manager, votes::Votes, waits::Watch};
 
 const OPEN_TIME_MAX: Duration = Duration::from_secs(30);
-const DEADLINE_TICK: Duration = Duration::from_millis(250);
 
 /// What outlives each connection to the daemon.
 pub struct Resource {
@@ -52,7 +50,16 @@ pub struct Part {
 /// Asks an owner to prepare its branches at one resource.
 pub struct Prepare {
     pub index: usize,
-    pub vote: oneshot::Sender<Result<Vote, Abort>>,
+    pub vote: oneshot::Sender<Result<Prepared, Abort>>,
+}
+
+/// What an owner has prepared at one resource.
+pub enum Prepared {
+    Nothing,
+    /// A receipt is a row that shows whether its branch has committed.
+    Branches {
+        has_receipt: bool,
+    },
 }
 
 impl Resource {
@@ -92,10 +99,17 @@ impl Resource {
 
     /// Returns the global part of the Xid for its branches.
     pub fn add_part(&self, part: Part) -> Result<String> {
-        let (txn, votes) = (part.txn.id(), self.votes.lock().upgrade());
-        let votes = votes.ok_or_else(|| failure("the resource has lost its daemon"))?;
+        let (txn, votes) = (part.txn.id(), self.votes()?);
         self.parts.lock().insert(txn, Arc::new(part));
         Ok(votes.global_id(txn))
+    }
+
+    pub fn votes(&self) -> Result<Arc<Votes>> {
+        Ok(self
+            .votes
+            .lock()
+            .upgrade()
+            .ok_or_else(|| failure("the resource has lost its daemon"))?)
     }
 
     /// The owner lets go. What it has not finished is left to recovery.
@@ -117,20 +131,8 @@ impl Resource {
 
     /// Frees the locks of a transaction that cannot commit, without waiting for its owner to notice.
     pub fn interrupt(&self, txn: TxnId) {
-        if self.part(txn).is_some_and(|part| !*part.is_ending.borrow()) {
+        if self.part(txn).is_some() {
             self.manager.interrupt(txn);
-        }
-    }
-
-    /// A daemon that stands still sends no End at a deadline.
-    async fn keep_deadlines(&self) {
-        loop {
-            sleep(DEADLINE_TICK).await;
-            for part in self.parts() {
-                if part.txn.within_deadline::<()>(pending()).now_or_never().is_some() {
-                    self.interrupt(part.txn.id());
-                }
-            }
         }
     }
 }
@@ -155,7 +157,11 @@ impl Session {
         let shared = (resource.clone(), votes.clone(), watch.clone());
         let _chores = Task::spawn(async move {
             let (resource, votes, watch) = shared;
-            tokio::join!(recovery::run(&resource, &votes), watch.run(), resource.keep_deadlines());
+            tokio::join!(
+                recovery::run(&resource, &votes),
+                watch.run(),
+                recovery::settle(&resource, &votes)
+            );
         });
         Ok(Self { resource, votes, watch, _chores })
     }
@@ -176,11 +182,11 @@ impl Server for Session {
             let part = self.resource.part(txn.id()).ok_or_else(given_up)?;
             let (vote, voted) = oneshot::channel();
             _ = part.prepares.send(Prepare { index: part.index, vote });
-            let vote = voted.await.map_err(|_| given_up())??;
-            if vote == Vote::Recoverable {
-                self.votes.cast(txn.id()).map_err(|error| failure(error.to_string()))?;
-            }
-            Ok(vote)
+            let Prepared::Branches { has_receipt } = voted.await.map_err(|_| given_up())?? else {
+                return Ok(Vote::ReadOnly);
+            };
+            self.votes.cast(txn.id(), has_receipt).map_err(|error| failure(error.to_string()))?;
+            Ok(Vote::Recoverable)
         };
         asked.await.unwrap_or_else(|abort| {
             txn.quit(abort);
@@ -190,7 +196,9 @@ impl Server for Session {
 
     async fn end(&self, txn: TxnId, committed: bool) {
         self.votes.note_end(txn, committed);
-        self.resource.interrupt(txn);
+        if !committed {
+            self.resource.interrupt(txn);
+        }
     }
 
     async fn refresh_waits(&self) {

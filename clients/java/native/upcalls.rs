@@ -9,7 +9,7 @@ use jni::{
     objects::{GlobalRef, JObject, JObjectArray, JString},
 };
 
-use crate::waits::Wait;
+use crate::{votes::parse_count, waits::Wait};
 
 const TAKES_STRING: &str = "(Ljava/lang/String;)V";
 
@@ -51,24 +51,34 @@ impl Manager {
         Ok(waits)
     }
 
-    /// Deletes what the look at waits no longer needs.
-    pub async fn tidy(&self) -> Result<()> {
-        self.call(|env, resource| env.call_method(resource, "tidy", "()V", &[]).map(drop)).await
+    /// For branches whose outcome is forgotten. They are rolled back only if the database proves the abort.
+    pub async fn finish_forgotten(&self, global_id: String) -> Result<()> {
+        self.tell("finishForgotten", global_id).await
+    }
+
+    /// The counter in a pool's database, and the commits whose receipts its last step stands for.
+    pub async fn count_receipts(&self) -> Result<Option<(u64, Vec<TxnId>)>> {
+        Ok(parse_count(self.list("countReceipts").await?.iter().map(String::as_str)))
+    }
+
+    pub async fn delete_receipts(&self, txns: &[TxnId]) -> Result<()> {
+        let txns: Vec<_> = txns.iter().map(TxnId::to_string).collect();
+        self.tell("deleteReceipts", txns.join(" ")).await
     }
 
     pub fn interrupt(&self, txn: TxnId) {
-        self.tell("interrupt", txn.to_string());
+        drop(self.tell("interrupt", txn.to_string()));
     }
 
     pub fn warn(&self, text: String) {
-        self.tell("warn", text);
+        drop(self.tell("warn", text));
     }
 
-    fn tell(&self, method: &'static str, text: String) {
-        drop(self.call(move |env, resource| {
+    fn tell(&self, method: &'static str, text: String) -> impl Future<Output = Result<()>> + use<> {
+        self.call(move |env, resource| {
             let text = env.new_string(text)?;
             env.call_method(resource, method, TAKES_STRING, &[(&text).into()]).map(drop)
-        }));
+        })
     }
 
     async fn list(&self, method: &'static str) -> Result<Vec<String>> {

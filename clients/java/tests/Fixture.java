@@ -1,7 +1,16 @@
+import static org.junit.Assert.assertTrue;
+
 import amalgam.AbortedException;
 import amalgam.Amalgam;
 import amalgam.AmalgamTransactionManager;
 import amalgam.Reason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import javax.sql.XADataSource;
 import org.junit.After;
@@ -41,5 +50,53 @@ public abstract class Fixture {
 
   static Reason reason(Throwable error) {
     return AbortedException.behind(error).orElseThrow(() -> new AssertionError(error)).reason();
+  }
+
+  /** Has host 1's store add one to the cell, or count it. */
+  String store(String verb) {
+    var request = verb + " " + cell + (verb.equals("add") ? " 1" : "");
+    return amalgam.current().call(1, "inventory", request);
+  }
+
+  /** One JTA transaction on a thread of its own. Gives "committed", or the abort's reason. */
+  Future<String> once(int timeoutSeconds, Callable<?> work) {
+    return Rig.inBackground(
+        () -> {
+          manager.setTransactionTimeout(timeoutSeconds);
+          manager.begin();
+          try {
+            work.call();
+            manager.commit();
+            return "committed";
+          } catch (Exception error) {
+            return reason(error).name();
+          } finally {
+            if (manager.getTransaction() != null) {
+              manager.rollback();
+            }
+          }
+        });
+  }
+
+  /** Two transactions take these steps in opposite orders. Gives their endings, sorted. */
+  String cycle(Callable<?> one, Callable<?> other) throws Exception {
+    var between = new CyclicBarrier(2);
+    var endings = new ArrayList<Future<String>>();
+    for (var steps : List.of(List.of(one, other), List.of(other, one))) {
+      Callable<?> wait = () -> between.await(30, TimeUnit.SECONDS);
+      endings.add(once(10, () -> List.of(steps.get(0).call(), wait.call(), steps.get(1).call())));
+    }
+    String[] words = {result(endings.get(0)), result(endings.get(1))};
+    Arrays.sort(words);
+    return String.join(" ", words);
+  }
+
+  /** Fails if the work hangs. */
+  static <T> T result(Future<T> work) throws Exception {
+    return work.get(25, TimeUnit.SECONDS);
+  }
+
+  static void assertSays(String part, Throwable error) {
+    assertTrue(error.getMessage(), error.getMessage().contains(part));
   }
 }

@@ -27,4 +27,12 @@ interface Hooks {
     Class<?>[] types = {type};
     return type.cast(Proxy.newProxyInstance(Hooks.class.getClassLoader(), types, handler));
   }
+
+  static Hooks failing(String wanted) {
+    return point -> {
+      if (point.equals(wanted)) {
+        throw new IllegalStateException("the database is away");
+      }
+    };
+  }
 }

@@ -7,15 +7,20 @@ import amalgam.Amalgam;
 import amalgam.AmalgamException;
 import amalgam.Reason;
 import amalgam.RejectedException;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import javax.transaction.InvalidTransactionException;
 import javax.transaction.NotSupportedException;
 import javax.transaction.RollbackException;
 import javax.transaction.Status;
 import javax.transaction.Synchronization;
 import org.junit.Test;
+import org.mariadb.jdbc.MariaDbConnection;
 import org.mariadb.jdbc.MariaDbDataSource;
 import org.springframework.jdbc.core.JdbcTemplate;
 
@@ -105,7 +110,7 @@ public class JtaTest extends Fixture {
   public void deadlineFreesRowsOfIdleOwnerAndNoLaterStatementCommits() throws Exception {
     manager.setTransactionTimeout(2);
     manager.begin();
-    var unwrapped = pool.getConnection().getMetaData().getConnection();
+    var unwrapped = pool.getConnection().unwrap(MariaDbConnection.class);
     addToBoth(cell);
     Rig.add(Rig.mariadb(), cell);
     var update = "UPDATE cells SET n = 9 WHERE name = '" + cell + "'";
@@ -113,6 +118,51 @@ public class JtaTest extends Fixture {
     assertEquals(Reason.TIMEOUT, reason(assertThrows(SQLException.class, () -> addToBoth(cell))));
     assertEquals(Reason.TIMEOUT, reason(assertThrows(RollbackException.class, manager::commit)));
     assertEquals("1 0", Rig.both(cell));
+  }
+
+  @Test
+  public void transactionThatNobodyEndsIsFreedAfterItsDeadline() throws Exception {
+    manager.setTransactionTimeout(2);
+    manager.begin();
+    addToBoth(cell);
+    var forgotten = new WeakReference<>(manager.suspend());
+    awaitNativeHalfFreed(forgotten.get());
+    Rig.eventually(
+        () -> {
+          System.gc();
+          return forgotten.get() == null;
+        });
+    assertEquals("0 0", Rig.both(cell));
+  }
+
+  @Test
+  public void ownerThatReturnsAfterItsTransactionWasFreedCommitsNothing() throws Exception {
+    manager.setTransactionTimeout(2);
+    manager.begin();
+    var kept = pool.getConnection().createStatement();
+    addToBoth(cell);
+    awaitNativeHalfFreed(amalgam.current());
+    assertThrows(SQLException.class, () -> kept.execute("UPDATE cells SET n = 9"));
+    assertEquals(Reason.TIMEOUT, reason(assertThrows(SQLException.class, () -> addToBoth(cell))));
+    assertEquals(Reason.TIMEOUT, reason(assertThrows(RollbackException.class, manager::commit)));
+    assertEquals("1", amalgam.transact(txn -> addToBoth(cell)));
+    assertEquals("1 1", Rig.both(cell));
+  }
+
+  private static void awaitNativeHalfFreed(Object transaction) throws Exception {
+    var owner = transaction.getClass().getDeclaredField("owner");
+    var id = Class.forName("amalgam.Native").getDeclaredMethod("id", long.class);
+    owner.setAccessible(true);
+    id.setAccessible(true);
+    Rig.eventually(
+        () -> {
+          try {
+            id.invoke(null, owner.get(transaction));
+            return false;
+          } catch (InvocationTargetException gone) {
+            return gone.getCause().getMessage().contains("has ended");
+          }
+        });
   }
 
   @Test
@@ -135,8 +185,8 @@ public class JtaTest extends Fixture {
     manager.commit();
     manager.begin();
     assertThrows(SQLException.class, () -> kept.execute("SELECT 1"));
-    assertEquals(session, Biller.sql(pool, "SELECT CONNECTION_ID()"));
     pool.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
+    assertEquals(session, Biller.sql(pool, "SELECT CONNECTION_ID()"));
     manager.commit();
     assertEquals(List.of("SERIALIZABLE"), Biller.sql(pool, "SELECT @@tx_isolation"));
   }
@@ -167,8 +217,75 @@ public class JtaTest extends Fixture {
   }
 
   @Test
-  public void rowsOfOldSessionsAreDeleted() throws Exception {
-    Rig.sql("INSERT amalgam_sessions VALUES (1, 1, '0.1.1', UTC_TIMESTAMP() - INTERVAL 1 HOUR)");
-    Rig.eventually(() -> Rig.sql("SELECT id FROM amalgam_sessions WHERE id = 1").isEmpty());
+  public void receiptsOfOldCommitsAreDeleted() throws Exception {
+    manager.begin();
+    addToBoth(cell);
+    var id = amalgam.current().id();
+    manager.commit();
+    Rig.eventually(() -> Rig.sql("SELECT 1 FROM amalgam_branches WHERE txn = ?", id).isEmpty());
+  }
+
+  @Test
+  public void statusShowsTheDeadlineAndTheDaemonsAbort() throws Exception {
+    for (int seconds : new int[] {1, 600}) {
+      manager.setTransactionTimeout(seconds);
+      manager.begin();
+      if (seconds > 1) {
+        addToBoth(cell);
+        Rig.command("abort", amalgam.current().id());
+      }
+      Rig.eventually(() -> manager.getStatus() == Status.STATUS_MARKED_ROLLBACK);
+      manager.rollback();
+    }
+  }
+
+  @Test
+  public void committedTransactionCannotBeResumed() {
+    var ended = amalgam.transact(txn -> txn);
+    assertThrows(InvalidTransactionException.class, () -> manager.resume(ended));
+  }
+
+  @Test
+  public void synchronizationMayFlushOnAnotherThread() throws Exception {
+    var flush =
+        new Synchronization() {
+          @Override
+          public void beforeCompletion() {
+            var txn = amalgam.current();
+            Callable<String> work =
+                () -> {
+                  manager.resume(txn);
+                  return addToBoth(cell);
+                };
+            try {
+              result(Rig.inBackground(work));
+            } catch (Exception error) {
+              throw new IllegalStateException(error);
+            }
+          }
+
+          @Override
+          public void afterCompletion(int status) {}
+        };
+    manager.begin();
+    amalgam.current().registerSynchronization(flush);
+    manager.commit();
+    assertEquals("1 1", Rig.both(cell));
+  }
+
+  /** Spring marks it as the exception passes. */
+  @Test
+  public void rejectionIsConfirmedAlthoughTheTransactionIsMarked() throws Exception {
+    manager.setTransactionTimeout(2);
+    Amalgam.Work<String, Exception> sale =
+        txn -> {
+          if (store("count").equals("0")) {
+            assertEquals("committed", result(once(20, () -> store("add"))));
+            txn.setRollbackOnly();
+            throw new IllegalStateException("out of stock");
+          }
+          return "sold";
+        };
+    assertEquals("sold", amalgam.transact(sale));
   }
 }

@@ -1,6 +1,7 @@
 import static org.junit.Assert.assertEquals;
 
 import amalgam.Amalgam;
+import amalgam.Resource;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import javax.sql.XADataSource;
 import org.mariadb.jdbc.MariaDbDataSource;
 
 /** Four hosts with the example's stores, and a MariaDB server. They end with this JVM. */
@@ -26,6 +28,7 @@ final class Rig {
   static final Path DIRECTORY = Path.of(System.getProperty("rig.directory"));
   static final String BINARY = System.getProperty("rig.binary");
   private static final AtomicInteger NAMES = new AtomicInteger();
+  private static final List<Process> OTHER_CLUSTERS = new ArrayList<>();
 
   private static int port;
   private static Process database;
@@ -91,7 +94,7 @@ final class Rig {
   }
 
   static void signalDaemon(int host, String signal) throws Exception {
-    var config = "host-" + host + "/amalgam.toml";
+    var config = "/c/host-" + host + "/amalgam.toml";
     var daemons =
         ProcessHandle.current()
             .descendants()
@@ -143,6 +146,11 @@ final class Rig {
     return new MariaDbDataSource(url());
   }
 
+  static Resource.Handle handle(XADataSource database) throws SQLException {
+    var connection = database.getXAConnection();
+    return new Resource.Handle(connection.getXAResource(), connection::close);
+  }
+
   /** A name that no test has used, with a row of its own in MariaDB. */
   static String newCell() throws SQLException {
     var name = "cell" + NAMES.incrementAndGet();
@@ -168,15 +176,69 @@ final class Rig {
     }
   }
 
+  /** Ends the session that the pool has lent to this thread's transaction. */
+  static void killSession(DataSource pool) throws Exception {
+    var session = Biller.sql(pool, "SELECT CONNECTION_ID()").get(0);
+    sql("KILL " + session);
+    var listed = "SELECT 1 FROM information_schema.PROCESSLIST WHERE id = " + session;
+    eventually(() -> sql(listed).isEmpty());
+  }
+
+  static void awaitRowWaits(int count) throws InterruptedException {
+    var status = "SELECT variable_value FROM information_schema.GLOBAL_STATUS";
+    var waits = status + " WHERE variable_name = 'INNODB_ROW_LOCK_CURRENT_WAITS'";
+    eventually(() -> sql(waits).equals(List.of("" + count)));
+  }
+
+  /** Starts another cluster, which soon forgets outcomes. Returns its host 0's socket. */
+  static Path otherCluster(String name) throws Exception {
+    var other = DIRECTORY.resolve(name);
+    assertEquals(0, spawn("init", BINARY, "init", "--hosts", HOSTS, "--dir", other).waitFor());
+    for (int host = 0; host < HOSTS; host++) {
+      var config = other.resolve("host-" + host + "/amalgam.toml");
+      var settings = "[settings]\noutcome_retention_s = 1\ncheckpoint_bytes = 2000\n";
+      Files.writeString(config, Files.readString(config).replace("[settings]\n", settings));
+    }
+    return up(name);
+  }
+
+  /** Starts a copy of the cluster from a backup, as a restore drill does. */
+  static Path restoredCluster(String name) throws Exception {
+    var vault = DIRECTORY.resolve(name + "-vault");
+    command("backup", "--to", vault.toString());
+    var restore = spawn("restore", BINARY, "restore", vault, "--dir", DIRECTORY.resolve(name));
+    assertEquals(0, restore.waitFor());
+    return up(name);
+  }
+
+  private static Path up(String name) throws Exception {
+    var other = DIRECTORY.resolve(name);
+    OTHER_CLUSTERS.add(spawn(name, BINARY, "up", "--foreground", "--dir", other));
+    eventually(() -> Files.readString(DIRECTORY.resolve(name + ".log")).endsWith("\n\n"));
+    return other.resolve("host-0/socket");
+  }
+
+  static void stopOtherClusters() {
+    for (var cluster : OTHER_CLUSTERS) {
+      cluster.descendants().forEach(ProcessHandle::destroyForcibly);
+      cluster.destroyForcibly();
+    }
+    OTHER_CLUSTERS.clear();
+  }
+
   static void awaitNothingPrepared() throws InterruptedException {
     eventually(() -> sql("XA RECOVER").isEmpty());
   }
 
   /** Starts a JVM, whose output is added to NAME.log. */
   static Process biller(int host, String name, String... task) throws IOException {
+    return biller(socket(host), name, task);
+  }
+
+  static Process biller(Path socket, String name, String... task) throws IOException {
     var command = new ArrayList<Object>(List.of("java", "-XX:TieredStopAtLevel=1", "-cp"));
     command.addAll(List.of(System.getProperty("java.class.path"), "Biller"));
-    command.addAll(List.of(socket(host), url(), name));
+    command.addAll(List.of(socket, url(), name));
     command.addAll(List.of(task));
     return spawn(name, command.toArray());
   }

@@ -1,7 +1,6 @@
 package amalgam;
 
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +22,7 @@ public final class Amalgam implements AutoCloseable {
   }
 
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int CLOSE_MILLIS = 2000;
 
   private final AmalgamTransactionManager manager;
   private final List<Pool> pools = new CopyOnWriteArrayList<>();
@@ -101,15 +101,19 @@ public final class Amalgam implements AutoCloseable {
 
   /**
    * Registers a database, and returns a pool whose connections join the thread's transaction. They
-   * are {@code SERIALIZABLE}. The name is as for {@link #register}.
+   * are {@code SERIALIZABLE}, and lock what they read. The name is as for {@link #register}.
    */
   public DataSource dataSource(String name, XADataSource database) throws SQLException {
-    return dataSource(name, database, Connection.TRANSACTION_SERIALIZABLE);
+    return openPool(name, database, null);
   }
 
   /** The same at another isolation level. Reads that take no locks may see half of a commit. */
   public DataSource dataSource(String name, XADataSource database, int isolation)
       throws SQLException {
+    return openPool(name, database, isolation);
+  }
+
+  private Pool openPool(String name, XADataSource database, Integer isolation) throws SQLException {
     Pool pool = new Pool(manager, Objects.requireNonNull(name), database, isolation);
     manager.resources.add(pool.resource);
     pools.add(pool);
@@ -126,6 +130,7 @@ public final class Amalgam implements AutoCloseable {
   public Resource register(String name, Callable<Resource.Handle> connector) {
     Objects.requireNonNull(connector);
     Resource resource = new Resource(manager, Objects.requireNonNull(name), connector, null);
+    resource.open();
     manager.resources.add(resource);
     return resource;
   }
@@ -133,8 +138,9 @@ public final class Amalgam implements AutoCloseable {
   /** Aborts the transactions that have not asked to commit, and closes all pools and resources. */
   @Override
   public void close() {
-    manager.resources.forEach(Resource::close);
-    pools.forEach(Pool::close);
+    long limit = Workers.inMillis(CLOSE_MILLIS);
+    manager.resources.forEach(resource -> Workers.awaitUntil(limit, resource.close()));
+    pools.forEach(pool -> Workers.awaitUntil(limit, pool.close()));
     Native.disconnect(manager.host);
   }
 
@@ -161,7 +167,7 @@ public final class Amalgam implements AutoCloseable {
   /** An exception that comes of an abort, or of a read whose lock was lost, is no answer. */
   private static void retryIfDoomed(AmalgamTransaction transaction) {
     try {
-      transaction.confirm();
+      transaction.confirmAnswer();
     } catch (AbortedException abort) {
       if (abort.reason().isTransient()) {
         throw abort;

@@ -6,8 +6,13 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.transaction.HeuristicMixedException;
 import javax.transaction.RollbackException;
 import javax.transaction.Status;
@@ -19,27 +24,44 @@ import javax.transaction.xa.XAResource;
 
 /** A transaction that this process owns. Any threads may make its calls, also in parallel. */
 public final class AmalgamTransaction implements Transaction {
+  /** How long after its deadline a transaction that nobody has ended is freed. */
+  private static final int GRACE_MILLIS = 1000;
+  /** How long its owner waits for the resources to take the outcome. Recovery does the rest. */
+  private static final int FINISH_MILLIS = 5000;
+
   final long age;
   private final AmalgamTransactionManager manager;
   private final long owner;
   private final String id;
+  private final long deadline;
   /** In the order in which Rust numbers them. */
-  private final List<Resource> resources = new ArrayList<>();
+  private final List<Resource> resources = new CopyOnWriteArrayList<>();
 
   private final List<String> globalIds = new ArrayList<>();
-  private final List<Branch> branches = new ArrayList<>();
-  private final List<Synchronization> synchronizations = new ArrayList<>();
+  private final List<PooledBranch> pooled = new CopyOnWriteArrayList<>();
+  private final List<EnlistedBranch> enlisted = new CopyOnWriteArrayList<>();
+  private final List<Synchronization> synchronizations = new CopyOnWriteArrayList<>();
   /** The first reason why it cannot commit. */
   private final AtomicReference<AbortedException> doom = new AtomicReference<>();
+  /** The first of those for which another try may succeed. */
+  private final AtomicReference<AbortedException> mishap = new AtomicReference<>();
 
   private volatile int status = Status.STATUS_ACTIVE;
+  private volatile boolean isInterrupted;
+  private volatile boolean hasCalled;
+  private volatile boolean isAbortedByDaemon;
+  private volatile boolean isVoting;
+  private volatile boolean isReleased;
+  private volatile Future<?> timer;
   private boolean isCommitting;
 
-  AmalgamTransaction(AmalgamTransactionManager manager, long owner) {
+  AmalgamTransaction(AmalgamTransactionManager manager, long owner, long deadline) {
     this.manager = manager;
     this.owner = owner;
     this.id = Native.id(owner);
     this.age = Native.age(owner);
+    this.deadline = deadline;
+    this.timer = Workers.runAt(deadline, this::expire);
   }
 
   /**
@@ -77,18 +99,15 @@ public final class AmalgamTransaction implements Transaction {
     return new String(callService(name, request.getBytes(UTF_8)), UTF_8);
   }
 
-  /** Makes sure that its locks at Amalgam's own servers still stand, or throws the abort. */
+  /** Makes sure that its locks still stand, at servers and in pools, or throws the abort. */
   public void confirm() {
-    ask(
-        () -> {
-          Native.confirm(owner);
-          return null;
-        });
+    checkActive();
+    confirmServers();
+    confirmLeases(null);
   }
 
   @Override
-  public synchronized void commit()
-      throws RollbackException, HeuristicMixedException, SystemException {
+  public void commit() throws RollbackException, HeuristicMixedException, SystemException {
     try {
       commitUnchecked();
     } catch (AbortedException abort) {
@@ -101,20 +120,23 @@ public final class AmalgamTransaction implements Transaction {
     }
   }
 
-  synchronized void commitUnchecked() {
-    if (status != Status.STATUS_ACTIVE) {
-      manager.forget(this);
-      checkActive();
+  void commitUnchecked() {
+    synchronized (this) {
+      if (status != Status.STATUS_ACTIVE) {
+        manager.forget(this);
+        checkActive();
+      }
+      if (isCommitting) {
+        throw new IllegalStateException(id + " is already being committed");
+      }
+      isCommitting = true;
     }
-    if (isCommitting) {
-      throw new IllegalStateException(id + " is already being committed");
-    }
-    isCommitting = true;
+    flush();
     int outcome = Status.STATUS_ROLLEDBACK;
     try {
-      endWork();
-      status = Status.STATUS_PREPARING;
+      branches().forEach(Branch::seal);
       outcome = Status.STATUS_UNKNOWN;
+      isVoting = true;
       Native.commit(owner, this);
       outcome = Status.STATUS_COMMITTED;
     } catch (AbortedException abort) {
@@ -132,17 +154,21 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   @Override
-  public synchronized void rollback() {
+  public void rollback() {
     manager.forget(this);
-    if (status != Status.STATUS_ROLLEDBACK) {
+    synchronized (this) {
+      if (status == Status.STATUS_ROLLEDBACK) {
+        return;
+      }
       setRollbackOnly();
-      complete(Status.STATUS_ROLLEDBACK);
+      status = Status.STATUS_ROLLEDBACK;
     }
+    complete(Status.STATUS_ROLLEDBACK);
   }
 
   @Override
   public synchronized void setRollbackOnly() {
-    if (status != Status.STATUS_ACTIVE && status != Status.STATUS_ROLLEDBACK) {
+    if (hasAskedToCommit()) {
       throw new IllegalStateException(id + " has ended");
     }
     doom(AbortedException.of(Reason.REQUESTED, "its owner asked for a rollback", null));
@@ -151,7 +177,8 @@ public final class AmalgamTransaction implements Transaction {
   @Override
   public int getStatus() {
     int now = status;
-    return now == Status.STATUS_ACTIVE && doom.get() != null ? Status.STATUS_MARKED_ROLLBACK : now;
+    boolean isDoomed = doom.get() != null || isInterrupted || Workers.hasCome(deadline);
+    return now == Status.STATUS_ACTIVE && isDoomed ? Status.STATUS_MARKED_ROLLBACK : now;
   }
 
   @Override
@@ -173,12 +200,12 @@ public final class AmalgamTransaction implements Transaction {
       throws RollbackException, SystemException {
     Branch known = branchOf(xa);
     try {
-      enlist(known == null ? manager.resourceOf(xa) : known.resource, xa, null);
+      enlist(known == null ? manager.resourceOf(xa) : known.resource, xa);
       return true;
     } catch (AbortedException abort) {
       throw wrap(new RollbackException(abort.getMessage()), abort);
     } catch (XAException error) {
-      throw wrap(new SystemException("its branch did not start: " + describe(error)), error);
+      throw wrap(new SystemException("its branch did not start: " + Branch.describe(error)), error);
     }
   }
 
@@ -195,7 +222,7 @@ public final class AmalgamTransaction implements Transaction {
       branch.end(flag);
       return true;
     } catch (XAException error) {
-      throw wrap(new SystemException(doomBy(branch, error).getMessage()), error);
+      throw wrap(new SystemException(doom(branch.abortFor(error)).getMessage()), error);
     }
   }
 
@@ -204,56 +231,153 @@ public final class AmalgamTransaction implements Transaction {
     return id;
   }
 
-  synchronized void enlist(Resource resource, XAResource xa, Lease lease) throws XAException {
+  synchronized void enlist(Resource resource, XAResource xa) throws XAException {
     checkActive();
-    Branch known = branchOf(xa);
+    EnlistedBranch known = branchOf(xa);
     if (known != null) {
       known.rejoin();
       return;
     }
-    if (!resources.contains(resource)) {
-      globalIds.add(ask(() -> Native.enlist(owner, resource.number)));
-      resources.add(resource);
+    BranchId branchId = BranchId.enlisted(join(resource), enlisted.size(), manager.cluster);
+    enlisted.add(new EnlistedBranch(resource, xa, branchId));
+  }
+
+  synchronized BranchLease leaseAt(Pool pool) {
+    checkActive();
+    BranchLease known = pool.leases.get(id);
+    if (known != null) {
+      return known;
     }
-    String global = globalIds.get(resources.indexOf(resource));
-    BranchId branchId = new BranchId(global, Integer.toString(branches.size()));
-    branches.add(new Branch(resource, xa, lease, branchId));
+    BranchId branchId = BranchId.pooled(join(pool.resource), manager.cluster);
+    PooledBranch branch = new PooledBranch(pool, this, branchId);
+    pooled.add(branch);
+    if (isInterrupted) {
+      branch.interrupt();
+    }
+    return branch.lease;
+  }
+
+  /** The other sessions whose branches cannot end while this thread waits for that lease. */
+  List<Session> kinOf(BranchLease lease) {
+    return Stream.concat(Stream.of(this), manager.suspended().stream())
+        .flatMap(transaction -> transaction.pooled.stream())
+        .filter(it -> it.lease != lease && it.lease.isStarted() && it.isAtWork())
+        .map(branch -> branch.lease.session())
+        .toList();
   }
 
   /**
-   * Called by Rust, inside {@link Native#commit}. False if the resource changed nothing.
+   * Called by Rust, inside {@link Native#commit}. Returns the resource's vote.
    */
-  boolean prepare(int index) {
-    boolean hasChanges = false;
-    for (Branch branch : branches) {
-      try {
-        hasChanges |= branch.resource == resources.get(index) && branch.prepare();
-      } catch (XAException | RuntimeException error) {
-        throw doomBy(branch, error);
-      }
+  int prepare(int index) {
+    try {
+      var own = branches().filter(branch -> branch.resource == resources.get(index));
+      return own.mapToInt(Branch::prepare).max().orElse(Native.READ_ONLY);
+    } catch (AbortedException abort) {
+      // After an interrupt of the daemon's, the commit is about to bring its reason.
+      throw isInterrupted && !Workers.hasCome(deadline) ? abort : doom(abort);
     }
-    return hasChanges;
   }
 
   /** Makes sure that it does not commit. Returns the first reason for that. */
   AbortedException doom(AbortedException abort) {
+    if (abort.reason().isTransient()) {
+      mishap.compareAndSet(null, abort);
+    }
     doom.compareAndSet(null, abort);
     return doom.get();
+  }
+
+  /** It cannot commit, so its pooled branches are ended without waiting for its owner. */
+  void interrupt() {
+    isInterrupted = true;
+    pooled.forEach(PooledBranch::interrupt);
+  }
+
+  void abortWaitForItself(String lock) {
+    List<String> names = pooled.stream().map(branch -> branch.resource.name).toList();
+    String detail = "it waits for " + lock + ", which it holds through another of " + names;
+    doom(AbortedException.of(Reason.DEADLOCK, detail, null));
+    interrupt();
   }
 
   /** Asks the daemon why one of its connections was interrupted. */
   AbortedException explainInterrupt() {
     RuntimeException cause = null;
     try {
-      confirm();
-    } catch (AmalgamException | IllegalStateException error) {
+      if (doom.get() == null && !isVoting) {
+        confirmServers();
+      }
+    } catch (AmalgamException error) {
       cause = error;
     }
-    return doom(AbortedException.of(Reason.FAILURE, "a resource has lost its daemon", cause));
+    if (doom.get() != null) {
+      return doom.get();
+    }
+    return isVoting ? guessInterrupt(cause) : doom(guessInterrupt(cause));
   }
 
-  void checkActive() {
-    if (status != Status.STATUS_ACTIVE && status != Status.STATUS_ROLLEDBACK) {
+  private AbortedException guessInterrupt(Throwable cause) {
+    String detail = "its connection was closed, or its resource has lost the daemon";
+    return Workers.hasCome(deadline)
+        ? AbortedException.of(Reason.TIMEOUT, "its deadline has passed", cause)
+        : AbortedException.of(Reason.FAILURE, detail, cause);
+  }
+
+  /** Confirms all that it may have read before, except through this lease. */
+  void confirmAllBut(BranchLease lease) {
+    if (hasCalled) {
+      try {
+        confirmServers();
+      } catch (AbortedException abort) {
+        throw abort;
+      } catch (AmalgamException refusal) {
+        throw doom(AbortedException.of(Reason.OVERLOAD, refusal.getMessage(), refusal));
+      }
+    }
+    confirmLeases(lease);
+  }
+
+  /** Throws if it has lost a lock through no fault of its work, even if it cannot commit anyway. */
+  void confirmAnswer() {
+    if (hasAskedToCommit()) {
+      throw new IllegalStateException(id + " has ended");
+    }
+    if (mishap.get() == null && status == Status.STATUS_ACTIVE && !isReleased) {
+      noteAbort(this::confirmServers);
+      if (isInterrupted && !isAbortedByDaemon) {
+        doom(guessInterrupt(null));
+      }
+      pooled.forEach(branch -> noteAbort(branch.lease::confirm));
+    }
+    if (mishap.get() != null) {
+      throw mishap.get();
+    }
+  }
+
+  private void noteAbort(Runnable check) {
+    try {
+      check.run();
+    } catch (AbortedException abort) {
+      doom(abort);
+    }
+  }
+
+  long millisLeft() {
+    return Math.max(0, TimeUnit.NANOSECONDS.toMillis(deadline - System.nanoTime()));
+  }
+
+  boolean hasEnded() {
+    return status != Status.STATUS_ACTIVE;
+  }
+
+  boolean hasAskedToCommit() {
+    int now = status;
+    return now != Status.STATUS_ACTIVE && now != Status.STATUS_ROLLEDBACK;
+  }
+
+  private void checkActive() {
+    if (hasAskedToCommit()) {
       throw new IllegalStateException(id + " has ended");
     }
     if (doom.get() != null) {
@@ -261,56 +385,97 @@ public final class AmalgamTransaction implements Transaction {
     }
   }
 
+  /** Returns the global id for its branches there. */
+  private String join(Resource resource) {
+    if (!resources.contains(resource)) {
+      // First, so that no interrupt misses it.
+      resource.transactions.put(id, this);
+      try {
+        globalIds.add(ask(() -> Native.enlist(owner, resource.number)));
+      } catch (RuntimeException error) {
+        resource.transactions.remove(id);
+        throw error;
+      }
+      resources.add(resource);
+    }
+    return globalIds.get(resources.indexOf(resource));
+  }
+
+  /** A reply or a rejection fits what was read in a database only if those locks still stand. */
   private byte[] send(int host, String service, byte[] request) {
     Objects.requireNonNull(service, "service");
     Objects.requireNonNull(request, "request");
-    return ask(() -> Native.call(owner, host, service, request));
+    checkActive();
+    hasCalled = true;
+    byte[] reply;
+    try {
+      reply = ask(() -> Native.call(owner, host, service, request));
+    } catch (RejectedException rejection) {
+      confirmLeases(null);
+      throw rejection;
+    }
+    confirmLeases(null);
+    return reply;
+  }
+
+  private void confirmServers() {
+    ask(
+        () -> {
+          Native.confirm(owner);
+          return null;
+        });
+  }
+
+  private void confirmLeases(BranchLease except) {
+    pooled.stream().filter(it -> it.lease != except).forEach(it -> it.lease.confirm());
   }
 
   private <T> T ask(Supplier<T> request) {
-    checkActive();
     try {
       return request.get();
     } catch (AbortedException abort) {
+      isAbortedByDaemon = true;
       throw doom(abort);
     }
   }
 
-  /** Lets the synchronizations flush their work, which may add more of them, and ends all work. */
-  private void endWork() {
-    for (int i = 0; i < synchronizations.size() && doom.get() == null; i++) {
-      try {
-        manager.runIn(this, synchronizations.get(i)::beforeCompletion);
-      } catch (RuntimeException error) {
-        doom(AbortedException.of(Reason.VETOED, "beforeCompletion threw " + error, error));
+  /**
+   * Lets the synchronizations flush their work, which may add more of them, or use other threads.
+   * Then it either takes no more work, or is rolled back.
+   */
+  private void flush() {
+    try {
+      for (int i = 0; !endWorkAfter(i); i++) {
+        try {
+          manager.runIn(this, synchronizations.get(i)::beforeCompletion);
+        } catch (RuntimeException error) {
+          doom(AbortedException.of(Reason.VETOED, "beforeCompletion threw " + error, error));
+        }
       }
-    }
-    checkActive();
-    for (Branch branch : branches) {
-      if (branch.lease != null && !branch.lease.retire()) {
-        throw explainInterrupt();
-      }
-      try {
-        branch.end(XAResource.TMSUCCESS);
-      } catch (XAException | RuntimeException error) {
-        throw doomBy(branch, error);
-      }
+    } catch (RuntimeException | Error error) {
+      rollback();
+      throw error;
     }
   }
 
-  private void complete(int outcome) {
-    // A synchronization may have rolled it back in the middle of the commit.
-    if (status == Status.STATUS_ROLLEDBACK) {
-      return;
+  private synchronized boolean endWorkAfter(int flushed) {
+    checkActive();
+    if (flushed == synchronizations.size()) {
+      status = Status.STATUS_PREPARING;
     }
+    return status == Status.STATUS_PREPARING;
+  }
+
+  private void complete(int outcome) {
     status = outcome;
+    timer.cancel(false);
+    pooled.forEach(PooledBranch::retire);
     Native.abort(owner);
     boolean isFinished = false;
     try {
-      isFinished = finishBranches(outcome);
+      isFinished = outcome != Status.STATUS_UNKNOWN && finish(outcome == Status.STATUS_COMMITTED);
     } finally {
-      resources.forEach(resource -> resource.leases.remove(id));
-      Native.release(owner, isFinished);
+      release(isFinished);
       manager.forget(this);
     }
     for (Synchronization synchronization : synchronizations) {
@@ -322,48 +487,56 @@ public final class AmalgamTransaction implements Transaction {
     }
   }
 
-  private boolean finishBranches(int outcome) {
-    boolean isFinished = outcome != Status.STATUS_UNKNOWN;
-    for (Branch branch : branches) {
-      if (outcome != Status.STATUS_UNKNOWN) {
-        isFinished &= branch.finish(outcome == Status.STATUS_COMMITTED);
-      } else if (branch.lease != null) {
-        branch.lease.giveBack(false);
+  /** Side by side, so that a silent resource holds up no other. False if one may be prepared. */
+  private boolean finish(boolean committed) {
+    var work = branches().map(it -> it.finish(committed)).toArray(CompletableFuture<?>[]::new);
+    Workers.awaitUntil(Workers.inMillis(FINISH_MILLIS), CompletableFuture.allOf(work));
+    return branches().noneMatch(branch -> branch.stage == Branch.Stage.PREPARED);
+  }
+
+  private void release(boolean isFinished) {
+    isReleased = true;
+    pooled.forEach(PooledBranch::abandon);
+    resources.forEach(resource -> resource.transactions.remove(id));
+    Native.release(owner, isFinished);
+  }
+
+  /** A daemon that stands still says nothing at the deadline. */
+  private void expire() {
+    if (status == Status.STATUS_ACTIVE || status == Status.STATUS_PREPARING) {
+      interrupt();
+      timer = Workers.runAt(Workers.inMillis(GRACE_MILLIS), this::reap);
+    }
+  }
+
+  /**
+   * Frees what an owner that never comes back would leave. A connection that the program has
+   * enlisted stays in its branch, or the program's next statement on it would commit by itself.
+   */
+  private void reap() {
+    try {
+      confirmAnswer();
+    } catch (AmalgamException | IllegalStateException expected) {
+      // It has noted why it has aborted, which nobody can ask later.
+    }
+    synchronized (this) {
+      if (status == Status.STATUS_ACTIVE) {
+        explainInterrupt();
+        release(true);
       }
     }
-    return isFinished;
+  }
+
+  private Stream<Branch> branches() {
+    return Stream.concat(pooled.stream(), enlisted.stream());
   }
 
   private boolean isDamaged() {
-    return branches.stream().anyMatch(Branch::isDamaged);
+    return branches().anyMatch(Branch::isDamaged);
   }
 
-  private Branch branchOf(XAResource xa) {
-    return branches.stream().filter(branch -> branch.xa == xa).findAny().orElse(null);
-  }
-
-  private AbortedException doomBy(Branch branch, Exception error) {
-    String detail = branch.resource.name + " cannot commit: " + describe(error);
-    return doom(AbortedException.of(reasonFor(error), detail, error));
-  }
-
-  private static Reason reasonFor(Exception error) {
-    switch (error instanceof XAException xa ? xa.errorCode : 0) {
-      case XAException.XA_RBINTEGRITY:
-      case XAException.XA_RBROLLBACK:
-        return Reason.VETOED;
-      case XAException.XA_RBDEADLOCK:
-      case XAException.XA_RBTRANSIENT:
-        return Reason.CONFLICT;
-      case XAException.XA_RBTIMEOUT:
-        return Reason.TIMEOUT;
-      default:
-        return Reason.FAILURE;
-    }
-  }
-
-  private static String describe(Exception error) {
-    return error + (error instanceof XAException xa ? ", code " + xa.errorCode : "");
+  private EnlistedBranch branchOf(XAResource xa) {
+    return enlisted.stream().filter(branch -> branch.xa() == xa).findAny().orElse(null);
   }
 
   static <T extends Exception> T wrap(T exception, Throwable cause) {

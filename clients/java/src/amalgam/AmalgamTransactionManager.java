@@ -1,6 +1,9 @@
 package amalgam;
 
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.transaction.HeuristicMixedException;
 import javax.transaction.InvalidTransactionException;
@@ -22,8 +25,11 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   private static final int DEFAULT_TIMEOUT_SECONDS = 10;
 
   final long host;
+  final String cluster;
   final List<Resource> resources = new CopyOnWriteArrayList<>();
   private final ThreadLocal<AmalgamTransaction> current = new ThreadLocal<>();
+  private final ThreadLocal<List<WeakReference<AmalgamTransaction>>> suspended =
+      ThreadLocal.withInitial(ArrayList::new);
   private final ThreadLocal<Integer> timeoutSeconds =
       ThreadLocal.withInitial(() -> DEFAULT_TIMEOUT_SECONDS);
   private final ThreadLocal<Description> nextDescription =
@@ -31,6 +37,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
 
   AmalgamTransactionManager(long host) {
     this.host = host;
+    this.cluster = Long.toHexString(Native.cluster(host));
   }
 
   @Override
@@ -83,6 +90,8 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   public AmalgamTransaction suspend() {
     AmalgamTransaction transaction = current.get();
     current.remove();
+    suspended.get().removeIf(earlier -> earlier.refersTo(transaction) || hasEnded(earlier.get()));
+    suspended.get().add(new WeakReference<>(transaction));
     return transaction;
   }
 
@@ -91,6 +100,9 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     checkNoTransaction();
     if (transaction != null && !(transaction instanceof AmalgamTransaction)) {
       throw new InvalidTransactionException("it is another transaction manager's");
+    }
+    if (transaction != null && ((AmalgamTransaction) transaction).hasAskedToCommit()) {
+      throw new InvalidTransactionException(transaction + " has ended");
     }
     current.set((AmalgamTransaction) transaction);
   }
@@ -109,8 +121,9 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   AmalgamTransaction beginTry(long age, boolean canYield, Description shown) {
     checkNoTransaction();
     long millis = timeoutSeconds.get() * 1000L;
+    long deadline = Workers.inMillis(millis);
     long owner = Native.begin(host, millis, age, canYield, shown.label(), shown.traceparent());
-    current.set(new AmalgamTransaction(this, owner));
+    current.set(new AmalgamTransaction(this, owner, deadline));
     return current.get();
   }
 
@@ -119,6 +132,15 @@ public final class AmalgamTransactionManager implements TransactionManager, User
       throw new IllegalStateException("this thread has no transaction");
     }
     return current.get();
+  }
+
+  /** The transactions that this thread has suspended. It alone is likely to end them. */
+  List<AmalgamTransaction> suspended() {
+    return suspended.get().stream().map(WeakReference::get).filter(Objects::nonNull).toList();
+  }
+
+  private static boolean hasEnded(AmalgamTransaction transaction) {
+    return transaction == null || transaction.hasEnded();
   }
 
   /** Runs work in this transaction, even if the thread has another or none. */

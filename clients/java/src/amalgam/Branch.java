@@ -1,11 +1,13 @@
 package amalgam;
 
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
-/** A transaction's work on one XAResource. Its transaction's lock guards it. */
-final class Branch {
-  private enum Stage {
+/** A transaction's work on one XAResource. */
+abstract class Branch {
+  enum Stage {
     STARTED,
     SUSPENDED,
     ENDED,
@@ -15,81 +17,126 @@ final class Branch {
   }
 
   final Resource resource;
-  final XAResource xa;
-  /** Null if the program has enlisted a connection of its own. */
-  final Lease lease;
+  final BranchId id;
+  volatile Stage stage = Stage.STARTED;
+  private volatile boolean isDamaged;
 
-  private final BranchId id;
-  private Stage stage = Stage.STARTED;
-  private boolean isDamaged;
-
-  Branch(Resource resource, XAResource xa, Lease lease, BranchId id) throws XAException {
+  Branch(Resource resource, BranchId id) {
     this.resource = resource;
-    this.xa = xa;
-    this.lease = lease;
     this.id = id;
-    xa.start(id, XAResource.TMNOFLAGS);
   }
 
-  void rejoin() throws XAException {
-    if (stage != Stage.STARTED) {
-      xa.start(id, stage == Stage.SUSPENDED ? XAResource.TMRESUME : XAResource.TMJOIN);
-      stage = Stage.STARTED;
-    }
+  abstract XAResource xa();
+
+  /** Ends its work before the commit, or throws the abort. */
+  abstract void seal();
+
+  /**
+   * Returns one of {@link Native}'s votes, or throws the abort.
+   */
+  abstract int prepare();
+
+  /** Begins to commit it or roll it back. */
+  abstract CompletableFuture<?> finish(boolean committed);
+
+  /** Whether this error of its commit shows that it was rolled back. */
+  boolean isLost(XAException error) throws XAException, SQLException {
+    int code = error.errorCode;
+    boolean isRolledBack = code >= XAException.XA_RBBASE && code <= XAException.XA_RBEND;
+    return (isRolledBack || code == XAException.XAER_RMERR || code == XAException.XAER_NOTA)
+        && !BranchId.preparedAt(xa()).contains(id);
   }
 
-  void end(int flag) throws XAException {
+  /** Whether the resource manager has decided by itself, and otherwise than the transaction. */
+  final boolean isDamaged() {
+    return isDamaged;
+  }
+
+  final void end(int flag) throws XAException {
     if (stage == Stage.STARTED || stage == Stage.SUSPENDED) {
-      xa.end(id, flag);
+      xa().end(id, flag);
       stage = flag == XAResource.TMSUSPEND ? Stage.SUSPENDED : Stage.ENDED;
     }
   }
 
-  /** False if it changed nothing, and so is finished. */
-  boolean prepare() throws XAException {
-    stage = Stage.PREPARED;
-    if (xa.prepare(id) == XAResource.XA_RDONLY) {
-      stage = Stage.FINISHED;
-      return false;
+  /** Its stage then says whether this has worked. */
+  final void apply(boolean committed) {
+    if (stage == Stage.FINISHED) {
+      return;
     }
-    // After a failed statement, PostgreSQL takes a prepare for a rollback and reports success.
-    if ((lease == null || lease.mayHaveFailed()) && !BranchId.preparedAt(xa).contains(id)) {
-      throw new XAException(XAException.XA_RBROLLBACK);
-    }
-    return true;
-  }
-
-  /** False if it may still be prepared. */
-  boolean finish(boolean committed) {
-    boolean isConnected = lease == null || lease.retire();
-    try {
-      if (stage != Stage.FINISHED && isConnected) {
-        endForRollback();
-        isDamaged = !resource.apply(xa, id, committed);
-        stage = Stage.FINISHED;
-      }
-    } catch (XAException | RuntimeException error) {
-      if (committed) {
-        resource.warn("recovery will commit " + id.global() + ", after " + error);
-      }
-    } finally {
-      if (lease != null) {
-        lease.giveBack(stage == Stage.FINISHED);
-      }
-    }
-    return stage != Stage.PREPARED;
-  }
-
-  /** Whether the resource manager has decided by itself, and otherwise than the transaction. */
-  boolean isDamaged() {
-    return isDamaged;
-  }
-
-  private void endForRollback() {
     try {
       end(XAResource.TMFAIL);
-    } catch (XAException expected) {
+    } catch (XAException | RuntimeException expected) {
       // A branch that its resource manager has aborted says so here, and still needs a rollback.
     }
+    try {
+      isDamaged = !resource.apply(xa(), id, committed);
+      stage = Stage.FINISHED;
+    } catch (XAException | RuntimeException error) {
+      if (committed) {
+        explainFailedCommit(error);
+      }
+    }
+  }
+
+  private void explainFailedCommit(Exception error) {
+    try {
+      isDamaged = error instanceof XAException refusal && isLost(refusal);
+    } catch (XAException | SQLException | RuntimeException unreachable) {
+      error.addSuppressed(unreachable);
+    }
+    if (isDamaged) {
+      resource.reportDamage(id, true, error);
+    } else {
+      resource.warn("recovery will commit " + id.global() + ", after " + error);
+    }
+  }
+
+  /** The abort for an error as it ends or prepares. */
+  final AbortedException abortFor(Exception error) {
+    String detail = resource.name + " cannot commit: " + describe(error);
+    return error instanceof AbortedException known
+        ? known
+        : AbortedException.of(reasonFor(error), detail, error);
+  }
+
+  static String describe(Exception error) {
+    String cause = error.getCause() == null ? "" : ", after " + error.getCause();
+    return error + (error instanceof XAException xa ? ", code " + xa.errorCode + cause : "");
+  }
+
+  /** Drivers give most errors the same XA code, so the SQLSTATE counts first. */
+  private static Reason reasonFor(Exception error) {
+    Throwable cause = error instanceof XAException ? error.getCause() : error;
+    String state = cause instanceof SQLException sql ? sql.getSQLState() : null;
+    if (state != null && !state.startsWith("XA")) {
+      return reasonFor(state);
+    }
+    switch (error instanceof XAException xa ? xa.errorCode : 0) {
+      case XAException.XA_RBINTEGRITY:
+      case XAException.XA_RBROLLBACK:
+        return Reason.VETOED;
+      case XAException.XA_RBDEADLOCK:
+      case XAException.XA_RBTRANSIENT:
+        return Reason.CONFLICT;
+      case XAException.XA_RBTIMEOUT:
+        return Reason.TIMEOUT;
+      default:
+        return Reason.FAILURE;
+    }
+  }
+
+  private static Reason reasonFor(String state) {
+    if (state.equals("40P01")) {
+      return Reason.DEADLOCK;
+    } else if (state.matches("40...|55P03")) {
+      return Reason.CONFLICT;
+    } else if (state.equals("57014")) {
+      return Reason.TIMEOUT;
+    } else if (state.startsWith("53")) {
+      return Reason.OVERLOAD;
+    }
+    boolean isFault = state.matches("(08|57|58|70|HY|XX)...|25(P03|P04|S03)");
+    return isFault ? Reason.FAILURE : Reason.VETOED;
   }
 }

@@ -13,6 +13,27 @@ record BranchId(String global, String qualifier) implements Xid {
   /** "AMLG" in ASCII. */
   private static final int FORMAT = 0x414d4c47;
 
+  private static final String POOLED = "/pool@";
+
+  /** A transaction has one pooled branch at a resource. */
+  static BranchId pooled(String global, String cluster) {
+    return new BranchId(global, POOLED + cluster);
+  }
+
+  static BranchId enlisted(String global, int number, String cluster) {
+    return new BranchId(global, "/" + number + "@" + cluster);
+  }
+
+  boolean isPooled() {
+    return qualifier.startsWith(POOLED);
+  }
+
+  /** A cluster that was restored from a backup has a new name, but its resources' identities. */
+  String cluster() {
+    int sign = qualifier.indexOf('@');
+    return sign < 0 ? Label.UNKNOWN_CLUSTER : qualifier.substring(sign + 1);
+  }
+
   /** The prepared branches whose Xids have our format. */
   static List<BranchId> preparedAt(XAResource xa) throws XAException {
     Xid[] all = xa.recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN);

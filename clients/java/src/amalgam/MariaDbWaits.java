@@ -1,54 +1,29 @@
 package amalgam;
 
-import java.sql.Connection;
-import java.sql.PreparedStatement;
+import amalgam.Session.Edge;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import javax.sql.XADataSource;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * Reads from MariaDB which of Amalgam's transactions wait for which.
+ * Reads from InnoDB which sessions wait for which.
  *
- * <p>InnoDB names only sessions. So each branch first writes its transaction's id to its session's
- * row of a table, where every process can see it with an uncommitted read.
- *
- * <p>InnoDB also answers from a cache, which it renews only if nobody has read it for 100 ms. So
- * all processes read it at the same ticks of the database's clock. And a look counts only if the
- * cache shows that very look as a running query.
+ * <p>InnoDB answers from a cache, which it renews only if nobody has read it for 100 ms. So all
+ * processes read it at the same ticks of the database's clock. And a look counts only if the cache
+ * shows that very look as a running query. InnoDB's status report is never stale, but says less.
  */
 final class MariaDbWaits {
-  /** The error code for a victim of InnoDB's own detector. */
-  static final int DEADLOCK = 1213;
-
-  private static final int NO_SUCH_TABLE = 1146;
-  private static final int LOCKED = 1205;
   private static final int TRIES = 3;
-  private static final String TABLE =
-      "CREATE TABLE IF NOT EXISTS amalgam_sessions (id BIGINT PRIMARY KEY,"
-          + " session BIGINT NOT NULL, txn VARCHAR(64) NOT NULL, began DATETIME(6) NOT NULL)"
-          + " ENGINE = InnoDB";
-  private static final String ANNOUNCE =
-      "INSERT INTO amalgam_sessions VALUES (?, CONNECTION_ID(), ?, UTC_TIMESTAMP(6))"
-          + " ON DUPLICATE KEY UPDATE txn = VALUES(txn), began = VALUES(began)";
-  private static final String TIDY =
-      "SET STATEMENT innodb_lock_wait_timeout = 0 FOR DELETE FROM amalgam_sessions WHERE id = ?";
-  private static final String UNUSED =
-      "SELECT id FROM amalgam_sessions WHERE began < UTC_TIMESTAMP() - INTERVAL 1 MINUTE"
-          + " LIMIT 1000";
-  /** MariaDB uses a session's number again after a restart, so the latest row counts. */
-  private static final String SESSIONS = "SELECT session, txn FROM amalgam_sessions ORDER BY began";
-
   private static final String LOOK =
-      "BEGIN NOT ATOMIC"
+      "BEGIN NOT ATOMIC START TRANSACTION WITH CONSISTENT SNAPSHOT;"
           + " DO 'NONCE', SLEEP((125000 - MICROSECOND(SYSDATE(6)) % 125000) / 1e6);"
           + " SELECT LOCATE('NONCE', t.trx_query), t.trx_mysql_thread_id, b.trx_mysql_thread_id,"
           + " CONCAT_WS(' ', l.lock_table, l.lock_index, l.lock_data)"
@@ -57,132 +32,28 @@ final class MariaDbWaits {
           + " ON w.requesting_trx_id = t.trx_id AND t.trx_id <> 0 AND w.blocking_trx_id <> 0"
           + " LEFT JOIN information_schema.INNODB_TRX b ON b.trx_id = w.blocking_trx_id"
           + " LEFT JOIN information_schema.INNODB_LOCKS l ON l.lock_id = w.requested_lock_id;"
-          + " END";
+          + " COMMIT; END";
+  /** One transaction of the status report, if a session has it. */
+  private static final Pattern ENTRY =
+      Pattern.compile(
+          "(?s)(?<trx>\\d+), (?<state>[^\n]*).*?\nMariaDB thread id (?<session>\\d+),(?<rest>.*)");
+  /** A wait for a row, whose two hidden fields begin with the transaction that wrote it last. */
+  private static final Pattern WAIT_FOR_ROW =
+      Pattern.compile(
+          "TO BE GRANTED:\nRECORD LOCKS .* page no (?<page>\\d+) .* index PRIMARY of table"
+              + " (?<table>.*) trx id \\d+ lock.mode [SX](?: locks rec but not gap)? waiting\n"
+              + "Record lock, heap no (?<row>\\d+) .*\n(?: \\d+: .*\n){1,32}?"
+              + " \\d+: len 6; hex (?<writer>\\p{XDigit}{12});.*\n \\d+: len 7;");
 
-  private record Edge(long waiter, long blocker, String lock) {}
+  private MariaDbWaits() {}
 
-  private final XADataSource database;
-  private Session lookout;
-  private boolean isClosed;
-  private long nextTidy = System.nanoTime();
-
-  /** Makes the table if there is none, and fails now if the user lacks a right. */
-  MariaDbWaits(XADataSource database) throws SQLException {
-    this.database = database;
-    try (Session session = connect();
-        Statement statement = session.connection().createStatement()) {
-      try {
-        statement.execute(SESSIONS + " LIMIT 0");
-      } catch (SQLException error) {
-        if (error.getErrorCode() != NO_SUCH_TABLE) {
-          throw error;
-        }
-        statement.execute(TABLE);
-      }
-      statement.execute("SELECT COUNT(*) FROM information_schema.INNODB_TRX");
-    } catch (SQLException error) {
-      String needs = "To find deadlocks, Amalgam needs the PROCESS privilege and this table: ";
-      throw new SQLException(error.getMessage() + ". " + needs + TABLE, error.getSQLState(), error);
-    }
-  }
-
-  static boolean isFor(Session session) throws SQLException {
-    return session.connection().getMetaData().getDatabaseProductVersion().contains("MariaDB");
-  }
-
-  /** This also makes InnoDB number the transaction. It shows all that have not written as 0. */
-  void announce(Session session, String txn) throws SQLException {
-    try (PreparedStatement statement = session.connection().prepareStatement(ANNOUNCE)) {
-      statement.setLong(1, session.key());
-      statement.setString(2, txn);
-      statement.execute();
-    }
-  }
-
-  /** Four strings for each wait of these leases: waiter, its statement, lock and blocker. */
-  synchronized String[] list(Map<String, Lease> leases) throws SQLException {
-    Map<String, Long> executions = executions(leases);
-    if (executions.isEmpty() || isClosed) {
-      return new String[0];
-    }
-    try (Statement statement = lookout().createStatement()) {
-      Map<Long, String> txns = sessions(statement);
-      final Set<Edge> edges = edges(statement);
-      // Only what is the same before and after held during the look.
-      txns.entrySet().retainAll(sessions(statement).entrySet());
-      executions.entrySet().retainAll(executions(leases).entrySet());
-      lookout().commit();
-      List<String> waits = new ArrayList<>();
-      for (Edge edge : edges) {
-        String waiter = txns.get(edge.waiter());
-        String blocker = txns.get(edge.blocker());
-        if (executions.containsKey(waiter) && blocker != null) {
-          waits.addAll(List.of(waiter, executions.get(waiter).toString(), edge.lock(), blocker));
-        }
-      }
-      return waits.toArray(String[]::new);
-    } catch (SQLException error) {
-      disconnect();
-      throw error;
-    }
-  }
-
-  /** Now and then deletes the rows of connections that are idle or gone. */
-  synchronized void tidy() throws SQLException {
-    if (isClosed || System.nanoTime() - nextTidy < 0) {
-      return;
-    }
-    nextTidy = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
-    try (Statement statement = lookout().createStatement();
-        PreparedStatement delete = lookout().prepareStatement(TIDY);
-        ResultSet rows = statement.executeQuery(UNUSED)) {
-      // No lock outlasts its statement, so a pause of this process holds up no other.
-      lookout().setAutoCommit(true);
-      while (rows.next()) {
-        delete.setLong(1, rows.getLong(1));
-        try {
-          delete.execute();
-        } catch (SQLException error) {
-          if (error.getErrorCode() != LOCKED) {
-            throw error;
-          }
-        }
-      }
-      lookout().setAutoCommit(false);
-    } catch (SQLException error) {
-      disconnect();
-      throw error;
-    }
-  }
-
-  synchronized void close() {
-    isClosed = true;
-    disconnect();
-  }
-
-  private static Map<String, Long> executions(Map<String, Lease> leases) {
-    Map<String, Long> running = new HashMap<>();
-    leases.forEach((txn, lease) -> running.put(txn, lease.execution()));
-    running.values().removeIf(execution -> execution == 0);
-    return running;
-  }
-
-  private static Map<Long, String> sessions(Statement statement) throws SQLException {
-    Map<Long, String> txns = new HashMap<>();
-    try (ResultSet rows = statement.executeQuery(SESSIONS)) {
-      while (rows.next()) {
-        txns.put(rows.getLong(1), rows.getString(2));
-      }
-    }
-    return txns;
-  }
-
-  private static Set<Edge> edges(Statement statement) throws SQLException {
+  static Set<Edge> edges(Session lookout, Resource warned) throws SQLException {
     for (int tries = 0; tries < TRIES; tries++) {
       Set<Edge> edges = new HashSet<>();
       boolean isFresh = false;
       String look = LOOK.replace("NONCE", UUID.randomUUID().toString());
-      try (ResultSet rows = statement.executeQuery(look)) {
+      try (Statement statement = lookout.connection.createStatement();
+          ResultSet rows = statement.executeQuery(look)) {
         while (rows.next()) {
           isFresh |= rows.getInt(1) > 0;
           if (rows.getLong(3) != 0) {
@@ -194,25 +65,42 @@ final class MariaDbWaits {
         return edges;
       }
     }
-    throw new SQLException("INNODB_TRX is stale, because another program reads it too often");
+    warned.warn("only waits for changed rows are seen: another program reads INNODB_TRX too often");
+    return waitsForWriters(lookout);
   }
 
-  private Connection lookout() throws SQLException {
-    if (lookout == null) {
-      lookout = connect();
-      lookout.connection().setAutoCommit(false);
+  static boolean hasPreparedBranch(long session, Session lookout) throws SQLException {
+    return report(lookout).stream()
+        .anyMatch(it -> sessionOf(it) == session && it.group("state").contains("PREPARED"));
+  }
+
+  /** A transaction that has written a row, and has not ended, has its lock. */
+  private static Set<Edge> waitsForWriters(Session lookout) throws SQLException {
+    List<Matcher> entries = report(lookout);
+    Map<Long, Long> sessions = new HashMap<>();
+    entries.forEach(entry -> sessions.put(Long.valueOf(entry.group("trx")), sessionOf(entry)));
+    Set<Edge> edges = new HashSet<>();
+    for (Matcher entry : entries) {
+      Matcher wait = WAIT_FOR_ROW.matcher(entry.group("rest"));
+      Long blocker = wait.find() ? sessions.get(Long.valueOf(wait.group("writer"), 16)) : null;
+      if (blocker != null && blocker != sessionOf(entry)) {
+        String row = " page " + wait.group("page") + " row " + wait.group("row");
+        edges.add(new Edge(sessionOf(entry), blocker, wait.group("table") + row));
+      }
     }
-    return lookout.connection();
+    return edges;
   }
 
-  private Session connect() throws SQLException {
-    return Session.openForChores(database, Connection.TRANSACTION_READ_UNCOMMITTED);
+  private static List<Matcher> report(Session lookout) throws SQLException {
+    String report = lookout.rows("SHOW ENGINE INNODB STATUS").get(0)[2];
+    return Pattern.compile("\n---TRANSACTION ")
+        .splitAsStream(report)
+        .map(ENTRY::matcher)
+        .filter(Matcher::matches)
+        .toList();
   }
 
-  private void disconnect() {
-    if (lookout != null) {
-      lookout.close();
-      lookout = null;
-    }
+  private static long sessionOf(Matcher entry) {
+    return Long.parseLong(entry.group("session"));
   }
 }

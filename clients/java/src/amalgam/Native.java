@@ -8,6 +8,11 @@ import java.util.Locale;
 
 /** The Rust half, in native/exports.rs. Hosts, owners and resources are known by numbers. */
 final class Native {
+  // A resource's votes. That of several branches is the greatest of theirs.
+  static final int READ_ONLY = 0;
+  static final int PREPARED = 1;
+  static final int PREPARED_WITH_RECEIPT = 2;
+
   private static boolean isLoaded;
 
   private Native() {}
@@ -54,6 +59,8 @@ final class Native {
 
   static native int host(long host);
 
+  static native long cluster(long host);
+
   static native boolean resolve(long host, String txn);
 
   /** A first try has a negative age. */
@@ -83,6 +90,9 @@ final class Native {
   static native void release(long owner, boolean isFinished);
 
   static native long open(long host, String name, Resource resource);
+
+  /** Words: its identity, its counter, and the commits whose receipts it has not seen. */
+  static native String claim(long resource);
 
   static native void close(long resource);
 }

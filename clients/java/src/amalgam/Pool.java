@@ -5,39 +5,61 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
 import javax.sql.XADataSource;
-import javax.transaction.xa.XAException;
 
 /**
  * Lends a transaction one connection until it ends. It grows to as many as are in use at once, so
  * nobody waits for a connection, and no deadlock passes through it.
  */
 final class Pool implements DataSource {
-  private static final int VALIDATION_SECONDS = 5;
-
   final Resource resource;
   final AmalgamTransactionManager manager;
-  private final XADataSource database;
-  private final int isolation;
-  /** Null for any other database. */
-  private final MariaDbWaits waits;
+  final int isolation;
+  /** Null for a database whose SQL we do not know. */
+  final Receipts receipts;
+  /** The leases that are in a transaction, by its id. */
+  final Map<String, BranchLease> leases = new ConcurrentHashMap<>();
 
+  final FullText searches = new FullText();
+  /** For quick questions, which a transaction waits for. */
+  final Chores observer;
+  /** Prepared branches that a statement has waited for in vain. */
+  volatile List<BranchId> stuck = List.of();
+
+  private final XADataSource database;
+  private final boolean seesSessions;
+  private final Chores lookout;
   private final Deque<Session> idle = new ConcurrentLinkedDeque<>();
   private volatile boolean isClosed;
 
-  Pool(AmalgamTransactionManager manager, String name, XADataSource database, int isolation)
+  /** The isolation level is null if the program has named none. */
+  Pool(AmalgamTransactionManager manager, String name, XADataSource database, Integer isolation)
       throws SQLException {
     this.manager = manager;
     this.database = database;
-    this.isolation = isolation;
-    try (Session first = Session.open(database, isolation)) {
-      first.checkKeepsPreparedBranches();
-      this.waits = MariaDbWaits.isFor(first) ? new MariaDbWaits(database) : null;
+    this.isolation = isolation == null ? Connection.TRANSACTION_SERIALIZABLE : isolation;
+    try (Session first = Session.openForChores(database, this.isolation)) {
+      receipts = Setup.accept(first, isolation == null) ? new Receipts(this) : null;
+      seesSessions = first.seesOthers();
+      searches.readCatalog(first);
     }
-    this.resource = new Resource(manager, name, this::connectForRecovery, waits);
+    observer = new Chores(database);
+    lookout = new Chores(database);
+    resource = new Resource(manager, name, this::connectForRecovery, this);
+    try {
+      keepChoresOpen();
+      resource.open();
+    } catch (SQLException | RuntimeException error) {
+      close();
+      throw error;
+    }
   }
 
   @Override
@@ -47,20 +69,14 @@ final class Pool implements DataSource {
     }
     AmalgamTransaction transaction = manager.getTransaction();
     if (transaction == null) {
-      return new Lease(this, validSession(), null).newHandle();
+      return Handle.of(new PlainLease(this));
     }
-    synchronized (transaction) {
-      try {
-        transaction.checkActive();
-        Lease lease = resource.leases.get(transaction.id());
-        return (lease == null ? startBranch(transaction) : lease).newHandle();
-      } catch (AbortedException abort) {
-        throw Lease.rolledBack(abort);
-      } catch (SQLException | XAException error) {
-        String detail = resource.name + " cannot be used: " + error;
-        AbortedException abort = AbortedException.of(Reason.FAILURE, detail, error);
-        throw Lease.rolledBack(transaction.doom(abort));
-      }
+    try {
+      BranchLease lease = transaction.leaseAt(this);
+      lease.connect();
+      return Handle.of(lease);
+    } catch (AbortedException abort) {
+      throw BranchLease.rolledBack(abort);
     }
   }
 
@@ -69,89 +85,137 @@ final class Pool implements DataSource {
     throw new SQLFeatureNotSupportedException("set the user on the XADataSource");
   }
 
-  boolean isMariaDb() {
-    return waits != null;
+  Label labelOf(BranchId id) {
+    return Label.of(manager.cluster, id.global());
   }
 
-  /** Whether this error is the database's word that it has found a cycle among its own locks. */
-  boolean isDeadlock(SQLException error) {
-    return isMariaDb() && error.getErrorCode() == MariaDbWaits.DEADLOCK;
+  /**
+   * A session that has just answered, from a database that has all its commits. If an idle one has
+   * died, as in a restart, so may the others, and a new one is next.
+   */
+  Session borrow() throws SQLException {
+    Session used = idle.poll();
+    if (used != null) {
+      try {
+        return checked(used, false);
+      } catch (SQLException error) {
+        closeIdle();
+      }
+    }
+    return checked(Session.open(database, isolation), true);
   }
 
   void takeBack(Session session) {
-    idle.push(session);
+    try {
+      session.limitSilence(Session.CHORE_TIMEOUT_MILLIS);
+      session.statements.keySet().forEach(Resource::closeQuietly);
+      session.statements.clear();
+      if (session.reset()) {
+        session.connection.clearWarnings();
+        idle.push(session);
+      } else {
+        session.abort();
+      }
+    } catch (SQLException | RuntimeException error) {
+      session.abort();
+    }
     if (isClosed) {
       closeIdle();
     }
   }
 
-  void close() {
-    isClosed = true;
-    closeIdle();
-    if (waits != null) {
-      waits.close();
-    }
+  List<BranchId> prepared() throws SQLException {
+    return receipts == null ? List.of() : observer.run(Session::prepared);
   }
 
   /**
-   * An idle connection may have died, as in a restart. So may the others, and a new one is next.
+   * If this fails, {@link #tend} tries again.
    */
-  private Lease startBranch(AmalgamTransaction transaction) throws SQLException, XAException {
-    Session used = idle.poll();
-    if (used == null) {
-      return startBranchOn(Session.open(database, isolation), transaction);
-    }
+  void kill(Label label) {
     try {
-      return startBranchOn(used, transaction);
-    } catch (XAException error) {
-      closeIdle();
-      Lease lease = startBranchOn(Session.open(database, isolation), transaction);
-      // An abort between the two leases has interrupted neither.
-      transaction.confirm();
-      return lease;
+      if (seesSessions) {
+        observer.run(
+            session -> {
+              session.kill(label);
+              return null;
+            });
+      }
+    } catch (SQLException error) {
+      if (!isClosed) {
+        resource.warn("the session of an aborted transaction has yet to be ended: " + error);
+      }
     }
   }
 
-  private Lease startBranchOn(Session session, AmalgamTransaction transaction)
-      throws SQLException, XAException {
-    Lease lease = new Lease(this, session, transaction);
-    // First, so that no interrupt misses it.
-    resource.leases.put(transaction.id(), lease);
+  /** Ends the sessions of this name's branches that no owner has, also those of an earlier run. */
+  void tend(Session session) throws SQLException {
+    receipts.checkCluster(session);
+    String own = receipts.resource();
+    for (Label label : session.branches().values()) {
+      BranchLease lease = leases.get(label.txn());
+      if (label.resource().equals(own) && (lease == null || lease.gate.isShut())) {
+        session.kill(label);
+      }
+    }
+    searches.readCatalog(session);
+    keepChoresOpen();
+  }
+
+  String[] listWaits() throws SQLException {
+    return seesSessions ? Waits.list(this, lookout) : new String[0];
+  }
+
+  /** They may lead to a server that is no longer the database. */
+  void dropSessions() {
+    closeIdle();
+    Workers.run(observer::disconnect);
+    Workers.run(lookout::disconnect);
+  }
+
+  CompletableFuture<?> close() {
+    isClosed = true;
+    closeIdle();
+    return CompletableFuture.allOf(Workers.run(observer::close), Workers.run(lookout::close));
+  }
+
+  Session openForRecovery() throws SQLException {
+    return Session.openForChores(database, Connection.TRANSACTION_READ_COMMITTED);
+  }
+
+  private Session checked(Session session, boolean isNew) throws SQLException {
     try {
-      transaction.enlist(resource, session.xa(), lease);
-      if (waits != null) {
-        waits.announce(session, transaction.id());
+      session.limitSilence(Session.CHORE_TIMEOUT_MILLIS);
+      if (isNew) {
+        session.remember();
       }
-      return lease;
-    } catch (SQLException | XAException | RuntimeException error) {
-      resource.leases.remove(transaction.id());
-      boolean wasInterrupted = !lease.retire();
+      if (receipts != null && isNew) {
+        receipts.check(session);
+      } else if (receipts != null) {
+        receipts.recheck(session);
+      }
+      session.limitSilence(0);
+      return session;
+    } catch (SQLException | RuntimeException error) {
       session.close();
-      if (wasInterrupted) {
-        throw transaction.explainInterrupt();
-      }
       throw error;
     }
   }
 
-  private Session validSession() throws SQLException {
-    for (Session used = idle.poll(); used != null; used = idle.poll()) {
-      if (used.connection().isValid(VALIDATION_SECONDS)) {
-        return used;
-      }
-      used.close();
+  private void keepChoresOpen() throws SQLException {
+    if (seesSessions) {
+      observer.keepOpen();
+      lookout.keepOpen();
     }
-    return Session.open(database, isolation);
   }
 
   private Resource.Handle connectForRecovery() throws SQLException {
-    Session session = Session.openForChores(database, isolation);
-    return new Resource.Handle(session.xa(), session);
+    Session session = openForRecovery();
+    return new Resource.Handle(session.xa, session);
   }
 
   private void closeIdle() {
     for (Session session = idle.poll(); session != null; session = idle.poll()) {
-      session.close();
+      Workers.run(session::close);
     }
   }
 

@@ -2,9 +2,12 @@ package amalgam;
 
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -19,36 +22,41 @@ public final class Resource {
 
   static final System.Logger LOG = System.getLogger("amalgam");
 
-  /** The pooled connections that are in a transaction, by its id. */
-  final Map<String, Lease> leases = new ConcurrentHashMap<>();
+  /** The transactions that have a branch here, by their ids. */
+  final Map<String, AmalgamTransaction> transactions = new ConcurrentHashMap<>();
 
   final String name;
-  final long number;
+  volatile long number;
   private final AmalgamTransactionManager manager;
   private final Callable<Handle> connector;
-  /** Null if its waits cannot be seen. */
-  private final MariaDbWaits waits;
+  /** Null if the program has registered it itself. */
+  private final Pool pool;
+  /** The branches that it has said it will not finish. */
+  private final Set<BranchId> left = new HashSet<>();
 
   private Handle handle;
   private List<BranchId> listed = List.of();
-  private boolean isClosed;
-  private volatile String lastWarning;
+  private volatile boolean isClosed;
+  /** The warnings of this minute. */
+  private final Set<String> warnings = new HashSet<>();
 
-  Resource(
-      AmalgamTransactionManager manager,
-      String name,
-      Callable<Handle> connector,
-      MariaDbWaits waits) {
+  private long nextMinute = System.nanoTime();
+
+  Resource(AmalgamTransactionManager manager, String name, Callable<Handle> connector, Pool pool) {
     this.manager = manager;
     this.name = name;
     this.connector = connector;
-    this.waits = waits;
-    this.number = Native.open(manager.host, name, this);
+    this.pool = pool;
+  }
+
+  /** Recovery's first call waits until this has returned. */
+  synchronized void open() {
+    number = Native.open(manager.host, name, this);
   }
 
   /** Makes the work on this connection part of the thread's transaction. */
   public void enlist(XAResource xa) throws XAException {
-    manager.current().enlist(this, xa, null);
+    manager.current().enlist(this, xa);
   }
 
   /** False if the resource manager has decided otherwise by itself. */
@@ -67,12 +75,16 @@ public final class Resource {
       }
       boolean agrees = code == (committed ? XAException.XA_HEURCOM : XAException.XA_HEURRB);
       if (!agrees) {
-        String outcome = committed ? " committed" : " aborted";
-        LOG.log(Level.ERROR, id.global() + outcome + ", but " + name + " decided otherwise", error);
+        reportDamage(id, committed, error);
       }
       xa.forget(id);
       return agrees;
     }
+  }
+
+  void reportDamage(BranchId id, boolean committed, Exception error) {
+    String outcome = committed ? " committed" : " aborted";
+    LOG.log(Level.ERROR, id.global() + outcome + ", but " + name + " decided otherwise", error);
   }
 
   synchronized boolean isManagerOf(XAResource xa) {
@@ -86,6 +98,9 @@ public final class Resource {
   /** Called by Rust. */
   synchronized String[] listPrepared() throws Exception {
     try {
+      if (pool != null && pool.receipts != null) {
+        pool.receipts.checkCluster(session());
+      }
       listed = BranchId.preparedAt(connected());
       return listed.stream().map(BranchId::global).toArray(String[]::new);
     } catch (Exception error) {
@@ -99,7 +114,13 @@ public final class Resource {
   synchronized void finish(String globalId, boolean committed) {
     for (BranchId id : listed) {
       try {
-        if (id.global().equals(globalId)) {
+        if (!id.global().equals(globalId)) {
+          continue;
+        }
+        boolean isForeign = Label.areOtherClusters(id.cluster(), manager.cluster);
+        if (!committed && isForeign && !hasReceipt(id)) {
+          leave(id, "it is another cluster's, and one of the two was restored from a backup");
+        } else if (isLetGo(id)) {
           apply(connected(), id, committed);
         }
       } catch (Exception error) {
@@ -109,44 +130,135 @@ public final class Resource {
   }
 
   /**
-   * Called by Rust. See {@link MariaDbWaits#list}.
+   * Called by Rust, for a branch that has no vote in the log and whose outcome nobody knows. The
+   * vote of a commit stays until the counter stands for its receipt. So in a database that has not
+   * gone back in time, a branch with a receipt has not committed. Of any other we know nothing.
+   */
+  synchronized void finishForgotten(String globalId) throws Exception {
+    for (BranchId id : listed) {
+      if (!id.global().equals(globalId)) {
+        continue;
+      }
+      if (hasReceipt(id) && hasAllCommits()) {
+        if (isLetGo(id)) {
+          apply(connected(), id, false);
+        }
+      } else {
+        leave(id, "its outcome is forgotten");
+      }
+    }
+  }
+
+  private void leave(BranchId id, String why) {
+    if (left.add(id)) {
+      String text =
+          "%s: the branch %s stays prepared, since %s. If nobody else finishes it, see whether its"
+              + " transaction's other work took effect, and commit or roll it back by hand";
+      LOG.log(Level.ERROR, text.formatted(name, id.global(), why));
+    }
+  }
+
+  /**
+   * Called by Rust. See {@link Waits#list}.
    */
   String[] listWaits() {
     try {
-      return waits == null ? new String[0] : waits.list(leases);
+      return pool == null ? new String[0] : pool.listWaits();
     } catch (SQLException error) {
       warn("its lock waits cannot be seen: " + error);
       return new String[0];
     }
   }
 
-  /** Called by Rust, after each sweep of recovery. */
-  void tidy() throws SQLException {
-    if (waits != null) {
-      waits.tidy();
+  /**
+   * Called by Rust, once a second. See {@link Receipts#count}.
+   */
+  synchronized String[] countReceipts() throws Exception {
+    if (pool == null || pool.receipts == null || isClosed) {
+      return new String[0];
+    }
+    try {
+      pool.tend(session());
+    } catch (SQLException error) {
+      warn("its sessions cannot be watched: " + error);
+    }
+    try {
+      return pool.receipts.count(session());
+    } catch (SQLException error) {
+      warn("its commits cannot be checked: " + error);
+      disconnect();
+      throw error;
+    }
+  }
+
+  /** Called by Rust, with spaces between the transactions. */
+  synchronized void deleteReceipts(String txns) throws Exception {
+    try {
+      pool.receipts.delete(List.of(txns.split(" ")), session());
+    } catch (SQLException error) {
+      warn("old rows of amalgam_branches cannot be deleted: " + error);
+      disconnect();
     }
   }
 
   /** Called by Rust, when a transaction has aborted and its owner may not have noticed. */
   void interrupt(String txn) {
-    Lease lease = leases.get(txn);
-    if (lease != null) {
-      lease.interrupt();
+    AmalgamTransaction transaction = transactions.get(txn);
+    if (transaction != null) {
+      transaction.interrupt();
     }
   }
 
-  /** Also called by Rust. A warning is not repeated. */
+  /** Also called by Rust. A warning is repeated once a minute at most. */
   void warn(String text) {
-    if (!text.equals(lastWarning)) {
-      LOG.log(Level.WARNING, name + ": " + text);
+    synchronized (warnings) {
+      if (Workers.hasCome(nextMinute)) {
+        nextMinute = Workers.inMillis(60_000);
+        warnings.clear();
+      }
+      if (isClosed || !warnings.add(text)) {
+        return;
+      }
     }
-    lastWarning = text;
+    LOG.log(Level.WARNING, name + ": " + text);
   }
 
-  synchronized void close() {
-    Native.close(number);
+  /** Recovery may be waiting for a silent resource, so its connection closes in the background. */
+  CompletableFuture<?> close() {
     isClosed = true;
-    disconnect();
+    Native.close(number);
+    transactions.values().forEach(AmalgamTransaction::interrupt);
+    return Workers.run(this::disconnect);
+  }
+
+  private boolean hasReceipt(BranchId id) {
+    return id.isPooled() && pool != null && pool.receipts != null;
+  }
+
+  private boolean hasAllCommits() throws Exception {
+    try {
+      pool.receipts.check(session());
+      return true;
+    } catch (SQLException error) {
+      return false;
+    }
+  }
+
+  /** Ends the session that had the branch, and says whether that is done. */
+  private boolean isLetGo(BranchId id) throws Exception {
+    if (!hasReceipt(id)) {
+      return true;
+    }
+    Label label = pool.labelOf(id);
+    boolean isGone = pool.observer.run(session -> session.mayFinish(label));
+    session().kill(label);
+    return isGone;
+  }
+
+  /** Only for a pool. */
+  private Session session() throws Exception {
+    connected();
+    return (Session) handle.connection();
   }
 
   private XAResource connected() throws Exception {
@@ -159,7 +271,7 @@ public final class Resource {
     return handle.xa();
   }
 
-  private void disconnect() {
+  private synchronized void disconnect() {
     if (handle != null) {
       closeQuietly(handle.connection());
       handle = null;

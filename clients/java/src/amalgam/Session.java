@@ -1,25 +1,62 @@
 package amalgam;
 
-import java.security.SecureRandom;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
-/** One physical connection to a database. Its key is random, so no other process has the same. */
-record Session(XAConnection physical, Connection connection, XAResource xa, long key)
-    implements AutoCloseable {
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int CHORE_TIMEOUT_MILLIS = 10_000;
+/**
+ * One physical connection. This class knows only JDBC, and its subclasses know their databases.
+ */
+class Session implements AutoCloseable {
+  /** One session waits for a lock of another. Both are named by their numbers. */
+  record Edge(long waiter, long blocker, String lock) {}
+
+  static final int CHORE_TIMEOUT_MILLIS = 10_000;
+  private static final int VALIDATION_SECONDS = 5;
+
+  final Connection connection;
+  final XAResource xa;
+  /** The program's open statements, with the handle that made each. */
+  final Map<Statement, Handle> statements = new ConcurrentHashMap<>();
+
+  private final XAConnection physical;
+  private volatile Integer ownSilence;
+
+  Session(XAConnection physical, Connection connection) throws SQLException {
+    this.physical = physical;
+    this.connection = connection;
+    this.xa = physical.getXAResource();
+  }
 
   static Session open(XADataSource database, int isolation) throws SQLException {
     XAConnection physical = database.getXAConnection();
     try {
       Connection connection = physical.getConnection();
+      connection.setAutoCommit(true);
       connection.setTransactionIsolation(isolation);
-      return new Session(physical, connection, physical.getXAResource(), RANDOM.nextLong());
+      var server = connection.getMetaData();
+      if (server.getDatabaseProductVersion().contains("MariaDB")) {
+        return new MariaDbSession(physical, connection);
+      }
+      return server.getDatabaseProductName().equals("PostgreSQL")
+          ? new PostgresSession(physical, connection)
+          : new Session(physical, connection);
     } catch (SQLException | RuntimeException error) {
       Resource.closeQuietly(physical::close);
       throw error;
@@ -28,11 +65,22 @@ record Session(XAConnection physical, Connection connection, XAResource xa, long
 
   /** For background work, which must not wait for ever on a link that was cut. */
   static Session openForChores(XADataSource database, int isolation) throws SQLException {
-    Session session = open(database, isolation);
+    CompletableFuture<Session> opening = Workers.call(() -> open(database, isolation));
+    if (!Workers.awaitUntil(Workers.inMillis(CHORE_TIMEOUT_MILLIS), opening)) {
+      opening.thenAccept(Session::close);
+      throw new SQLTimeoutException("the database has not let us in for 10 s", "08001");
+    }
+    Session session;
     try {
-      session.connection.setNetworkTimeout(Runnable::run, CHORE_TIMEOUT_MILLIS);
-    } catch (SQLFeatureNotSupportedException expected) {
-      // Such a driver has only its own settings.
+      session = opening.join();
+    } catch (CompletionException thrown) {
+      if (thrown.getCause() instanceof SQLException error) {
+        throw error;
+      }
+      throw new SQLException(thrown.getMessage(), "08001", thrown.getCause());
+    }
+    try {
+      session.limitSilence(CHORE_TIMEOUT_MILLIS);
     } catch (SQLException error) {
       session.close();
       throw error;
@@ -40,16 +88,171 @@ record Session(XAConnection physical, Connection connection, XAResource xa, long
     return session;
   }
 
-  /** Refuses the servers that roll a prepared branch back when its client disconnects. */
-  void checkKeepsPreparedBranches() throws SQLException {
-    var server = connection.getMetaData();
-    // MySQL's driver shows MariaDB's version with this prefix.
-    String version = server.getDatabaseProductVersion().replaceFirst("^5\\.5\\.5-", "");
-    boolean isMySql = MariaDbWaits.isFor(this) || server.getDatabaseProductName().equals("MySQL");
-    if (isMySql && version.matches("(5\\.[0-6]|10\\.[0-4])\\..*")) {
-      throw new SQLFeatureNotSupportedException(
-          version + " loses commits if this program dies. Use MariaDB 10.5, MySQL 5.7 or later");
+  /** Sets the network timeout, unless the URL has a shorter one. Zero goes back to the URL's. */
+  final void limitSilence(int millis) throws SQLException {
+    try {
+      if (ownSilence == null) {
+        ownSilence = connection.getNetworkTimeout();
+      }
+      boolean isOwn = millis == 0 || ownSilence > 0 && ownSilence < millis;
+      connection.setNetworkTimeout(Runnable::run, isOwn ? ownSilence : millis);
+    } catch (SQLFeatureNotSupportedException expected) {
+      // Such a driver has only its own settings.
     }
+  }
+
+  /** The program has set a network timeout, which now counts in place of the URL's. */
+  final void noteOwnSilence(int millis) {
+    ownSilence = millis;
+  }
+
+  final void run(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  final List<String[]> rows(String sql, Object... values) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < values.length; i++) {
+        statement.setObject(i + 1, values[i]);
+      }
+      List<String[]> rows = new ArrayList<>();
+      ResultSet result = statement.execute() ? statement.getResultSet() : null;
+      while (result != null && result.next()) {
+        String[] row = new String[result.getMetaData().getColumnCount()];
+        for (int i = 0; i < row.length; i++) {
+          row[i] = result.getString(i + 1);
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  /** The first value of the result, or null. */
+  final String value(String sql, Object... values) throws SQLException {
+    List<String[]> rows = rows(sql, values);
+    return rows.isEmpty() ? null : rows.get(0)[0];
+  }
+
+  final boolean isAlive() throws SQLException {
+    return !connection.isClosed() && connection.isValid(VALIDATION_SECONDS);
+  }
+
+  /** The prepared branches of Amalgam's, whichever host or name they are of. */
+  final List<BranchId> prepared() throws SQLException {
+    try {
+      return BranchId.preparedAt(xa);
+    } catch (XAException error) {
+      throw new SQLException("prepared branches cannot be listed: " + error, "08006", error);
+    }
+  }
+
+  // The life of a pooled session.
+
+  /**
+   * Notes what a new session is like, for {@link #reset}.
+   */
+  void remember() throws SQLException {}
+
+  /** What the database calls it. */
+  long number() {
+    return 0;
+  }
+
+  /** Makes it as it was when new. If that cannot be done, nobody else may get it. */
+  boolean reset() throws SQLException {
+    return false;
+  }
+
+  /**
+   * Starts a branch, such that nothing commits if the session leaves it.
+   *
+   * @param kin sessions whose branches cannot end while this one waits
+   */
+  void start(BranchId id, Label label, int isolation, List<Session> kin)
+      throws SQLException, XAException {
+    connection.setAutoCommit(false);
+    xa.start(id, XAResource.TMNOFLAGS);
+  }
+
+  /** Makes the started branch read-only, as far as the driver would have. */
+  void forbidWrites() throws SQLException {
+    connection.setReadOnly(true);
+  }
+
+  /** Comes before each statement of a branch, and may throw its transaction's abort. */
+  void admit(String sql, FullText searches) throws SQLException {}
+
+  /** Whether this SQL can lose its branch and still succeed. */
+  boolean mayHideRollback(String sql) {
+    return false;
+  }
+
+  /** Does all that the prepare would otherwise wait for. */
+  void seal(List<Session> kin, Chores observer) throws SQLException {}
+
+  /** Why the branch cannot go on after this error, or null if the error is the program's own. */
+  Reason judge(SQLException error) throws SQLException {
+    String state = String.valueOf(error.getSQLState());
+    if (state.startsWith("08") || connection.isClosed()) {
+      return Reason.FAILURE;
+    }
+    return state.startsWith("40") ? Reason.CONFLICT : null;
+  }
+
+  /** Whether others may change what its branch has read, although it has its locks. */
+  boolean sharesLocks() {
+    return false;
+  }
+
+  /** Throws its transaction's abort unless its branch still has its locks. */
+  void confirm(Chores observer) throws SQLException {
+    if (!isAlive()) {
+      throw new SQLException("the connection is lost", "08006");
+    }
+  }
+
+  /** Whether this SQL, outside a transaction, may miss the changes of a prepared branch. */
+  boolean mayReadUnlocked(String sql) {
+    return true;
+  }
+
+  /** Makes a query outside a transaction lock what it reads. Null if there is no way. */
+  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) {
+    return null;
+  }
+
+  // What one session can see of the others, and do to them.
+
+  /** Whether the methods below do anything. */
+  boolean seesOthers() {
+    return false;
+  }
+
+  /** The sessions that are in a pooled branch of this database, by their numbers. */
+  Map<Long, Label> branches() throws SQLException {
+    return Map.of();
+  }
+
+  /** The waits that stood at some moment during this call. */
+  Set<Edge> edges(Resource warned) throws SQLException {
+    return Set.of();
+  }
+
+  /** Ends the session that is in this branch, if there is one. */
+  void kill(Label label) throws SQLException {}
+
+  /** Whether another session may finish that prepared branch. This one reads uncommitted rows. */
+  boolean mayFinish(Label label) throws SQLException {
+    return true;
+  }
+
+  /** Closes it even while another thread uses it. */
+  final void abort() {
+    Resource.closeQuietly(() -> connection.abort(Runnable::run));
+    close();
   }
 
   @Override

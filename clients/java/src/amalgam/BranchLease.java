@@ -1,0 +1,249 @@
+package amalgam;
+
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** A lease for a transaction. Its branch starts with the first call that needs it. */
+final class BranchLease extends Lease {
+  /** A step that needs no result. */
+  interface Step {
+    void run() throws Exception;
+  }
+
+  /** How long after the deadline the driver gives up on a silent database. */
+  private static final int GRACE_MILLIS = 1000;
+
+  final BranchId id;
+  final Label label;
+  private volatile int isolation;
+  private volatile boolean isReadOnly;
+  private volatile boolean isStarted;
+  private long nextLimit = System.nanoTime();
+
+  BranchLease(Pool pool, AmalgamTransaction transaction, BranchId id) {
+    super(pool, transaction);
+    this.id = id;
+    this.label = pool.labelOf(id);
+    this.isolation = pool.isolation;
+  }
+
+  static SQLException rolledBack(AbortedException abort) {
+    String state = abort.reason().isTransient() ? "40001" : "40000";
+    return new SQLTransactionRollbackException(abort.getMessage(), state, abort);
+  }
+
+  /** Borrows its session, unless it has one. */
+  void connect() {
+    if (session() != null) {
+      return;
+    }
+    gate.lock.lock();
+    try {
+      if (session() == null) {
+        perform(() -> adopt(pool.borrow()));
+      }
+    } catch (Exception error) {
+      throw fail(Reason.FAILURE, error);
+    } finally {
+      gate.lock.unlock();
+    }
+  }
+
+  @Override
+  Object call(Effect effect, String sql, Callable<Object> call) throws Exception {
+    try {
+      Object result;
+      try {
+        result = pass(effect, sql, call);
+      } catch (SQLException own) {
+        // An error shows something of the database too.
+        if (effect == Effect.STATEMENT && isOpen()) {
+          vet(sql);
+        }
+        throw own;
+      }
+      if (effect == Effect.STATEMENT) {
+        vet(sql);
+      }
+      return result;
+    } catch (AbortedException abort) {
+      throw rolledBack(abort);
+    }
+  }
+
+  int isolation() {
+    return isolation;
+  }
+
+  /** MariaDB would accept a late change, and apply it only to the next transaction. */
+  Object setIsolation(int level) throws SQLException {
+    if (level != isolation) {
+      if (isStarted) {
+        throw new SQLException("set the isolation level before the first statement", "25001");
+      }
+      forbidReuse();
+      session().connection.setTransactionIsolation(level);
+      isolation = level;
+    }
+    return null;
+  }
+
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  /** The driver hears of it only after the branch has written its receipt. */
+  Object setReadOnly(boolean wanted) throws SQLException {
+    if (wanted && isStarted) {
+      session().forbidWrites();
+    }
+    isReadOnly = wanted;
+    return null;
+  }
+
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  /** Throws the transaction's abort unless the branch still has its locks. */
+  void confirm() {
+    try {
+      if (isStarted) {
+        gate.await(callable(() -> session().confirm(pool.observer)));
+      }
+    } catch (Exception error) {
+      throw fail(Reason.FAILURE, error);
+    }
+  }
+
+  /** Takes one of the pool's own steps, after any call of the program that is under way. */
+  void perform(Step step) throws Exception {
+    gate.lock.lock();
+    try {
+      gate.execute(() -> gate.await(callable(step)));
+    } finally {
+      gate.lock.unlock();
+    }
+  }
+
+  /** Why the branch cannot go on after this error, or null if the error is the program's own. */
+  Reason judge(SQLException error) {
+    try {
+      return gate.await(() -> session().judge(error));
+    } catch (Exception unreachable) {
+      return Reason.FAILURE;
+    }
+  }
+
+  /** Dooms the transaction, and ends the session so that no later statement runs. */
+  AbortedException fail(Reason reason, Exception error) {
+    if (gate.isShut()) {
+      return transaction.explainInterrupt();
+    }
+    String detail = pool.resource.name + " says: " + error.getMessage();
+    AbortedException abort =
+        transaction.doom(
+            error instanceof AbortedException known
+                ? known
+                : AbortedException.of(reason, detail, error));
+    destroy();
+    return abort;
+  }
+
+  @Override
+  void kill() {
+    pool.kill(label);
+  }
+
+  private Object pass(Effect effect, String sql, Callable<Object> call) throws Exception {
+    gate.lock.lock();
+    try {
+      if (gate.isShut()) {
+        throw transaction.explainInterrupt();
+      } else if (!isOpen()) {
+        throw new SQLException("the connection's transaction has ended", "08003");
+      } else if (!isStarted && effect != Effect.NONE) {
+        start();
+      }
+      return forward(effect, sql, call);
+    } finally {
+      gate.lock.unlock();
+    }
+  }
+
+  private Object forward(Effect effect, String sql, Callable<Object> call) throws Exception {
+    try {
+      limitSilence();
+      if (effect != Effect.STATEMENT) {
+        Object result = effect == Effect.MOVE ? gate.execute(call) : call.call();
+        // A driver may take a result that was cut off for complete.
+        if (gate.isShut()) {
+          throw transaction.explainInterrupt();
+        }
+        return result;
+      }
+      // After an error that we have not seen, a driver may have connected anew, or be about to.
+      if (session().connection.isClosed() || session().connection.getAutoCommit()) {
+        throw new SQLException("the connection has left its branch", "08006");
+      }
+      Callable<Object> admitted =
+          () -> {
+            session().admit(sql, pool.searches);
+            return call.call();
+          };
+      return gate.execute(() -> gate.await(admitted));
+    } catch (SQLException error) {
+      Reason reason = isStarted || gate.isShut() ? judge(error) : null;
+      throw reason == null ? error : fail(reason, error);
+    } catch (RuntimeException error) {
+      boolean isAbort = error instanceof AbortedException || gate.isShut();
+      throw isAbort ? fail(Reason.FAILURE, error) : error;
+    }
+  }
+
+  private void start() {
+    List<Session> kin = transaction.kinOf(this);
+    try {
+      perform(
+          () -> {
+            session().start(id, label, isolation, kin);
+            if (pool.receipts != null) {
+              Receipts.write(label, session());
+            }
+            if (isReadOnly) {
+              session().forbidWrites();
+            }
+          });
+      isStarted = true;
+    } catch (Exception error) {
+      Reason reason = error instanceof SQLException refusal ? judge(refusal) : null;
+      throw fail(reason == null ? Reason.FAILURE : reason, error);
+    }
+  }
+
+  /** What a statement has read fits all earlier reads only if their locks still stand. */
+  private void vet(String sql) {
+    if (session().mayHideRollback(sql) || session().sharesLocks()) {
+      confirm();
+    }
+    transaction.confirmAllBut(this);
+  }
+
+  /** Bounds the calls that are too many to hand to a worker. */
+  private void limitSilence() throws SQLException {
+    if (Workers.hasCome(nextLimit)) {
+      nextLimit = Workers.inMillis(GRACE_MILLIS);
+      int millis = (int) Math.min(transaction.millisLeft() + GRACE_MILLIS, Integer.MAX_VALUE);
+      session().limitSilence(millis);
+    }
+  }
+
+  private static Callable<Object> callable(Step step) {
+    return () -> {
+      step.run();
+      return null;
+    };
+  }
+}

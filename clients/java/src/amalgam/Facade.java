@@ -1,0 +1,171 @@
+package amalgam;
+
+import amalgam.Lease.Effect;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.Blob;
+import java.sql.Clob;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Set;
+
+/** Stands for one of the driver's objects, and sends the program's calls through its lease. */
+class Facade implements InvocationHandler {
+  private static final Set<String> STATEMENTS =
+      Set.of(
+          "updateRow", "insertRow", "deleteRow", "refreshRow", "getMoreResults",
+          "setSavepoint", "releaseSavepoint", "rollback");
+  /** With a fetch size, these may bring more rows. */
+  private static final Set<String> MOVES =
+      Set.of(
+          "next", "isLast", "isAfterLast", "last", "afterLast", "absolute", "relative",
+          "setFetchSize");
+
+  final Lease lease;
+  final Object proxy;
+  private final Object target;
+  /** What made it. Null for a connection. */
+  private final Facade parent;
+
+  /** Of a prepared statement. */
+  private String sql = "";
+  private final StringBuffer batch = new StringBuffer();
+  /** Of a result. It is zero if all rows have arrived. */
+  private int fetchSize;
+  private long moves;
+
+  Facade(Lease lease, Facade parent, Class<?> type, Object target) {
+    this.lease = lease;
+    this.parent = parent;
+    this.target = target;
+    this.proxy = Proxy.newProxyInstance(Facade.class.getClassLoader(), new Class<?>[] {type}, this);
+  }
+
+  @Override
+  public final Object invoke(Object self, Method method, Object[] arguments) throws Exception {
+    if (method.getDeclaringClass() != Object.class) {
+      return answer(method, arguments);
+    }
+    return arguments == null ? method.invoke(this) : self == arguments[0];
+  }
+
+  Handle handle() {
+    return parent.handle();
+  }
+
+  Object answer(Method method, Object[] arguments) throws Exception {
+    switch (method.getName()) {
+      case "isClosed":
+        return !lease.isOpen() || (Boolean) send(method, arguments);
+      case "close":
+        return close(method);
+      case "cancel":
+        // It cannot wait at the gate, and may arrive late.
+        lease.forbidReuse();
+        return lease.isOpen() ? send(method, arguments) : null;
+      case "unwrap":
+        if (((Class<?>) arguments[0]).isInstance(proxy)) {
+          return proxy;
+        }
+        handle().checkTransaction();
+        lease.expose();
+        return lease.call(Effect.LOCAL, "", () -> send(method, arguments));
+      default:
+        return forward(method, arguments);
+    }
+  }
+
+  /** Calls the driver. */
+  final Object send(Method method, Object[] arguments) throws Exception {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException thrown) {
+      if (thrown.getCause() instanceof Exception error) {
+        throw error;
+      }
+      throw (Error) thrown.getCause();
+    }
+  }
+
+  private Object forward(Method method, Object[] arguments) throws Exception {
+    String name = method.getName();
+    String given = arguments != null && arguments[0] instanceof String text ? text : null;
+    Effect effect = effectOf(method);
+    if (effect == Effect.STATEMENT && !MOVES.contains(name)) {
+      handle().checkTransaction();
+    }
+    String run = "";
+    if (name.startsWith("execute")) {
+      run = given != null ? given : name.endsWith("Batch") ? sql + batch : sql;
+    }
+    if (name.equals("addBatch")) {
+      batch.append(given == null ? "" : "\n;" + given);
+    } else if (name.endsWith("Batch")) {
+      batch.setLength(0);
+    }
+    return lease.call(effect, run, () -> wrap(send(method, arguments), method, given));
+  }
+
+  private Effect effectOf(Method method) {
+    String name = method.getName();
+    if (fetchSize != 0 && MOVES.contains(name)) {
+      if (!name.equals("next")) {
+        fetchSize = 1;
+      }
+      // The first rows came with the query, and each fetch brings as many.
+      return moves++ % fetchSize == 0 ? Effect.STATEMENT : Effect.MOVE;
+    }
+    boolean readsCatalog =
+        target instanceof DatabaseMetaData && method.getReturnType() == ResultSet.class;
+    boolean runs = name.startsWith("execute") || STATEMENTS.contains(name) || readsCatalog;
+    return runs ? Effect.STATEMENT : Effect.LOCAL;
+  }
+
+  /** Closing a streamed result may read the rest of it. */
+  private Object close(Method method) throws Exception {
+    try {
+      return lease.call(
+          Effect.MOVE,
+          "",
+          () -> {
+            lease.session().statements.remove(target);
+            return send(method, null);
+          });
+    } catch (SQLException error) {
+      if (lease.isOpen()) {
+        throw error;
+      }
+      return null;
+    }
+  }
+
+  private Object wrap(Object result, Method method, String given) throws SQLException {
+    if (result instanceof Connection) {
+      return handle().proxy;
+    } else if (result instanceof Statement statement) {
+      if (parent != null && parent.target instanceof Statement) {
+        return parent.proxy;
+      }
+      Facade made = new Facade(lease, this, method.getReturnType(), result);
+      made.sql = given == null ? "" : given;
+      lease.session().statements.put(statement, handle());
+      return made.proxy;
+    } else if (result instanceof ResultSet rows) {
+      Facade made = new Facade(lease, this, ResultSet.class, result);
+      made.fetchSize = rows.isClosed() ? 0 : rows.getFetchSize() < 0 ? 1 : rows.getFetchSize();
+      return made.proxy;
+    } else if (result instanceof DatabaseMetaData) {
+      return new Facade(lease, this, DatabaseMetaData.class, result).proxy;
+    } else if ((result instanceof Blob || result instanceof Clob)
+        && !(lease.session() instanceof MariaDbSession)) {
+      // Elsewhere a large object is read and written over the connection.
+      lease.expose();
+    }
+    return result;
+  }
+}

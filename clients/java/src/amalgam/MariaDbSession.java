@@ -1,0 +1,227 @@
+package amalgam;
+
+import java.lang.reflect.Method;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import javax.sql.XAConnection;
+import javax.transaction.xa.XAException;
+
+/**
+ * A session of MariaDB. In a branch it holds a user lock that is named by the branch's global id.
+ * That finds it again, where its number could by now be another session's.
+ */
+final class MariaDbSession extends Session {
+  private static final int RECORD_CHANGED = 1020;
+  private static final int NO_SUCH_SESSION = 1094;
+  private static final int DEADLOCK = 1213;
+  private static final Pattern CALL = Pattern.compile("(?i)\\b(call|execute|handler)\\b");
+  private static final Pattern READ = Pattern.compile("(?i)\\b(select|call|execute|handler)\\b");
+  private static final Pattern QUERY =
+      Pattern.compile("(?is)(?:[\\s(]++|/\\*.*?\\*/)*+(select|with)\\b[^;]*+[;\\s]*+");
+  private static final Pattern ABOUT_LAST_STATEMENT =
+      Pattern.compile("(?i)\\s*select\\s+(found_rows|row_count)\\s*\\(\\s*\\)[\\s\\w;]*");
+  /** What a reset leaves as it is, and a variable that shows whether there was one. */
+  private static final String IDENTITY =
+      "SELECT CONNECTION_ID(), DATABASE(), CURRENT_ROLE(), @amalgam_used";
+  /** A character set must come before its collation. */
+  private static final String SETTINGS =
+      "SELECT variable_name, session_value, variable_type RLIKE 'INT|DOUBLE'"
+          + " FROM information_schema.SYSTEM_VARIABLES"
+          + " WHERE variable_scope = 'SESSION' AND read_only = 'NO'"
+          + " AND (NOT session_value <=> global_value OR variable_name RLIKE"
+          + " '^(AUTOCOMMIT|T.*_ISOLATION|C.*_(CLIENT|CONNECTION|RESULTS))$')"
+          + " AND variable_name NOT RLIKE '^C.*_DATABASE$' ORDER BY variable_name";
+
+  private final List<Object> settings = new ArrayList<>();
+  private String restore;
+  private String[] identity;
+  private volatile Label label;
+
+  MariaDbSession(XAConnection physical, Connection connection) throws SQLException {
+    super(physical, connection);
+  }
+
+  @Override
+  void remember() throws SQLException {
+    identity = rows(IDENTITY).get(0);
+    StringJoiner assignments = new StringJoiner(", ", "SET ", "");
+    for (String[] setting : rows(SETTINGS)) {
+      assignments.add(setting[0] + " = ?");
+      boolean isUnset = setting[0].equals("CHARACTER_SET_RESULTS") && "".equals(setting[1]);
+      Object value = setting[2].equals("1") ? new BigDecimal(setting[1]) : setting[1];
+      settings.add(isUnset ? null : value);
+    }
+    restore = assignments.toString();
+  }
+
+  @Override
+  boolean reset() throws SQLException {
+    run("SET @amalgam_used = 1");
+    try {
+      sendReset();
+    } catch (ReflectiveOperationException | RuntimeException unknownDriver) {
+      return false;
+    }
+    // Before the settings, since turning autocommit on would commit what no reset has undone.
+    if (!Arrays.equals(identity, rows(IDENTITY).get(0))) {
+      return false;
+    }
+    rows(restore, settings.toArray());
+    return true;
+  }
+
+  /**
+   * No SQL resets a session. The driver's public method does only if the URL has
+   * useResetConnection, so this prefers the one behind it.
+   */
+  private void sendReset() throws ReflectiveOperationException, SQLException {
+    Object driver = connection.unwrap(Connection.class);
+    try {
+      Method protocol = driver.getClass().getDeclaredMethod("getProtocol");
+      protocol.setAccessible(true);
+      protocol.getReturnType().getMethod("reset").invoke(protocol.invoke(driver));
+    } catch (NoSuchMethodException notVersion2) {
+      driver.getClass().getMethod("reset").invoke(driver);
+    }
+  }
+
+  /** The branch may write, but no later transaction of the session. */
+  @Override
+  void start(BranchId id, Label label, int isolation, List<Session> kin)
+      throws SQLException, XAException {
+    this.label = label;
+    run("DO GET_LOCK('" + label.globalId() + "', 0)");
+    super.start(id, label, isolation, kin);
+    run("SET SESSION TRANSACTION READ ONLY");
+  }
+
+  /** A started branch cannot change that, and the driver might move to a replica. */
+  @Override
+  void forbidWrites() {}
+
+  @Override
+  void admit(String sql, FullText searches) throws SQLException {
+    for (String table : searches.tablesOf(sql, this)) {
+      run("SELECT COUNT(*) FROM " + table + " USE INDEX () LOCK IN SHARE MODE");
+    }
+  }
+
+  /** A procedure's handler can swallow a deadlock. */
+  @Override
+  boolean mayHideRollback(String sql) {
+    return CALL.matcher(sql).find();
+  }
+
+  /** A driver may have connected anew, and several errors may roll back, so this asks. */
+  @Override
+  Reason judge(SQLException error) throws SQLException {
+    Reason reason = error.getErrorCode() == DEADLOCK ? Reason.DEADLOCK : super.judge(error);
+    if (reason != null) {
+      return reason;
+    }
+    String[] now = rows("SELECT CONNECTION_ID(), @@in_transaction").get(0);
+    if (!now[0].equals(identity[0])) {
+      return Reason.FAILURE;
+    }
+    return now[1].equals("0") || error.getErrorCode() == RECORD_CHANGED ? Reason.CONFLICT : null;
+  }
+
+  /** InnoDB undoes a branch's rows before it frees its locks. */
+  @Override
+  void confirm(Chores observer) throws SQLException {
+    if (!observer.run(other -> Receipts.sessionOf(label, other) != null)) {
+      super.confirm(observer);
+      throw AbortedException.of(Reason.CONFLICT, "MariaDB has rolled its branch back", null);
+    }
+  }
+
+  @Override
+  boolean mayReadUnlocked(String sql) {
+    return READ.matcher(sql).find() && !ABOUT_LAST_STATEMENT.matcher(sql).matches();
+  }
+
+  /** At SERIALIZABLE, InnoDB locks what it reads unless the statement commits by itself. */
+  @Override
+  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) {
+    if (!QUERY.matcher(sql).matches()) {
+      return null;
+    }
+    return () -> {
+      boolean isAlone = value("SELECT @@autocommit AND NOT @@in_transaction").equals("1");
+      if (isAlone) {
+        run("START TRANSACTION");
+      }
+      try {
+        admit(sql, searches);
+        return query.call();
+      } finally {
+        if (isAlone) {
+          run("COMMIT");
+        }
+      }
+    };
+  }
+
+  @Override
+  boolean seesOthers() {
+    return true;
+  }
+
+  @Override
+  Map<Long, Label> branches() throws SQLException {
+    String list =
+        "SELECT IS_USED_LOCK(CONCAT(resource_id, ':', txn)) holder, cluster_id, resource_id, txn"
+            + " FROM amalgam_branches HAVING holder";
+    Map<Long, Label> branches = new HashMap<>();
+    for (String[] row : rows(list)) {
+      if (row[0] != null) {
+        branches.put(Long.valueOf(row[0]), new Label(row[1], row[2], row[3]));
+      }
+    }
+    return branches;
+  }
+
+  @Override
+  Set<Edge> edges(Resource warned) throws SQLException {
+    return MariaDbWaits.edges(this, warned);
+  }
+
+  @Override
+  void kill(Label label) throws SQLException {
+    try {
+      run("KILL IS_USED_LOCK('" + label.globalId() + "')");
+    } catch (SQLException error) {
+      if (error.getErrorCode() != NO_SUCH_SESSION) {
+        throw error;
+      }
+    }
+  }
+
+  /**
+   * A closing session offers its branch to others, and even leaves the process list, before InnoDB
+   * has let go of it. XA COMMIT would then unlist the branch without committing it.
+   */
+  @Override
+  boolean mayFinish(Label label) throws SQLException {
+    if (value("SELECT IS_USED_LOCK(?)", label.globalId()) != null) {
+      return false;
+    }
+    String session = Receipts.sessionOf(label, this);
+    return session == null || !MariaDbWaits.hasPreparedBranch(Long.parseLong(session), this);
+  }
+
+  @Override
+  long number() {
+    return Long.parseLong(identity[0]);
+  }
+}

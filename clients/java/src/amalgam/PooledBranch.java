@@ -1,0 +1,133 @@
+package amalgam;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+
+/** A branch on a pooled session. An abort cuts short each of its steps up to the vote. */
+final class PooledBranch extends Branch {
+  /** How long a rollback waits for its session to be ended. */
+  private static final int DESTROY_MILLIS = 1000;
+
+  final BranchLease lease;
+  private volatile boolean isInterruptible = true;
+
+  PooledBranch(Pool pool, AmalgamTransaction transaction, BranchId id) {
+    super(pool.resource, id);
+    lease = new BranchLease(pool, transaction, id);
+    pool.leases.put(transaction.id(), lease);
+  }
+
+  @Override
+  XAResource xa() {
+    return lease.session().xa;
+  }
+
+  /** Frees its rows and its owner's thread, unless it has voted or is being finished. */
+  void interrupt() {
+    if (isInterruptible) {
+      lease.destroy();
+    }
+  }
+
+  boolean isAtWork() {
+    return isInterruptible;
+  }
+
+  /** Its owner is about to finish it. */
+  void retire() {
+    isInterruptible = false;
+    lease.retire();
+  }
+
+  @Override
+  void seal() {
+    lease.retire();
+    if (lease.gate.execution() != 0) {
+      throw lease.fail(Reason.FAILURE, new SQLException("a statement still ran at the commit"));
+    }
+    List<Session> kin = lease.transaction.kinOf(lease);
+    perform(
+        () -> {
+          if (lease.isStarted()) {
+            lease.session().seal(kin, lease.pool.observer);
+            end(XAResource.TMSUCCESS);
+          } else {
+            stage = Stage.FINISHED;
+          }
+        });
+  }
+
+  @Override
+  int prepare() {
+    boolean hasReceipt = lease.pool.receipts != null;
+    if (stage != Stage.FINISHED) {
+      stage = Stage.PREPARED;
+      perform(
+          () -> {
+            if (xa().prepare(id) == XAResource.XA_RDONLY && !hasReceipt) {
+              stage = Stage.FINISHED;
+            } else if (!lease.session().seesOthers() && !lease.session().prepared().contains(id)) {
+              // An unknown database may take the prepare of a failed branch for a rollback.
+              throw new XAException(XAException.XA_RBROLLBACK);
+            }
+          });
+    }
+    isInterruptible = false;
+    if (stage == Stage.FINISHED) {
+      return Native.READ_ONLY;
+    }
+    return hasReceipt ? Native.PREPARED_WITH_RECEIPT : Native.PREPARED;
+  }
+
+  @Override
+  CompletableFuture<?> finish(boolean committed) {
+    boolean mayBeInUse = lease.gate.lock.isLocked() || lease.isExposed();
+    if (lease.gate.isShut() || stage == Stage.STARTED && mayBeInUse) {
+      return lease.destroy().completeOnTimeout(null, DESTROY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return Workers.run(
+        () -> {
+          if (lease.isStarted()) {
+            apply(committed);
+          }
+          if (lease.isStarted() && stage != Stage.FINISHED) {
+            lease.destroy();
+          }
+          if (lease.isStarted() && committed && lease.pool.receipts != null) {
+            lease.pool.receipts.noteCommit(lease.label.txn());
+          }
+          lease.giveBack();
+        });
+  }
+
+  /** Its owner leaves the rest, if there is any, to recovery. */
+  void abandon() {
+    lease.destroy();
+    lease.pool.leases.remove(lease.label.txn());
+  }
+
+  /** Its own session may be lost, or be in a new transaction. */
+  @Override
+  boolean isLost(XAException error) throws XAException, SQLException {
+    if (lease.pool.receipts == null) {
+      return super.isLost(error);
+    }
+    try (Session other = lease.pool.openForRecovery()) {
+      return !other.prepared().contains(id)
+          && Receipts.sessionOf(lease.label, other) == null
+          && lease.pool.leases.containsValue(lease);
+    }
+  }
+
+  private void perform(BranchLease.Step step) {
+    try {
+      lease.perform(step);
+    } catch (Exception error) {
+      throw lease.gate.isShut() ? lease.transaction.explainInterrupt() : abortFor(error);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package amalgam;
+
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+
+/** What a pool asks of its database before it takes any work. */
+final class Setup {
+  /** Those whose SERIALIZABLE locks what it reads, or is made to. */
+  private static final String LOCKING =
+      "MariaDB|MySQL|PostgreSQL|Microsoft SQL Server|Apache Derby|DB2.*";
+
+  private Setup() {}
+
+  /**
+   * Returns whether the database keeps {@link Receipts}.
+   */
+  static boolean accept(Session session, boolean needsLockedReads) throws SQLException {
+    var server = session.connection.getMetaData();
+    String product = server.getDatabaseProductName();
+    // MySQL's driver shows MariaDB's version with this prefix.
+    String version = server.getDatabaseProductVersion().replaceFirst("^5\\.5\\.5-", "");
+    boolean isMySql = session instanceof MariaDbSession || product.matches("MySQL|MariaDB");
+    if (isMySql && version.matches("(5\\.[0-6]|10\\.[0-4])\\..*")) {
+      throw new SQLFeatureNotSupportedException(
+          version + " loses commits if this program dies. Use MariaDB 10.5, MySQL 5.7 or later");
+    }
+    if (needsLockedReads && !product.matches(LOCKING)) {
+      throw new SQLFeatureNotSupportedException(
+          product
+              + " is not known to lock what it reads, so a transaction could see half of a commit."
+              + " To accept that, give dataSource an isolation level");
+    }
+    if (!isMySql && !(session instanceof PostgresSession)) {
+      return false;
+    }
+    String table = Receipts.TABLE + (isMySql ? " ENGINE = InnoDB" : "");
+    boolean isMariaDb = session instanceof MariaDbSession;
+    try {
+      makeTable(session, table);
+      if (isMariaDb) {
+        session.run("SELECT COUNT(*) FROM information_schema.INNODB_TRX");
+      }
+      return true;
+    } catch (SQLException error) {
+      String needs =
+          ". Amalgam needs "
+              + (isMariaDb ? "the PROCESS privilege, and " : "")
+              + "SELECT, INSERT, UPDATE and DELETE on this table: ";
+      throw new SQLException(error.getMessage() + needs + table, error.getSQLState(), error);
+    }
+  }
+
+  /** A user may lack the right to make it, and another process may be making it just now. */
+  private static void makeTable(Session session, String table) throws SQLException {
+    SQLException refusal = null;
+    try {
+      session.run("SELECT number FROM amalgam_branches WHERE 1 = 0");
+    } catch (SQLException missing) {
+      try {
+        session.run(table);
+      } catch (SQLException error) {
+        refusal = error;
+      }
+    }
+    try {
+      session.run("INSERT INTO amalgam_branches SELECT * FROM amalgam_branches WHERE 1 = 0");
+      session.run("UPDATE amalgam_branches SET number = 0 WHERE 1 = 0");
+      session.run("DELETE FROM amalgam_branches WHERE 1 = 0");
+    } catch (SQLException error) {
+      throw refusal == null ? error : refusal;
+    }
+  }
+}

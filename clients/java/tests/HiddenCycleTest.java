@@ -1,0 +1,172 @@
+import static org.junit.Assert.assertEquals;
+
+import amalgam.Amalgam;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.Test;
+
+/** Cycles whose waits are not those of a plain statement for another branch's row. */
+public class HiddenCycleTest extends PostgresFixture {
+  private static final String BROKEN = "DEADLOCK committed";
+
+  /** Its last row arrives long after its first. */
+  private Callable<?> longRead() throws SQLException {
+    Rig.sql("CREATE TABLE " + cell + " (PRIMARY KEY (seq)) SELECT seq, 0 n FROM seq_1_to_9000");
+    return () -> {
+      var statement = pool.getConnection().createStatement();
+      statement.setFetchSize(1000);
+      int count = 0;
+      for (var rows = statement.executeQuery("SELECT * FROM " + cell); rows.next(); ) {
+        count++;
+      }
+      return count;
+    };
+  }
+
+  private List<String> change(String rows) throws SQLException {
+    return Biller.sql(pool, "UPDATE " + cell + " SET n = n + 1 WHERE seq IN (" + rows + ")");
+  }
+
+  /** This thread's transaction has a row that the other waits for, and asks for that one's key. */
+  private void closeCycleWith(Callable<?> wait, int waits) throws Exception {
+    final var other = once(10, () -> store("add") + wait.call());
+    Rig.awaitRowWaits(waits);
+    store("add");
+    manager.commit();
+    assertEquals("DEADLOCK", result(other));
+  }
+
+  @Test
+  public void cycleThroughStreamedReadIsBroken() throws Exception {
+    var read = longRead();
+    manager.begin();
+    change("9000");
+    closeCycleWith(read, 1);
+  }
+
+  @Test
+  public void deadlockInStreamedReadIsAnAbort() throws Exception {
+    final var read = longRead();
+    manager.begin();
+    Biller.sql(pool, "INSERT cells SELECT CONCAT('heavy', seq), 0 FROM seq_1_to_500");
+    change("9000");
+    final var victim = once(10, read);
+    Rig.awaitRowWaits(1);
+    change("1");
+    manager.rollback();
+    assertEquals("DEADLOCK", result(victim));
+  }
+
+  @Test
+  public void cycleThroughStatementOutsideTransactionsIsBroken() throws Exception {
+    longRead();
+    manager.begin();
+    change("2");
+    var plain = Rig.inBackground(() -> change("1, 2"));
+    Rig.awaitRowWaits(1);
+    closeCycleWith(() -> change("1"), 2);
+    result(plain);
+  }
+
+  @Test
+  public void transactionThatWaitsForItselfIsVictim() throws Exception {
+    var second = amalgam.dataSource(cell, Rig.mariadb());
+    var read = "SELECT n FROM cells WHERE name = ?";
+    Callable<?> work = () -> Biller.sql(second, read, cell) + addToBoth(cell);
+    assertEquals("DEADLOCK", result(once(10, work)));
+  }
+
+  @Test
+  public void cycleThroughTheTurnInPostgresIsBroken() throws Exception {
+    outside("ALTER TABLE " + cell + " ADD UNIQUE (n)");
+    assertEquals(BROKEN, cycle(() -> insert(books), () -> store("add")));
+  }
+
+  @Test
+  public void cycleThroughRowOfPostgresIsBroken() throws Exception {
+    outside("ALTER TABLE " + cell + " ADD UNIQUE (n)");
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    assertEquals(BROKEN, cycle(() -> insert(weak), () -> store("add")));
+  }
+
+  @Test
+  public void cycleThroughDeferredKeysOfTwoDatabasesIsBroken() throws Exception {
+    var steps = new ArrayList<Callable<?>>();
+    for (var name : List.of("north", "south")) {
+      outside("CREATE DATABASE " + name);
+      var database = postgres(url.replace("/postgres?", "/" + name + "?"));
+      var source = amalgam.dataSource(name, database, Connection.TRANSACTION_READ_COMMITTED);
+      Biller.sql(source, "CREATE TABLE " + cell + " (n INT UNIQUE INITIALLY DEFERRED)");
+      steps.add(() -> insert(source));
+    }
+    assertEquals(BROKEN, cycle(steps.get(0), steps.get(1)));
+  }
+
+  @Test
+  public void cycleThroughChangedRowIsBrokenBesideMonitor() throws Exception {
+    Callable<?> write = () -> Biller.sql(pool, "UPDATE cells SET n = n + 1 WHERE name = ?", cell);
+    assertEquals(BROKEN, besideMonitor(write));
+  }
+
+  private String besideMonitor(Callable<?> lock) throws Exception {
+    try (var monitor = Rig.mariadb().getConnection()) {
+      var look = monitor.prepareStatement("SELECT 1 FROM information_schema.INNODB_TRX");
+      look.execute();
+      var endings = Rig.inBackground(() -> cycle(lock, () -> store("add")));
+      while (!endings.isDone()) {
+        look.execute();
+        Thread.sleep(5);
+      }
+      return endings.get();
+    }
+  }
+
+  @Test
+  public void transactionOfAnotherClusterIsNotTakenForOurs() throws Exception {
+    try (var ours = Amalgam.connect(Rig.otherCluster("ours"));
+        var theirs = Amalgam.connect(Rig.otherCluster("theirs"))) {
+      final var ourPool = ours.dataSource(cell, Rig.mariadb());
+      final var theirPool = theirs.dataSource(cell, Rig.mariadb());
+      beginWithOneId(ours, theirs);
+      Rig.add(theirPool, cell);
+      var holder = theirs.transactionManager().suspend();
+      var tries = new AtomicInteger();
+      Amalgam.Work<?, SQLException> wait =
+          txn -> {
+            txn.call(1, "inventory", "add tea " + tries.incrementAndGet());
+            return Biller.sql(ourPool, "UPDATE cells SET n = 7 WHERE name = ?", cell);
+          };
+      final var waiter = Rig.inBackground(() -> ours.transact(wait));
+      Rig.awaitRowWaits(1);
+      // A false cycle would be broken by then.
+      CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(holder::rollback);
+      ours.current().call(1, "inventory", "add tea 1");
+      ours.transactionManager().commit();
+      result(waiter);
+      assertEquals(1, tries.get());
+    } finally {
+      Rig.stopOtherClusters();
+    }
+  }
+
+  private static void beginWithOneId(Amalgam one, Amalgam other) throws Exception {
+    one.transactionManager().begin();
+    other.transactionManager().begin();
+    while (sequence(one) != sequence(other)) {
+      var behind = (sequence(one) < sequence(other) ? one : other).transactionManager();
+      behind.rollback();
+      behind.begin();
+    }
+    assertEquals(one.current().id(), other.current().id());
+  }
+
+  private static long sequence(Amalgam owner) {
+    return Long.parseLong(owner.current().id().split("\\.")[2]);
+  }
+}

@@ -1,0 +1,103 @@
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
+
+import amalgam.Amalgam;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.XADataSource;
+import javax.transaction.HeuristicMixedException;
+import org.junit.Test;
+
+/** Roles, session state and the classes of errors, in a pool for PostgreSQL. */
+public class PostgresPoolTest extends PostgresFixture {
+  @Test
+  public void branchUnderLocalRoleIsCommitted() throws Exception {
+    outside("CREATE ROLE clerk; CREATE USER app IN ROLE clerk");
+    outside("GRANT ALL ON " + cell + " TO clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO app");
+    var own = amalgam.dataSource(cell, postgres(url.replace("shop", "app")));
+    amalgam.transact(txn -> Biller.sql(own, "SET LOCAL ROLE clerk") + order(own));
+    assertEquals("1 1", orders());
+  }
+
+  @Test
+  public void functionLeavesNothingInTheSession() throws Exception {
+    var state =
+        "SELECT concat(current_setting('app.tenant', true), current_setting('application_name'),"
+            + " current_setting('transaction_isolation'), current_setting('search_path'),"
+            + " (SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND objid = 7))";
+    var litter =
+        "SELECT set_config('app.tenant', '7', false), set_config('search_path', 'x', false),"
+            + " pg_advisory_lock(7)";
+    var fresh = amalgam.transact(txn -> Biller.sql(books, state));
+    for (int round = 0; round < 8; round++) {
+      amalgam.transact(txn -> Biller.sql(books, litter));
+      assertEquals(fresh, Biller.sql(books, state));
+      Biller.sql(books, litter);
+      assertEquals(fresh, amalgam.transact(txn -> Biller.sql(books, state)));
+    }
+    Callable<?> pid = () -> amalgam.transact(txn -> Biller.sql(books, "SELECT pg_backend_pid()"));
+    Rig.eventually(() -> pid.call().equals(pid.call()));
+  }
+
+  @Test
+  public void readOnlyTransactionCommitsAndCannotWrite() throws Exception {
+    manager.begin();
+    books.getConnection().setReadOnly(true);
+    assertEquals("0", count(books));
+    manager.commit();
+    assertEquals(List.of(), outside("SELECT gid FROM pg_prepared_xacts"));
+    manager.begin();
+    books.getConnection().setReadOnly(true);
+    assertEquals("25006", assertThrows(SQLException.class, () -> insert(books)).getSQLState());
+    manager.rollback();
+  }
+
+  @Test
+  public void ownErrorComesOutOfTransactAtOnce() {
+    Amalgam.Work<?, SQLException> work = txn -> order(books) + Biller.sql(books, "SELECT 1 / 0");
+    var error = assertThrows(SQLException.class, () -> amalgam.transact(work));
+    assertEquals("22012", error.getSQLState());
+  }
+
+  @Test
+  public void refusalAtTheCommitIsVeto() throws Exception {
+    outside("CREATE FUNCTION no() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END'");
+    var trigger = "CREATE CONSTRAINT TRIGGER no AFTER INSERT ON %s INITIALLY DEFERRED";
+    outside(trigger.formatted(cell) + " FOR EACH ROW EXECUTE FUNCTION no()");
+    assertEquals("VETOED", result(once(10, () -> order(books))));
+    assertEquals("VETOED", result(once(10, () -> Biller.sql(books, "NOTIFY anybody"))));
+  }
+
+  @Test
+  public void lostSessionsAreReplacedAndTheirWorkIsRepeated() throws Exception {
+    var endAll =
+        "SELECT pg_terminate_backend(pid, 20000) FROM pg_stat_activity"
+            + " WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()";
+    count(books);
+    outside(endAll);
+    var tries = new AtomicInteger();
+    amalgam.transact(
+        txn -> count(books) + outside(tries.getAndIncrement() == 0 ? endAll : "") + order(books));
+    assertEquals("1 1", orders());
+  }
+
+  @Test
+  public void branchThatSomebodyRolledBackIsReportedAndItsDatabaseRefused() throws Exception {
+    Hooks slip =
+        point -> {
+          if (point.equals("before-commit")) {
+            var gid = outside("SELECT gid FROM pg_prepared_xacts ORDER BY prepared DESC").get(0);
+            outside("ROLLBACK PREPARED '" + gid + "'");
+          }
+        };
+    var own = amalgam.dataSource(cell, Hooks.around(XADataSource.class, postgres(url), slip));
+    manager.begin();
+    order(own);
+    final var id = amalgam.current().id();
+    assertThrows(HeuristicMixedException.class, manager::commit);
+    Rig.eventually(() -> result(once(10, own::getConnection)).equals("FAILURE"));
+    assertSays("lacks the commit " + id, assertThrows(SQLException.class, own::getConnection));
+  }
+}

@@ -1,0 +1,189 @@
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
+
+import amalgam.Amalgam;
+import amalgam.AmalgamException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
+import javax.sql.DataSource;
+import javax.sql.XADataSource;
+import org.junit.Test;
+import org.mariadb.jdbc.MariaDbDataSource;
+
+/** A database that loses a commit, and branches that recovery must not take for finished. */
+public class ReceiptTest extends Fixture {
+  /** Only this test's pool has rows in this database. */
+  private MariaDbDataSource newDatabase(String name) throws SQLException {
+    Rig.sql("CREATE DATABASE " + name);
+    Rig.sql("CREATE TABLE " + name + ".bills (n INT)");
+    return new MariaDbDataSource(Rig.url().replace("/test", "/" + name));
+  }
+
+  private static List<String> bill(DataSource source) throws SQLException {
+    return Biller.sql(source, "INSERT INTO bills VALUES (1)");
+  }
+
+  private static void awaitFirstStep(DataSource database) throws Exception {
+    var rows = "SELECT CONCAT(txn, ' ', number) FROM amalgam_branches";
+    Rig.eventually(() -> Biller.sql(database, rows).equals(List.of("counter 1")));
+  }
+
+  /** The daemon frees a name a moment after its program has closed. */
+  private DataSource reopen(Amalgam owner, XADataSource database) throws Exception {
+    DataSource[] opened = {null};
+    Rig.eventually(() -> (opened[0] = owner.dataSource(cell, database)) != null);
+    return opened[0];
+  }
+
+  @Test
+  public void databaseThatIsRestoredInPlaceIsRefusedAtOnceUntilItIsBack() throws Exception {
+    var database = newDatabase(cell);
+    var books = amalgam.dataSource(cell, database);
+    amalgam.transact(txn -> bill(books));
+    awaitFirstStep(database);
+    Biller.sql(database, "CREATE TABLE backup LIKE amalgam_branches");
+    Biller.sql(database, "INSERT backup SELECT * FROM amalgam_branches");
+    amalgam.transact(txn -> bill(books));
+    var swap = "RENAME TABLE amalgam_branches TO t, backup TO amalgam_branches, t TO backup";
+    Biller.sql(database, swap);
+    assertEquals("FAILURE", result(once(10, () -> bill(books))));
+    assertSays("lacks", assertThrows(SQLException.class, books::getConnection));
+    Biller.sql(database, swap);
+    amalgam.transact(txn -> bill(books));
+  }
+
+  @Test
+  public void anotherDatabaseIsRefusedUntilTheNameIsRetired() throws Exception {
+    try (var first = Rig.connect(0)) {
+      var books = first.dataSource(cell, newDatabase(cell));
+      first.transact(txn -> bill(books));
+    }
+    var wrong = newDatabase(cell + "_wrong");
+    try (var second = Rig.connect(0)) {
+      var error = assertThrows(SQLException.class, reopen(second, wrong)::getConnection);
+      assertSays("amalgam retire " + cell, error);
+    }
+    var socket = "AMALGAM_SOCKET=" + Rig.socket(0);
+    Object[] retire = {"env", socket, Rig.BINARY, "retire", cell, "--delete-its-data"};
+    Rig.eventually(() -> Rig.spawn("retire", retire).waitFor() == 0);
+    var accepted = reopen(amalgam, wrong);
+    amalgam.transact(txn -> bill(accepted));
+  }
+
+  @Test
+  public void counterThatDiffersFromTheLogIsRefusedAfterRestart() throws Exception {
+    var database = newDatabase(cell);
+    try (var first = Rig.connect(0)) {
+      var books = first.dataSource(cell, database);
+      first.transact(txn -> bill(books));
+      awaitFirstStep(database);
+    }
+    Biller.sql(database, "UPDATE amalgam_branches SET number = 9");
+    var books = reopen(amalgam, database);
+    assertSays("the cluster lacks", assertThrows(SQLException.class, books::getConnection));
+    Biller.sql(database, "UPDATE amalgam_branches SET number = 0");
+    assertSays("gone back in time", assertThrows(SQLException.class, books::getConnection));
+    Biller.sql(database, "UPDATE amalgam_branches SET number = 1");
+    amalgam.transact(txn -> bill(books));
+  }
+
+  @Test
+  public void recoveryEndsTheSessionThatStillHasItsBranch() throws Exception {
+    try (var relay = new Relay(Rig.url() + "&autocommit=false")) {
+      pool = amalgam.dataSource(cell, new MariaDbDataSource(relay.url));
+      for (int round = 1; round <= 40; round++) {
+        var link = relay.silenceAt("XA COMMIT");
+        var order = once(10, () -> addToBoth(cell));
+        result(link).client.close();
+        assertEquals("committed", result(order));
+        Rig.awaitNothingPrepared();
+        assertEquals(round + " " + round, Rig.both(cell));
+      }
+    }
+  }
+
+  @Test
+  public void branchWithForgottenOutcomeIsRolledBackOnlyOnProof() throws Exception {
+    var socket = Rig.otherCluster("forgetful");
+    assertEquals(9, Rig.biller(socket, cell, "halt", "after-prepare").waitFor());
+    String global;
+    String xid;
+    try (var session = Rig.mariadb().getConnection()) {
+      var statement = session.createStatement();
+      var listed = statement.executeQuery("XA RECOVER");
+      listed.next();
+      global = listed.getString("data").substring(0, listed.getInt("gtrid_length"));
+      // A second branch, as of a connection that the program had enlisted.
+      xid = " '" + global + "', '1', " + listed.getInt("formatID");
+      statement.execute("XA START" + xid);
+      statement.execute("INSERT cells VALUES ('" + global + "', 1)");
+      statement.execute("XA END" + xid);
+      statement.execute("XA PREPARE" + xid);
+    }
+    var errors = new Semaphore(0);
+    var log = Logger.getLogger("amalgam");
+    try (var owner = Amalgam.connect(socket)) {
+      Rig.eventually(() -> isForgotten(owner, global.split(":")[1]));
+      log.setFilter(
+          line -> {
+            errors.release(line.getMessage().contains("its outcome is forgotten") ? 1 : 0);
+            return true;
+          });
+      reopen(owner, Rig.mariadb());
+      Rig.eventually(() -> Rig.sql("XA RECOVER").size() < 2);
+      assertTrue(errors.tryAcquire(25, TimeUnit.SECONDS));
+      Rig.sql("XA COMMIT" + xid);
+    } finally {
+      log.setFilter(null);
+      Rig.stopOtherClusters();
+    }
+    assertEquals("0 0", Rig.both(cell));
+  }
+
+  private boolean isForgotten(Amalgam owner, String id) {
+    owner.transact(txn -> txn.call(0, "inventory", "add " + cell + " 1"));
+    try {
+      owner.resolve(id);
+      return false;
+    } catch (AmalgamException unknown) {
+      return true;
+    }
+  }
+
+  @Test
+  public void copyInRestoreDrillLeavesTheLiveClustersBranchesAlone() throws Exception {
+    var database = newDatabase(cell);
+    var hooked = Hooks.around(XADataSource.class, database, point -> hooks.at(point));
+    var books = amalgam.dataSource(cell, hooked);
+    final var queue = amalgam.register("own-" + cell, () -> Rig.handle(hooked));
+    amalgam.transact(txn -> bill(books));
+    var sweeps = new Semaphore(0);
+    Hooks count = point -> sweeps.release(point.equals("after-recover") ? 1 : 0);
+    try (var copy = Amalgam.connect(Rig.restoredCluster("drill"))) {
+      hooks = Hooks.failing("before-commit");
+      var own = hooked.getXAConnection();
+      amalgam.transact(
+          txn -> {
+            queue.enlist(own.getXAResource());
+            own.getConnection().createStatement().execute("INSERT INTO bills VALUES (1)");
+            return bill(books);
+          });
+      own.close();
+      final var refused = copy.dataSource(cell, database);
+      var counted = Hooks.around(XADataSource.class, database, count);
+      copy.register("own-" + cell, () -> Rig.handle(counted));
+      assertTrue(sweeps.tryAcquire(10, 25, TimeUnit.SECONDS));
+      hooks = point -> {};
+      Rig.awaitNothingPrepared();
+      assertEquals(List.of("3"), Biller.sql(database, "SELECT COUNT(*) FROM bills"));
+      assertSays("another cluster", assertThrows(SQLException.class, refused::getConnection));
+    } finally {
+      hooks = point -> {};
+      Rig.stopOtherClusters();
+    }
+  }
+}
