@@ -511,6 +511,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction](stalled-backup-misses-an-added-host.md) | **open** |
 |  | [In Python, a timeout of a request's streamed body is reported as the transaction's deadline, so `transact` retries and commits an empty body](stream-timeout-commits-an-empty-upload.md) | **open** |
 |  | [A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried](unsendable-statement-is-retried-as-failure.md) | **open** |
+|  | [`backup` reports a PostgreSQL restore point that a crash of the database then erases](reported-restore-point-is-not-durable.md) | **open** |
+|  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | **open** |
+|  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | **open** |
+|  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | **open** |
+|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
