@@ -201,3 +201,35 @@ tests:
           - exp_labels: { severity: warning, job: one }
             exp_annotations:
               summary: "A removed host is unsettled, so outcomes pile up on all hosts. See `amalgam fleet show`."
+
+  - name: a total outage
+    interval: 1m
+    input_series:
+      - { series: 'up{job="amalgam", instance="a"}', values: 1 0 0 0 0 }
+      - { series: 'up{job="amalgam", instance="b"}', values: 1 1 1 0 0 }
+      - { series: 'amalgam_group_quorum{job="amalgam", instance="a", group="0"}', values: 1 stale }
+    alert_rule_test:
+      - { alertname: AmalgamAllHostsDown, eval_time: 2m, exp_alerts: [] }
+      - alertname: AmalgamMajorityLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: amalgam, group: "0" }
+            exp_annotations: { summary: The log of host 0 has no majority. }
+      - alertname: AmalgamAllHostsDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: amalgam }
+            exp_annotations: { summary: No daemon of the cluster answers. }
+
+  - name: five replicas need four
+    interval: 1m
+    input_series:
+      - { series: 'amalgam_group_size{job="amalgam", group="0"}', values: 5x2 }
+      - { series: 'amalgam_group_quorum{job="amalgam", group="0"}', values: 4x2 }
+      - { series: 'amalgam_replica_caught_up{job="amalgam", group="0"}', values: 3x2 }
+    alert_rule_test:
+      - alertname: AmalgamMajorityLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: amalgam, group: "0" }
+            exp_annotations: { summary: The log of host 0 has no majority. }

@@ -3,16 +3,22 @@
 groups:
   - name: amalgam
     rules:
-      # How many more replicas a group can lose, by those that are scraped.
+      # How many replicas a force needs. The previous release does not say.
+      - record: group:amalgam_quorum:max
+        expr: >
+          max by (job, group) (amalgam_group_quorum)
+          or floor(max by (job, group) (amalgam_group_size) / 2) + 1
+      # How many more replicas a group can lose, by those that are scraped. If all its hosts are down, only
+      # their last samples tell of it.
       - record: group:amalgam_spare_replicas:count
         expr: >
-          sum by (job, group) (amalgam_replica_caught_up)
-          - floor(max by (job, group) (amalgam_group_size) / 2) - 1
+          sum by (job, group) (amalgam_replica_caught_up) - group:amalgam_quorum:max
+          or -max by (job, group) (last_over_time(amalgam_group_quorum[1d]) and on (job, instance) up == 0)
       # The same, or fewer if its leader misses some of them.
       - record: group:amalgam_spare_replicas:min
         expr: >
           (max by (job, group) (amalgam_group_size) - sum by (job, group) (amalgam_follower_silent)
-            - floor(max by (job, group) (amalgam_group_size) / 2) - 1)
+            - group:amalgam_quorum:max)
           < group:amalgam_spare_replicas:count
           or group:amalgam_spare_replicas:count
 
@@ -22,6 +28,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The daemon at {{ $labels.instance }} does not answer."
+
+      - alert: AmalgamAllHostsDown
+        expr: sum by (job) (up{job="amalgam"}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No daemon of the cluster answers."
 
       - alert: AmalgamHostClosed
         expr: amalgam_open == 0

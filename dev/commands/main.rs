@@ -3,6 +3,10 @@
 //! It is a second binary of the package in `crates/cli`, so that `cargo install` and `cargo test`
 //! build both.
 
+// Its `println!` and the like ignore a closed pipe, where the standard ones panic.
+#[macro_use]
+extern crate anstream;
+
 mod local;
 mod measure;
 mod sim;

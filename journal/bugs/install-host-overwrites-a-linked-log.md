@@ -1,6 +1,6 @@
 # If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data, on one disk for each time that it is run. It takes a rare setup, and an operator's slip that the script means to refuse.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** with a plain directory, the files belong to `amalgam`, and the second install is refused and changes nothing.
 
 **Cause:** in `deploy/amalgam-install-host`, neither `find "$state"` nor `chown -R` follows a link that is given as the argument. The check for emptiness then sees nothing.
+
+**The fix:** both commands get the path with a slash at its end, and so follow the link.
+
+**What it costs:** nothing.
+
+**Test:** `a_host_is_not_installed_over_a_state_directory_behind_a_link`.

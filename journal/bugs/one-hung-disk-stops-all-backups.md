@@ -1,6 +1,6 @@
 # While one host's disk hangs, no backup of the cluster can be taken
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other: a broken promise, with an ordinary fault.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 6 of 7 runs. **Control:** with a sound disk, the cut is taken.
 
 **Cause, from reading:** `Backup::arm` (`crates/daemon/src/operator/backup/mod.rs`) always takes an open host's log from that host. `ReadRecords` then waits for the hung disk (`read_pinned` in `crates/core/src/replica/pins.rs`), and each new attempt asks the same host, although three guardians have the records. A full disk has the same effect at another step, so room for the `Cut` record would not mend this.
+
+**The fix:** if a host gives no records, the command reads them from any replica whose log reaches the cut.
+
+**What it costs:** each such cut waits 3 s for the host first. That replica keeps nothing for the backup, so a checkpoint there spoils the attempt.
+
+**Test:** `guardians_supply_the_records_of_a_host_whose_disk_hangs`.

@@ -1,6 +1,6 @@
 # `rescue` says that a log "has every commit", although its store loses acknowledged commits
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer. The loss itself follows from the lost disks, but the operator is told that this host has none.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** with the owner in host 0's own copyset, all ten are there.
 
 **Cause:** the store voted from memory, so its log has a gap, and the redo was only in the birth host's log. `Rescue::plan` (`crates/core/src/replica/store/rescue.rs`) counts only the replicas of the log itself. It should not call a log whole if its ledger has witnesses with votes, or prepared transactions, while some birth host in its news has a log that is lost or may lack commits.
+
+**The fix:** a log with votes from memory, or open transactions, is whole only if the logs of those birth hosts are.
+
+**What it costs:** nothing.
+
+**Test:** `a_rescue_names_a_service_whose_copy_may_be_outdated_and_a_store_whose_caller_is_lost`.

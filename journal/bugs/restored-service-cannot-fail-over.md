@@ -1,6 +1,6 @@
 # In a restored cluster, a standby cannot take over from a host that has not started yet
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** hang.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** if host 1 has run for a moment before it dies, the standby takes over with the data.
 
 **Cause:** `Ledger::reset_watermarks`, which `restore` and `rescue` both call, leaves a log with no watermark of its own until its host has run. `outline` (`crates/core/src/failover/transfer/source.rs`) gives no answer while `watermarks().own()` is none. The founding could write a first run into each ledger.
+
+**The fix:** the founding writes a first run into each ledger.
+
+**What it costs:** nothing.
+
+**Test:** `a_standby_takes_over_from_a_restored_host_that_has_never_started`.

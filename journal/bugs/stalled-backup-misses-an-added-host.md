@@ -1,6 +1,6 @@
 # A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** without the hang, the first cut after the commit has it on both hosts.
 
 **Cause:** `Backup::attempt` (`crates/daemon/src/operator/backup/mod.rs`) takes the set of hosts from the canvass before it, reads the clock later, and never checks the map again. A host that is not armed spoils the cut only if it sends a message in the few milliseconds between `Arm` and `Take`. `Ledgers::inconsistency` passes over watermarks of a host that has no ledger in the cut, and `forget_hosts_from` drops that host's parts at the restore. The attempt could be spoiled if the map has changed by the time of `Confirm`.
+
+**The fix:** after the hosts have confirmed the cut, the command asks them for the map again. Any change spoils the attempt.
+
+**What it costs:** one more round to all hosts for each cut.
+
+**Test:** `a_backup_that_has_stalled_takes_in_a_host_that_was_added_meanwhile`.

@@ -1,6 +1,6 @@
 //! `amalgam --help`, in sections, and `amalgam completions`.
 
-use std::{fmt::Write, io, process::ExitCode};
+use std::{fmt::Write, process::ExitCode};
 
 use clap::{Command, builder::StyledStr};
 use clap_complete::Shell;
@@ -48,6 +48,9 @@ pub fn in_sections(command: Command) -> Command {
 }
 
 pub fn completions(args: Completions, mut command: Command) -> anyhow::Result<ExitCode> {
-    clap_complete::generate(args.shell, &mut command, "amalgam", &mut io::stdout());
+    // The library would panic at a closed pipe.
+    let mut script = Vec::new();
+    clap_complete::generate(args.shell, &mut command, "amalgam", &mut script);
+    print!("{}", String::from_utf8(script)?);
     Ok(ExitCode::SUCCESS)
 }

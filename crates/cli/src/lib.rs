@@ -1,6 +1,10 @@
 //! The `amalgam` command: the daemon, and what an operator runs. Each command lives in a module of
 //! its own, in a folder for what it is used for. Those in [`lab`] are run by `amalgam-lab`.
 
+// Its `println!` and the like ignore a closed pipe, where the standard ones panic.
+#[macro_use]
+extern crate anstream;
+
 mod gateway;
 mod help;
 mod inspect;

@@ -18,7 +18,7 @@ pub fn print(text: &str) -> io::Result<()> {
 
 /// The same, and wraps each line that is wider than `width`.
 pub fn print_within(text: &str, width: usize) -> io::Result<()> {
-    let mut out = io::BufWriter::new(io::stdout().lock());
+    let mut out = Vec::new();
     for line in align(text)?.lines().map(str::trim_end) {
         // The rest goes under the last cell, if that leaves it room.
         let last_cell = line.rfind("  ").map_or(0, |gap| display_width(&line[..gap + 2]));
@@ -26,7 +26,15 @@ pub fn print_within(text: &str, width: usize) -> io::Result<()> {
         let options = Options::new(width).word_splitter(WordSplitter::NoHyphenation);
         writeln!(out, "{}", textwrap::fill(line, options.subsequent_indent(&indent)))?;
     }
-    out.flush()
+    write_out(&out)
+}
+
+/// A reader that has seen enough may close the pipe. The command then still ends with its own exit code.
+pub fn write_out(bytes: &[u8]) -> io::Result<()> {
+    match io::stdout().write_all(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result,
+    }
 }
 
 /// Whether no line of the text would be wrapped.
@@ -49,7 +57,7 @@ fn align(text: &str) -> io::Result<String> {
 }
 
 pub fn print_json(value: &impl Serialize) -> io::Result<()> {
-    writeln!(io::stdout(), "{}", serde_json::to_string_pretty(value)?)
+    write_out((serde_json::to_string_pretty(value)? + "\n").as_bytes())
 }
 
 pub fn time(ms: u64) -> String {

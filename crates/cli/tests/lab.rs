@@ -61,3 +61,30 @@ fn help_on_a_command_of_the_lab_shows_its_summary_and_options() {
         assert!(help.contains("Usage: amalgam bench") && help.contains("--hosts"), "{help}");
     }
 }
+
+#[test]
+fn commands_do_their_work_and_keep_their_exit_codes_when_nobody_reads_their_output() {
+    let directory = tempfile::tempdir().unwrap();
+    let exit_code = |command: &str| {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut amalgam = Command::new(AMALGAM);
+        amalgam.args(command.split(' ')).current_dir(&directory);
+        amalgam.stdout(pipe.try_clone().unwrap()).stderr(pipe).status().unwrap().code()
+    };
+    let expected = [
+        ("--help", Some(0)),
+        ("completions bash", Some(0)),
+        ("init --dir fleet --hosts 1 --replicas 1", Some(0)),
+        ("sim --runs 1", Some(0)),
+        ("up --hosts 1", Some(0)),
+        ("up", Some(1)),
+        ("status", Some(0)),
+        ("reload", Some(0)),
+        ("fleet show", Some(0)),
+        ("fleet --json show", Some(0)),
+        ("down", Some(0)),
+        ("status", Some(2)),
+        ("shell", Some(1)),
+    ];
+    assert_eq!(expected.map(|(command, _)| (command, exit_code(command))), expected);
+}

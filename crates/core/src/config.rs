@@ -16,6 +16,16 @@ pub struct Placement {
     changes: u64,
     protocol: u32,
     services: Arc<[Service]>,
+    descent: Option<Descent>,
+}
+
+/// How a cluster has begun with the data of an earlier one.
+#[derive(Clone, Copy, Debug)]
+pub struct Descent {
+    /// No log begins in an earlier term, so no transaction gets an id that the earlier cluster may have used.
+    pub first_term: u64,
+    /// The data comes from a backup, so the earlier cluster may still run.
+    pub is_restored: bool,
 }
 
 /// A server that has a name for the whole fleet, and may move between hosts.
@@ -31,6 +41,8 @@ pub struct Service {
     pub candidates: Vec<HostId>,
     /// All that have ever been candidates. On these, the server's name belongs to this service.
     pub hosts: Vec<HostId>,
+    /// Any copy with a higher number is lost, and the operator has accepted that.
+    pub given_up_after: Option<u64>,
 }
 
 /// The authority's word that the map has every true roster which was made before some keys were shut out.
@@ -79,6 +91,7 @@ impl Placement {
             changes: 0,
             protocol: amalgam_wire::PEER_VERSION,
             services: Arc::default(),
+            descent: None,
         }
     }
 
@@ -148,6 +161,16 @@ impl Placement {
     /// That number.
     pub fn changes(&self) -> u64 {
         self.changes
+    }
+
+    /// The same, in a cluster that may have begun with another's data.
+    pub fn with_descent(self, descent: Option<Descent>) -> Self {
+        Self { descent, ..self }
+    }
+
+    /// None if the cluster began empty.
+    pub fn descent(&self) -> Option<Descent> {
+        self.descent
     }
 
     /// The same, with these services.

@@ -33,7 +33,7 @@ mod stopping;
 mod txn;
 
 pub use amalgam_wire::{SessionId, Time};
-pub use config::{Config, Placement, Seal, Service, Site, State};
+pub use config::{Config, Descent, Placement, Seal, Service, Site, State};
 pub use host::{Host, Input};
 pub use observer::{Operation, Span};
 pub use outbox::{Fatal, Outbox, Output};

@@ -43,6 +43,8 @@ pub struct Facts {
     pub holder: Holder,
     pub serial: u64,
     pub expires: SystemTime,
+    /// The SHA-256 of the whole certificate.
+    pub digest: [u8; 32],
 }
 
 impl Facts {
@@ -56,6 +58,7 @@ impl Facts {
             // Clusters from the time of log format 1 have long random ones. Any revocation voids those.
             serial: (&parsed.serial).try_into().unwrap_or(0),
             expires: SystemTime::UNIX_EPOCH + Duration::from_secs(expires),
+            digest: digest::digest(&digest::SHA256, certificate).as_ref().try_into().ok()?,
         })
     }
 

@@ -24,23 +24,31 @@ pub struct Probe {
     received: BytesMut,
     host: HostId,
     hosts: u32,
+    first_term: u64,
 }
 
 impl Probe {
     /// Connects and says hello. This and each later step may take up to `patience`.
     pub fn connect(path: &Path, patience: Duration) -> Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-        let mut probe = Self { socket, received: BytesMut::new(), host: 0, hosts: 0 };
+        let mut probe =
+            Self { socket, received: BytesMut::new(), host: 0, hosts: 0, first_term: 0 };
         probe.set_patience(patience)?;
         SocketPath::new(path)
             .and_then(|short| probe.socket.connect(&SockAddr::unix(short.as_path())?))
             .with_context(|| format!("no daemon listens at {}", path.display()))?;
         match probe.ask(Hello { version: VERSION })? {
             Notice::Welcome(welcome) => {
-                Ok(Self { host: welcome.host, hosts: welcome.hosts, ..probe })
+                let first_term = welcome.restored_in().max(welcome.rescued_in());
+                Ok(Self { host: welcome.host, hosts: welcome.hosts, first_term, ..probe })
             }
             other => unexpected(other),
         }
+    }
+
+    /// Whether the transaction is of the cluster that this one was restored or rescued from.
+    pub fn is_inherited(&self, txn: TxnId) -> bool {
+        txn.term < self.first_term
     }
 
     /// The daemon's host.

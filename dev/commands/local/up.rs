@@ -92,10 +92,9 @@ fn own_cluster(args: Up) -> Result<ExitCode> {
     stop.thread_block()?;
 
     let hosts = count(cluster.hosts().len() as u32, "host");
-    let mut out = io::stdout();
-    writeln!(out, "Up in {}: {hosts} with {}.", args.dir.display(), freight::SERVICES.join(", "))?;
-    writeln!(out, "{}", explain_replicas(cluster.status(cluster.hosts()[0])?.replicas))?;
-    writeln!(out, "Next: `amalgam shell`, `amalgam status` or `amalgam down`.\n")?;
+    println!("Up in {}: {hosts} with {}.", args.dir.display(), freight::SERVICES.join(", "));
+    println!("{}", explain_replicas(cluster.status(cluster.hosts()[0])?.replicas));
+    println!("Next: `amalgam shell`, `amalgam status` or `amalgam down`.\n");
     stop.wait()?;
     Ok(ExitCode::SUCCESS)
 }

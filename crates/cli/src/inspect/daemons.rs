@@ -61,10 +61,11 @@ impl Daemons {
     /// The config of one host. In a cluster's directory it has to be named.
     pub fn config(&self, host: Option<HostId>) -> Result<HostConfig> {
         let own = self.directory().join(CONFIG);
-        let config = match host {
+        let config = match (self.bare_socket(), host) {
+            (Some(socket), _) => config_with(&socket)?,
             _ if own.exists() => HostConfig::load(&own)?,
-            Some(host) => HostConfig::load(&Layout(self.directory().into()).config(host))?,
-            None => anyhow::bail!("name a host's directory with --dir, or a host with --host"),
+            (_, Some(host)) => HostConfig::load(&Layout(self.directory().into()).config(host))?,
+            _ => anyhow::bail!("name a host's directory with --dir, or a host with --host"),
         };
         ensure!(host.is_none_or(|host| host == config.host), "this is host {}", config.host);
         Ok(config)
@@ -84,4 +85,23 @@ impl Daemons {
         let found = || defaults.into_iter().find(|path| path.exists()).unwrap_or(defaults[0]);
         self.dir.as_deref().unwrap_or_else(found)
     }
+}
+
+/// The config that names this socket: the one beside it, or the installed one.
+fn config_with(socket: &Path) -> Result<HostConfig> {
+    // The daemon may be down, and its socket gone.
+    let place =
+        |it: &Path| Some((it.with_file_name(".").canonicalize().ok()?, it.file_name()?.to_owned()));
+    for path in [socket.with_file_name(CONFIG), Path::new(INSTALLED_DIRECTORY).join(CONFIG)] {
+        let config = path.exists().then(|| HostConfig::load(&path)).transpose()?;
+        if let Some(config) = config.filter(|it| {
+            it.socket == socket || place(socket).is_some() && place(&it.socket) == place(socket)
+        }) {
+            return Ok(config);
+        }
+    }
+    anyhow::bail!(
+        "found no config that names {}; name the host's directory with --dir",
+        socket.display()
+    )
 }

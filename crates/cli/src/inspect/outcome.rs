@@ -30,17 +30,25 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<bool> {
-    let outcome = ask(&args.daemons, args.host, args.txn)?;
+    let answer = ask(&args.daemons, args.host, args.txn)?;
     if args.json {
-        text::print_json(&json!({ "txn": args.txn, "outcome": word(outcome) }))?;
+        text::print_json(&json!({ "txn": args.txn, "outcome": first_word(answer) }))?;
     } else {
-        text::print(words(outcome))?;
+        text::print(answer)?;
     }
-    Ok(matches!(outcome, Outcome::Committed | Outcome::Aborted))
+    Ok([Outcome::Committed, Outcome::Aborted].map(words).contains(&answer))
 }
 
-pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<Outcome> {
-    connect(daemons, host)?.outcome(txn)
+/// The outcome in words.
+pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<&'static str> {
+    let mut probe = connect(daemons, host)?;
+    Ok(match probe.outcome(txn)? {
+        Outcome::Aborted if probe.is_inherited(txn) => {
+            "unknown: it is from before a restore or a rescue. This cluster has no commit of it, and \
+             treats it as aborted"
+        }
+        outcome => words(outcome),
+    })
 }
 
 pub fn connect(daemons: &Daemons, host: Option<HostId>) -> Result<Probe> {
@@ -55,7 +63,11 @@ pub fn connect(daemons: &Daemons, host: Option<HostId>) -> Result<Probe> {
 }
 
 pub fn word(outcome: Outcome) -> &'static str {
-    words(outcome).split([',', ':']).next().unwrap_or_default()
+    first_word(words(outcome))
+}
+
+fn first_word(words: &str) -> &str {
+    words.split([',', ':']).next().unwrap_or_default()
 }
 
 pub fn words(outcome: Outcome) -> &'static str {

@@ -80,7 +80,8 @@ pub fn run(args: Args) -> Result<bool> {
         && survey.reports.values().all(|report| report.summary.longest_doubt_ms < DOUBT_LATE_MS)
         && (survey.reports.values().flat_map(|report| &report.summary.copies_aside))
             .all(|copy| copy.excess.is_none())
-        && !survey.reports.values().any(|report| has_hung_disk(&report.summary));
+        && !survey.reports.values().any(|it| has_hung_disk(&it.summary) || it.summary.disk_full)
+        && status.groups.iter().all(|group| group.spare >= 0);
     if args.json {
         text::print_json(&status)?;
     } else {
@@ -304,6 +305,10 @@ impl<'a> Host<'a> {
             ),
             (summary.strained && summary.transactions > 0, "short of processor time".into()),
             (summary.draining, "draining".into()),
+            (
+                summary.takes_no_calls(),
+                "takes no calls, since it is stopping or being removed".into(),
+            ),
         ];
         let notes = notes.into_iter().filter(|(is_so, _)| *is_so).map(|(_, note)| note);
         // The standing says this of the host's own group.
@@ -319,6 +324,7 @@ impl<'a> Host<'a> {
         });
         let state = match summary.open {
             false => State::Closed,
+            true if summary.takes_no_calls() => State::Closed,
             true if closed > 0 || !awaited.is_empty() => State::Waiting,
             true => State::Open,
         };

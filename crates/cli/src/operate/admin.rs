@@ -1,6 +1,6 @@
 //! `amalgam reload` and `amalgam retire`, which are for a host's admins.
 
-use std::{process::ExitCode, time::Duration};
+use std::{path::Path, process::ExitCode, time::Duration};
 
 use amalgam_daemon::{Probe, unexpected};
 use amalgam_wire::local::{Attached, Force, MoveTail, Notice, Reload, Seize};
@@ -21,18 +21,28 @@ pub struct Retire {
     daemons: Daemons,
 }
 
+/// One daemon that fails does not keep the others on their old configs.
 pub fn reload(daemons: Daemons) -> Result<ExitCode> {
+    let mut code = ExitCode::SUCCESS;
     for (_, socket) in daemons.sockets()? {
-        let reloaded = match Probe::connect(&socket, PATIENCE)?.ask(Reload { tag: 1 })? {
-            Notice::Reloaded(reloaded) => reloaded,
-            other => return unexpected(other),
-        };
-        println!("Reloaded [access] and [limits] at {}.", socket.display());
-        for name in reloaded.unknown {
-            eprintln!("Warning: this machine has no {name}, so that entry admits nobody.");
+        if let Err(error) = reload_one(&socket) {
+            code =
+                crate::report(Err(error.context(format!("not reloaded at {}", socket.display()))));
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(code)
+}
+
+fn reload_one(socket: &Path) -> Result<()> {
+    let reloaded = match Probe::connect(socket, PATIENCE)?.ask(Reload { tag: 1 })? {
+        Notice::Reloaded(reloaded) => reloaded,
+        other => return unexpected(other),
+    };
+    println!("Reloaded [access] and [limits] at {}.", socket.display());
+    for name in reloaded.unknown {
+        eprintln!("Warning: this machine has no {name}, so that entry admits nobody.");
+    }
+    Ok(())
 }
 
 /// Holds the name meanwhile, so the service cannot come back in between.

@@ -26,8 +26,11 @@ pub struct Args {
     #[arg(long, value_delimiter = ',')]
     machines: Vec<String>,
     /// The port of each machine's first host; the others follow it
-    #[arg(long, default_value_t = PORT_DEFAULT, requires = "machines")]
+    #[arg(long, default_value_t = PORT_DEFAULT, requires = "machines", value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
+    /// Take the machines' names unchecked, since they do not exist yet or are unknown here
+    #[arg(long, requires = "machines")]
+    no_lookup: bool,
     /// Copies of each host's log [default: as before]
     #[arg(long)]
     replicas: Option<u32>,
@@ -51,13 +54,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut sites = remains.sites();
     if !args.machines.is_empty() {
         let mut moved = machine_sites(&args.machines, sites.len(), args.port)?;
-        check_machines(&mut moved)?;
+        if !args.no_lookup {
+            check_machines(&mut moved)?;
+        }
         move_to(&mut sites, moved);
     }
     let replicas = args.replicas.unwrap_or(remains.replicas());
     let cluster = remains.place(&sites, replicas)?;
     let logs = remains.logs();
     let mut lines = Vec::from_iter(logs.iter().map(|(host, log)| describe(*host, log.as_ref())));
+    lines.extend(remains.outdated_services().into_iter().map(|(name, host)| match host {
+        Some(host) => format!(
+            "The service {name} does not begin empty. It opens with its copy on host {host}, which MAY BE \
+             OUTDATED by any length of time."
+        ),
+        None => format!("The newest copy of the service {name} is LOST, so it begins empty."),
+    }));
     if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(|it| it.is_whole)) {
         lines.push(
             "Transactions that were told \"committed\" may vanish from those hosts, and stay on the \

@@ -46,6 +46,9 @@ enum Command {
         /// It becomes a standby first, if it is none. A process of the service must run there
         #[arg(long, value_name = "HOST")]
         to: HostId,
+        /// If its newest copy was lost with a log, let it begin empty
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// Show where each service runs, and its standbys; exits 1 if one runs nowhere
     List,
@@ -66,7 +69,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Command::Add { name, is: (server, host), standby } => {
             fleet.add_service(name, (server, *host), standby).map(|()| Some(name))?
         }
-        Command::Move { name, to } => fleet.move_service(name, *to).map(|()| Some(name))?,
+        Command::Move { name, to, accept_data_loss } => {
+            if *accept_data_loss {
+                fleet.give_up_lost_copy(name)?;
+            }
+            fleet.move_service(name, *to).map(|()| Some(name))?
+        }
         Command::List => None,
     };
     let mut services = fleet.services();

@@ -226,3 +226,23 @@ fn an_empty_disk_with_nothing_to_rebuild_it_from_is_refused_loudly() {
     cluster.heal(cluster.apply(Fault::Wipe, &[0]).unwrap()).unwrap();
     assert_says(cluster.wait_for_exit(), "cannot be used");
 }
+
+#[test]
+fn status_fails_beside_a_full_disk() {
+    let cluster = Fixture::start(1, |spec| {
+        Spec { rigged: true, ..spec }.service("files", ["freight", "files"])
+    });
+    let _full = cluster.apply(Fault::FullDisk, &[0]).unwrap();
+    let append = || {
+        let mut txn = cluster.begin(0)?;
+        txn.call(0, "files", &format!("append papers {}", "x".repeat(256 << 10)))?;
+        txn.commit()
+    };
+    eventually(|| {
+        _ = append();
+        let (is_well, said) = amalgam(cluster.directory(), &["status", "--dir", "."]);
+        anyhow::ensure!(said.contains("its disk is full"), "{said}");
+        assert!(!is_well, "{said}");
+        Ok(())
+    });
+}

@@ -212,3 +212,16 @@ fn init_makes_six_replicas_where_there_is_room_and_otherwise_names_the_wait() {
         assert_eq!(said.contains("wait for it or for an operator"), replicas == 4, "{said}");
     }
 }
+
+#[test]
+fn reload_goes_on_past_a_host_that_is_down_and_refuses_a_limit_of_zero() {
+    let cluster = Fixture::plain(4);
+    let _dead = cluster.apply(amalgam_lab::faults::Fault::Kill, &[1]).unwrap();
+    let config = cluster.layout().config(2);
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text + "[limits]\nconnections_per_process = 0\n").unwrap();
+    let (succeeded, said) = amalgam(cluster.directory(), &["reload", "--dir", "."]);
+    assert!(!succeeded);
+    assert_says(&said, "Reloaded [access] and [limits] at ./host-3/socket");
+    assert_says(said, "0 is not between 1 and");
+}

@@ -60,6 +60,26 @@ fn a_replacement_keeps_what_only_its_own_config_had_and_follows_its_address() {
 }
 
 #[test]
+fn a_host_that_is_replaced_twice_before_it_starts_gets_the_last_address() {
+    let cluster = Fixture::plain(4);
+    let address = fleet(cluster.directory(), "show --wait")["hosts"][1]["address"].clone();
+    let old: std::net::SocketAddr = address.as_str().unwrap().parse().unwrap();
+    configure(&cluster, 1, &format!("listen = {address}\nmetrics = \"{}:19101\"\n", old.ip()), "");
+    let operator = another_operator(&cluster);
+    fleet(operator.path(), "show --wait");
+
+    let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    for options in ["", "", "--config configs/host-1.toml"] {
+        let new: std::net::SocketAddr = free_address().parse().unwrap();
+        fleet(operator.path(), format!("replace 1 --address {new} {options}").trim_end());
+        let (listen, metrics) = (format!("listen = \"{new}\""), format!("\"{}:19101\"", new.ip()));
+        assert_has(operator.path(), 1, &[&listen, &metrics]);
+        // The operator moves the directory to the new machine.
+        fs::remove_dir_all(operator.path().join("host-1")).unwrap();
+    }
+}
+
+#[test]
 fn replace_stops_and_names_the_keys_if_it_would_have_to_guess() {
     let cluster = Fixture::plain(4);
     configure(&cluster, 0, "", SHARED);
@@ -99,4 +119,44 @@ fn show_names_the_settings_that_differ_between_hosts() {
     assert!(is_well, "a change of settings could not be rolled: {said}");
     assert_says(&said, "The setting disks_are_never_restored differs: false on hosts 0");
     assert_says(said, "; true on host 2.");
+}
+
+#[test]
+fn replace_stops_at_a_right_that_no_other_host_grants_any_more() {
+    let cluster = Fixture::plain(4);
+    let operator = another_operator(&cluster);
+    let config = fs::read_to_string(cluster.layout().config(3)).unwrap();
+    fs::create_dir(operator.path().join("configs")).unwrap();
+    let copy = operator.path().join("configs/host-3.toml");
+    fs::write(copy, config + "[access]\nclients = [\"4711\"]\n").unwrap();
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(operator.path(), "replace 3", "something else for access.clients");
+}
+
+#[test]
+fn a_new_machine_binds_no_address_of_the_old_one_and_shares_no_file_with_the_operator() {
+    let cluster = Fixture::plain(4);
+    let config = fs::read_to_string(cluster.layout().config(3)).unwrap();
+    fs::write(cluster.layout().config(3), format!("metrics = \"192.0.2.7:9464\"\n{config}"))
+        .unwrap();
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    let new: std::net::SocketAddr = free_address().parse().unwrap();
+    fleet(cluster.directory(), &format!("replace 3 --address {new}"));
+    assert_has(cluster.directory(), 3, &[&format!("{}:9464", new.ip())]);
+    let shared = cluster.layout().host(3).join("cluster.toml").metadata().unwrap();
+    assert_eq!(std::os::unix::fs::MetadataExt::nlink(&shared), 1);
+}
+
+#[test]
+fn a_host_is_not_replaced_on_the_machine_of_another_failure_domain() {
+    let cluster = Fixture::plain(4);
+    let address = free_address();
+    fleet(cluster.directory(), &format!("add {address}"));
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    let beside = format!("{}:19103", address.split(':').next().unwrap());
+    gives_up(
+        cluster.directory(),
+        &format!("replace 3 --address {beside}"),
+        "the machine of host 4",
+    );
 }

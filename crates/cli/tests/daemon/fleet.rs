@@ -14,7 +14,7 @@ use serde_json::Value;
 use crate::fixture::*;
 
 /// Whether `amalgam fleet` succeeds in this directory, and all that it says.
-fn try_fleet(directory: &Path, args: &str) -> (bool, String) {
+pub fn try_fleet(directory: &Path, args: &str) -> (bool, String) {
     let args = format!("fleet {args} --dir . --timeout 90");
     amalgam(directory, &args.split(' ').collect::<Vec<_>>())
 }
@@ -79,7 +79,7 @@ pub fn start(directory: &Path, host: HostId) -> LocalCluster {
     LocalCluster::start(spec.service("billing", ["freight", "billing"])).unwrap()
 }
 
-fn copy(from: &Path, files: &[&str]) -> tempfile::TempDir {
+pub fn copy(from: &Path, files: &[&str]) -> tempfile::TempDir {
     let to = tempfile::tempdir().unwrap();
     files.iter().for_each(|file| _ = fs::copy(from.join(file), to.path().join(file)).unwrap());
     to
@@ -548,4 +548,17 @@ fn an_add_that_failed_half_way_is_completed_by_the_next() {
 fn a_fleet_does_not_grow_without_six_failure_domains_or_from_three_replicas() {
     refused(Fixture::plain(5).directory(), "grow", "6 replicas take as many failure domains");
     refused(Fixture::plain(3).directory(), "grow", "these have 3");
+}
+
+#[test]
+fn show_says_so_while_a_growth_is_unfinished() {
+    let cluster = Fixture::plain(6);
+    let directory = cluster.directory();
+    fleet(directory, "show --wait");
+    assert!(!amalgam(directory, &["fleet", "grow", "--dir", ".", "--timeout", "0"]).0);
+    eventually(|| {
+        let said = fleet(directory, "show --wait")["message"].to_string();
+        ensure!(said.contains("Run `amalgam fleet grow` again"), said);
+        Ok(())
+    });
 }

@@ -55,3 +55,10 @@ fn rescue_shows_progress_and_can_be_run_again() {
     );
     assert_eq!(new.balance(3), 1);
 }
+
+#[test]
+fn init_can_be_run_again_in_a_directory_that_existed() {
+    let directory = tempfile::tempdir().unwrap();
+    run_twice(directory.path(), "init --hosts 40 --dir . --json", "prepared 16 of 40 hosts");
+    assert!(amalgam(directory.path(), &["log", "verify", "--dir", "host-39"]).0);
+}

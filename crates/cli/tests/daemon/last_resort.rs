@@ -213,3 +213,18 @@ fn a_regrouping_waits_for_a_replica_that_is_catching_up() {
     cluster.heal(slow).unwrap();
     assert_eq!(fleet(cluster.directory(), "regroup")["misplaced"], 0);
 }
+
+#[test]
+fn the_last_resort_says_that_hosts_which_were_replaced_earlier_need_the_operators_word() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    for host in 4..8 {
+        fleet(directory, "show --wait");
+        cluster.during(Fault::Kill, &[host], || fleet(directory, &format!("replace {host}")));
+    }
+    fleet(directory, "show --wait");
+    let _dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
+    let command = "fleet refound 1 --machines-off 1,2,3 --accept-data-loss --dir . --timeout 25";
+    let said = amalgam(directory, &Vec::from_iter(command.split(' '))).1;
+    assert_says(said, "vouch --old-machines-are-off");
+}

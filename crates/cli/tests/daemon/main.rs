@@ -1,6 +1,7 @@
 //! Real daemons against bad input, bad disks and bad networks, and the commands that run them.
 
 mod access;
+mod authorities;
 mod backup;
 mod bad_disks;
 mod bad_input;
@@ -23,6 +24,7 @@ mod old_logs;
 mod oversize;
 mod package;
 mod pods;
+mod races;
 mod releases;
 mod removal;
 mod reopen;
@@ -31,6 +33,7 @@ mod restore;
 mod seals;
 mod seeing;
 mod shutting_out;
+mod standbys;
 mod telemetry;
 mod upgrade;
 mod upheaval;

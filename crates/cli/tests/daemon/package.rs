@@ -87,3 +87,60 @@ fn the_unit_never_gives_up_starting_the_daemon() {
     let unit = include_str!("../../../../deploy/amalgam.service");
     assert_says(unit.split_once("[Service]").unwrap().0, "\nStartLimitIntervalSec=0\n");
 }
+
+#[test]
+fn a_file_that_the_config_names_by_its_full_path_is_still_found_once_the_host_is_installed() {
+    let directory = one_host();
+    let (config, key) = (directory.path().join("host-0/amalgam.toml"), "key = \"/keys/host.key\"");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("key = \"host.key\"", key))
+        .unwrap();
+    assert_eq!(install(directory.path()), (true, String::new()));
+    let installed = fs::read_to_string(directory.path().join("etc/amalgam.toml")).unwrap();
+    assert_says(&installed, key);
+    assert_says(installed, "/state/host.pem\"");
+}
+
+#[test]
+fn a_container_installs_only_a_whole_host() {
+    let directory = one_host();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/container/amalgam-container");
+    let installs = |archive: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{archive} | sh {script} install")]).current_dir(&directory);
+        shell.env("AMALGAM_VOLUME", directory.path()).status().unwrap().success()
+    };
+    assert!(!installs("tar -c -C host-0 --exclude host.key ."));
+    assert!(!installs("tar -c -b 1 -C host-0 . | head -c -1024"));
+    assert!(installs("tar -c -C host-0 ."));
+}
+
+#[test]
+fn log_verify_checks_the_log_of_the_socket_that_it_is_given() {
+    let directory = one_host();
+    let run = |line: &str| amalgam(directory.path(), &Vec::from_iter(line.split(' '))).1;
+    run("init --hosts 1 --replicas 1");
+    assert!(run("log verify --host 0 --socket host-0/socket").starts_with("host-0/log is sound"));
+    assert_says(run("log verify --host 0 --socket elsewhere"), "found no config that names");
+}
+
+#[test]
+fn a_host_is_not_installed_over_a_state_directory_behind_a_link() {
+    let directory = one_host();
+    fs::create_dir_all(directory.path().join("disk/log")).unwrap();
+    symlink("disk", directory.path().join("state")).unwrap();
+    assert_says(install(directory.path()).1, "is not empty");
+}
+
+#[test]
+fn the_unit_keeps_a_superseded_copy_down_through_a_reboot() {
+    let (unit, directory) = (include_str!("../../../../deploy/amalgam.service"), one_host());
+    assert_says(unit, "\nAssertPathExists=!/var/lib/amalgam/superseded\n");
+    let command = unit.lines().find_map(|it| it.strip_prefix("ExecStopPost=")).unwrap();
+    let command = command.replace("$$", "$").replace("/var/lib/amalgam", ".");
+    for (status, is_marked) in [("1", false), ("3", true)] {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &command]).env("EXIT_STATUS", status).current_dir(&directory);
+        assert!(shell.status().unwrap().success());
+        assert_eq!(directory.path().join("superseded").exists(), is_marked);
+    }
+}

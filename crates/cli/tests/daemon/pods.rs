@@ -243,3 +243,40 @@ fn a_volume_moves_to_a_new_pod_beside_a_dead_host_and_needs_no_operator() {
         assert_says(site.must(&again), "has a host already");
     });
 }
+
+#[test]
+fn readdress_refuses_names_that_only_the_operators_machine_knows() {
+    in_a_site(|site| {
+        site.found(4, "--machines 10.9.0.1,10.9.0.2,10.9.0.3,10.9.0.4");
+        let said = site.must(
+            "echo '10.9.0.1 dock' > own-hosts
+            ! unshare -m sh -ec 'mount --bind own-hosts /etc/hosts
+            amalgam fleet --dir fleet readdress 10.9.0.1=dock' 2>&1",
+        );
+        assert_says(said, "could not dial its peers afterwards");
+    });
+}
+
+#[test]
+fn a_machine_that_is_added_again_does_not_share_the_domain_of_the_host_that_left_it() {
+    in_a_site(|site| {
+        site.found(4, "--machines 10.9.0.1,10.9.0.2,10.9.0.3,10.9.0.4");
+        site.stop(3);
+        fleet(&site.operator(), "replace 3 --address 10.9.0.254:7400");
+        let hosts = &fleet(&site.operator(), "add 10.9.0.4:7400")["hosts"];
+        assert_ne!(hosts[3]["failure_domain"], hosts[4]["failure_domain"]);
+    });
+}
+
+#[test]
+fn a_backup_whose_disk_is_full_deletes_its_expired_cuts_and_goes_on() {
+    in_a_site(|site| {
+        site.found(4, "--machines 10.9.0.1,10.9.0.2,10.9.0.3,10.9.0.4");
+        site.must(
+            "mkdir vault; mount -t tmpfs -o size=256k vault vault
+            while amalgam backup --dir fleet --to vault; do :; done
+            amalgam backup --dir fleet --to vault --keep 0s
+            amalgam backup verify vault",
+        );
+    });
+}

@@ -445,3 +445,14 @@ fn a_removal_minds_the_majority_of_a_fleet_that_has_grown_since() {
     let _awake = start(directory, 4);
     fleet(directory, "remove 3 --yes");
 }
+
+#[test]
+fn two_hosts_that_never_ran_do_not_block_each_others_removal() {
+    let cluster = Fixture::plain(4);
+    let added = [(); 2].map(|()| add(cluster.directory()));
+    cluster.heal(cluster.apply(Fault::Kill, &[0, 1, 2, 3]).unwrap()).unwrap();
+    (0..4).for_each(|host| _ = cluster.deposit(host, &[0, 1, 2, 3]));
+    added
+        .iter()
+        .for_each(|host| _ = fleet(cluster.directory(), &format!("remove {host} --dead --yes")));
+}

@@ -331,3 +331,20 @@ fn records_that_only_the_mirror_has_are_rescued() {
     let (new, _) = rescue(&old, &[0, 1, 2], "");
     assert_eq!(eventually(|| new.begin(0)?.call(0, "files", "pieces papers")), "1");
 }
+
+#[test]
+fn a_rescue_reads_the_log_that_the_config_names() {
+    let (old, all) = (Fixture::plain(4), [0, 1, 2, 3]);
+    old.deposit(0, &[0]);
+    old.during(Fault::Kill, &all, || {
+        for host in all {
+            let (config, mut copy) = (old.layout().config(host), std::process::Command::new("cp"));
+            copy.args(["-a", "log", "moved"]).current_dir(old.layout().host(host));
+            assert!(copy.status().unwrap().success());
+            let text = fs::read_to_string(&config).unwrap();
+            fs::write(&config, text.replace("\"log\"", "\"moved\"")).unwrap();
+        }
+    });
+    old.deposit(0, &[0]);
+    assert_eq!(rescue(&old, &[0, 1], "").0.balance(0), 2);
+}

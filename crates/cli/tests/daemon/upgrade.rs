@@ -107,3 +107,16 @@ fn a_daemon_refuses_a_fleet_that_a_later_release_has_made() {
     assert_says(said, "upgraded to protocol 99");
     assert!(!succeeded && files(&cluster, 0) == before);
 }
+
+// Known issue: journal/bugs/empty-log-is-upgraded-alone.md
+#[test]
+#[should_panic(expected = "it has made a log that the earlier version refuses")]
+fn a_host_with_an_empty_disk_writes_nothing_until_the_fleet_follows() {
+    let (cluster, mut down) = old_cluster();
+    fs::remove_dir_all(cluster.layout().log(0)).unwrap();
+    start(&cluster, &mut down[..2]);
+    wait_until_it_misses(&cluster, 1, "2, 3");
+    let mut names = fs::read_dir(cluster.layout().log(0)).unwrap().map(|it| it.unwrap().path());
+    let has_log = names.any(|it| it.extension().is_some_and(|it| it == "segment"));
+    assert!(!has_log, "it has made a log that the earlier version refuses");
+}

@@ -182,3 +182,19 @@ impl Cut {
         }
     }
 }
+
+/// A committed record never changes, so any replica that has come as far as the cut can supply it.
+pub(super) fn read_unpinned(cx: &mut Context, token: u64, read: &ReadRecords) -> Progress {
+    let has_them = cx.replicas.ledger(read.group).is_some_and(|ledger| {
+        read.cut_at.is_some_and(|end| ledger.watermarks().reaches(&end))
+            && ledger.stream(&read.server).is_some_and(|it| it.tail <= read.from)
+    });
+    let lsns = read.from..read.until();
+    match has_them
+        && !lsns.is_empty()
+        && cx.replicas.read_replica(token, read.group, &read.server, lsns)
+    {
+        true => Ok(None),
+        false => Err(LOG_IS_GONE.into()),
+    }
+}

@@ -24,6 +24,9 @@ use crate::{SessionId, Time, context::Context};
 /// Set in the tokens of a backup's reads, and in no server's.
 const READ_BIT: u64 = 1 << 63;
 
+/// The refusal of a host that is in another backup's cut.
+pub const BUSY_WITH_ANOTHER: &str = "a backup to another directory is under way";
+
 /// The reply to an order, or why it is refused.
 pub type Answer = Result<BackupReply, String>;
 
@@ -51,7 +54,7 @@ impl Backups {
         match order.step.ok_or("that order needs a newer build")? {
             Step::Arm(arm) => {
                 if self.cut.as_ref().is_some_and(|it| it.archive != arm.archive) {
-                    return Err("a backup to another directory is under way".into());
+                    return Err(BUSY_WITH_ANOTHER.into());
                 }
                 self.release(cx);
                 let (cut, reply) = Cut::arm(cx, order.cut, arm);
@@ -61,6 +64,9 @@ impl Backups {
             Step::Take(_) => cut?.handle_take(cx, asker),
             Step::Confirm(_) => cut?.handle_confirm(cx, asker),
             Step::ReadLedger(read) => cut?.read_ledger(cx, read),
+            Step::ReadRecords(read) if read.cut_at.is_some() => {
+                cut::read_unpinned(cx, asker | READ_BIT, &read)
+            }
             Step::ReadRecords(read) => cut?.read_records(cx, asker | READ_BIT, &read),
             Step::Release(_) => {
                 if cut.is_ok() {

@@ -6,27 +6,27 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId,
+    HostId, TxnId,
     fleet::ServiceState,
     peer::{ClaimAnswer, ClaimService, RoleAnswer},
-    record::{Adopted, ServiceCopy, Yielded},
+    record::{Adopted, Discarded, Importing, ServiceCopy, Tail, Yielded},
 };
 
 use super::{
-    Epoch, Origin, Transfers, Want, is_member,
+    Epoch, Origin, Transfers, Want,
+    handover::{Handover, Progress},
+    is_member,
     policy::{self, PLAN_TIME_MAX, Policy},
-    service_of,
+    service_of, transfer,
 };
 use crate::{
     Time,
     context::Context,
     replica::{Standing, Ticket},
     servers::{Duty, ServerId},
-    txn::Table,
+    txn::{Intake, Manager, Table},
 };
 
-/// The transactions that use a service have this long to end before it moves. Then they are aborted.
-const DRAIN_TIME: Duration = Duration::from_millis(50);
 /// A group that has not answered is asked again after a quarter of the time so far, within these bounds.
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const ASK_INTERVAL_MAX: Duration = Duration::from_millis(200);
@@ -38,6 +38,10 @@ pub(super) struct Candidate {
     /// The force of its last yield. Until then the ledger does not show the epoch.
     yielded: Ticket,
     pub policy: Policy,
+    /// Why its last claim found nothing that it could serve.
+    setback: Option<&'static str>,
+    /// The transactions for which it has given a handover up. It begins no other until they have ended.
+    stranded: Vec<TxnId>,
 }
 
 enum Role {
@@ -49,8 +53,8 @@ enum Role {
     Adopting(Epoch, Ticket),
     /// After this force, if any, it compares its list of candidates with the map's.
     Serving(Epoch, Option<Ticket>),
-    /// It is about to yield, at this time at the latest.
-    Draining(Time),
+    /// It is about to yield.
+    Draining(Epoch, Handover),
 }
 
 struct Claim {
@@ -88,6 +92,8 @@ impl Candidate {
             role: Role::Standby,
             yielded: Ticket::default(),
             policy,
+            setback: None,
+            stranded: Vec::new(),
         };
         match candidate.is_founder(cx) {
             true => candidate.claim(cx, false),
@@ -108,7 +114,7 @@ impl Candidate {
             Role::Standby => Duty::Standby,
             Role::Asking(_) | Role::Importing(..) | Role::Adopting(..) => Duty::Claiming,
             Role::Serving(..) => Duty::Serving,
-            Role::Draining(_) => Duty::Draining,
+            Role::Draining(..) => Duty::Draining,
         };
         if matches!(role, Role::Standby | Role::Importing(..))
             && !planted!("standby-keeps-its-state")
@@ -124,7 +130,7 @@ impl Candidate {
         match self.role {
             Role::Serving(..) if planted!("serves-in-a-later-term") => {}
             Role::Standby => {}
-            Role::Draining(_) => self.enter(cx, Role::Standby),
+            Role::Draining(..) => self.enter(cx, Role::Standby),
             _ => self.claim(cx, false),
         }
     }
@@ -147,6 +153,9 @@ impl Candidate {
     fn may_claim(&self, cx: &Context) -> bool {
         matches!(self.role, Role::Standby)
             && cx.replicas.standing() == Standing::Open
+            && (transfer::is_settled(cx, &self.server)
+                || cx.replicas.own_ledger().copy_number(&self.server).is_some()
+                || self.is_founder(cx))
             && (self.yielded <= cx.replicas.forced() || planted!("claim-in-an-unforced-epoch"))
     }
 
@@ -199,11 +208,14 @@ impl Candidate {
     }
 
     fn give_up(&mut self, cx: &mut Context) {
-        self.policy.back_off(cx);
+        self.policy.back_off(cx.now, cx.config.patience);
         self.enter(cx, Role::Standby);
     }
 
-    pub fn flush(&mut self, cx: &mut Context, txns: &Table, is_stopping: bool) {
+    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+        let is_stopping = txns.intake() == Intake::Nothing;
+        self.stranded.retain(|&txn| txns.table().has_joined(txn, self.id));
+        self.setback = self.setback.filter(|_| self.policy.owner().is_none());
         self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
         if self.policy.poll(cx, &self.server, self.may_claim(cx)) {
             self.claim(cx, self.policy.is_planned(cx.now));
@@ -211,9 +223,14 @@ impl Candidate {
         match self.role {
             Role::Asking(_) => self.ask(cx),
             Role::Adopting(epoch, force) if force <= cx.replicas.forced() => self.open(cx, epoch),
-            Role::Draining(until) if until <= cx.now || !txns.is_using(self.id) => {
-                self.enter(cx, Role::Standby)
-            }
+            Role::Draining(epoch, ref mut handover) => match handover.flush(cx, txns, self.id) {
+                Progress::Waiting => {}
+                Progress::Done => self.enter(cx, Role::Standby),
+                Progress::Failed(stranded) => {
+                    self.stranded = stranded;
+                    self.open(cx, epoch);
+                }
+            },
             Role::Serving(epoch, Some(force)) if force <= cx.replicas.forced() => {
                 self.role = Role::Serving(epoch, self.update_candidates(cx, epoch))
             }
@@ -224,7 +241,9 @@ impl Candidate {
     /// Asks the groups that have yet to answer, or goes on if none is needed.
     fn ask(&mut self, cx: &mut Context) {
         let Role::Asking(claim) = &mut self.role else { return };
-        let mut groups = BTreeSet::from_iter(claim.awaited());
+        // The operator has given up whatever a removed host's log held when it was dissolved.
+        let mut groups =
+            BTreeSet::from_iter(claim.awaited().filter(|&it| !cx.replicas.is_dissolved(it)));
         // A log that has lost its end may have lost a change of the list, and then only the map leads to the newest copy.
         let wanted = service_of(cx, &self.server).into_iter().flat_map(|it| &it.candidates);
         groups.extend(wanted.filter(|&it| !claim.answers.contains_key(it) && is_member(cx, *it)));
@@ -248,7 +267,11 @@ impl Candidate {
         if groups.is_empty() {
             // Nobody has a copy.
             let epoch = claim.epoch;
-            return if self.is_founder(cx) { self.open(cx, epoch) } else { self.give_up(cx) };
+            return match service_of(cx, &self.server) {
+                _ if self.is_founder(cx) => self.open(cx, epoch),
+                Some(service) if !is_member(cx, service.first) => self.begin_empty(cx, epoch, 0),
+                _ => self.give_up(cx),
+            };
         } else if claim.is_planned && waited > PLAN_TIME_MAX {
             return self.give_up(cx);
         }
@@ -279,15 +302,57 @@ impl Candidate {
         let host = cx.config.host;
         let is_ours = service_of(cx, &self.server).is_some_and(|it| it.first == copy.first);
         let has_copy = cx.replicas.own_ledger().copy_number(&self.server).is_some();
-        if !is_ours || !copy.is_whole || !copy.candidates.contains(&host) {
+        // The copy that had the later list is lost.
+        let is_heir = service_of(cx, &self.server).is_some_and(|it| {
+            it.given_up_after >= Some(copy.number) && it.candidates.contains(&host)
+        });
+        if !is_ours {
+            self.give_up(cx);
+        } else if !copy.is_whole {
+            self.begin_empty(cx, origin.epoch, copy.number);
+        } else if !copy.candidates.contains(&host) && !is_heir {
+            self.setback = Some("the host that last ran the service never logged it as a standby");
             self.give_up(cx);
         } else if origin.host == host || has_copy && planted!("old-copy-serves") {
             self.open(cx, origin.epoch);
+        } else if !transfer::is_settled(cx, &self.server) {
+            // It would refuse the other standbys for as long as it waited.
+            self.give_up(cx);
         } else {
             tracing::info!(server = self.server, from = origin.host, "taking a service over");
             let number = copy.number.saturating_add(1);
             self.enter(cx, Role::Importing(origin, ServiceCopy { number, ..copy }));
         }
+    }
+
+    /// The copy after the one with this number is in no log any more. Only the operator can give that up.
+    fn begin_empty(&mut self, cx: &mut Context, epoch: Epoch, number: u64) {
+        let service = service_of(cx, &self.server).filter(|it| it.given_up_after >= Some(number));
+        let Some(service) = service.filter(|it| it.candidates.contains(&cx.config.host)).cloned()
+        else {
+            self.setback = Some(
+                "the service's newest copy was lost with a log; `amalgam service move \
+                 --accept-data-loss` opens it empty",
+            );
+            return self.give_up(cx);
+        };
+        if !transfer::is_settled(cx, &self.server) || cx.servers[self.id].has_started() {
+            return self.give_up(cx);
+        }
+        tracing::warn!(server = self.server, "the service's records are lost, so it begins empty");
+        let end =
+            cx.replicas.own_ledger().stream(&self.server).map_or(0, |it| it.next.max(it.tail));
+        let server = || self.server.clone();
+        cx.replicas.write_together([
+            Discarded { server: server() }.into(),
+            Tail { server: server(), lsn: end, kept_bytes: 0 }.into(),
+            Importing { server: server(), shift: end, follows: None, kept_bytes: 0 }.into(),
+        ]);
+        let (number, first, candidates) =
+            (number.saturating_add(1), service.first, service.candidates);
+        let force =
+            self.adopt(cx, epoch, ServiceCopy { number, first, candidates, is_whole: true });
+        self.enter(cx, Role::Adopting(epoch, force));
     }
 
     pub fn want(&self, cx: &Context) -> Option<Want> {
@@ -326,6 +391,7 @@ impl Candidate {
     fn open(&mut self, cx: &mut Context, epoch: Epoch) {
         tracing::info!(server = self.server, "serving");
         self.policy.forget_owner();
+        self.setback = None;
         let force = self.update_candidates(cx, epoch);
         self.enter(cx, Role::Serving(epoch, force));
         for host in policy::others(cx, &self.server) {
@@ -359,18 +425,29 @@ impl Candidate {
         let goes_first = match &self.role {
             // Its claim would fail, and leave nobody serving.
             Role::Serving(..) if is_stranger => return false,
-            Role::Standby | Role::Draining(_) => false,
+            Role::Standby | Role::Draining(..) => false,
+            // Only it can give the records their first number.
+            Role::Asking(claim)
+                if self.is_founder(cx) && rival.number.is_none() && claim.newest().is_none() =>
+            {
+                true
+            }
             Role::Asking(claim) => policy::goes_first(cx, claim.is_planned, rival),
             // The host of the newest copy needs no import.
             Role::Importing(origin, _) => !rival.is_planned && rival.claimer != origin.host,
-            Role::Adopting(..) | Role::Serving(..) => !rival.is_planned,
+            Role::Adopting(..) | Role::Serving(..) => {
+                !rival.is_planned || !self.stranded.is_empty()
+            }
         };
         if goes_first && self.policy.is_able(cx) {
             return false;
         }
         match self.role {
-            Role::Standby | Role::Draining(_) => return true,
-            Role::Serving(..) => self.enter(cx, Role::Draining(cx.now + DRAIN_TIME)),
+            Role::Standby | Role::Draining(..) => return true,
+            Role::Serving(epoch, _) => {
+                let handover = Handover::begin(cx.now, self.policy.is_able(cx));
+                self.enter(cx, Role::Draining(epoch, handover))
+            }
             _ if planted!("yield-keeps-own-claim") => {}
             _ => self.enter(cx, Role::Standby),
         }
@@ -380,13 +457,13 @@ impl Candidate {
 
     /// Whether it has begun a claim since it stood down.
     pub fn is_contending(&self) -> bool {
-        !matches!(self.role, Role::Standby | Role::Draining(_))
+        !matches!(self.role, Role::Standby | Role::Draining(..))
             && !planted!("yield-keeps-own-claim")
     }
 
     /// Whether its process is gone, and no transaction has a lock in the service or is in doubt there.
     pub fn is_drained(&self, txns: &Table) -> bool {
-        !matches!(self.role, Role::Draining(_))
+        !matches!(self.role, Role::Draining(..))
             && (!txns.is_using(self.id) || planted!("yield-with-locks-held"))
     }
 
@@ -423,7 +500,7 @@ impl Candidate {
             },
             Role::Adopting(..) => "taking over: forcing its copy".into(),
             Role::Serving(..) => "serving".into(),
-            Role::Draining(_) => "handing over".into(),
+            Role::Draining(..) => "handing over".into(),
         };
         let copy = cx.replicas.own_ledger().copy(&self.server);
         Some(ServiceState {
@@ -433,13 +510,32 @@ impl Candidate {
             has_process: cx.servers[self.id].is_held(),
             number: copy.map(|it| it.number),
             candidates: copy.map_or(Vec::new(), |it| it.candidates.clone()),
+            obstacle: self.obstacle(cx, transfers),
         })
+    }
+
+    /// Why it could not take the service over now, or hand it over if it serves.
+    fn obstacle(&self, cx: &Context, transfers: &Transfers) -> Option<String> {
+        if matches!(self.role, Role::Serving(..) | Role::Draining(..)) {
+            let txn = self.stranded.first()?;
+            Some(format!(
+                "{txn} uses the service, and cannot end until the log of host {} answers",
+                txn.birth
+            ))
+        } else if !transfer::is_settled(cx, &self.server) {
+            Some("it waits for other hosts' logs to settle its own; see `amalgam status`".into())
+        } else if transfers.lacks_room(&self.server) {
+            Some("its log has no room for the service".into())
+        } else {
+            self.setback.map(Into::into)
+        }
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         match self.role {
             Role::Standby => self.policy.wake_at(),
-            Role::Asking(Claim { ask_at: at, .. }) | Role::Draining(at) => Some(at),
+            Role::Asking(Claim { ask_at: at, .. })
+            | Role::Draining(_, Handover { due: at, .. }) => Some(at),
             _ => None,
         }
     }

@@ -14,11 +14,12 @@
 
 mod answer;
 mod claim;
+mod handover;
 mod policy;
 mod routes;
 mod transfer;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{HostId, fleet::ServiceState, peer::Message};
 
@@ -27,8 +28,12 @@ pub(crate) use self::{routes::Routes, transfer::Transfers};
 use crate::{
     Service, State, Time,
     context::Context,
-    txn::{Intake, Manager},
+    servers::{Duty, ServerId},
+    txn::Manager,
 };
+
+/// How long a name waits for the decree that makes it a standby's.
+const RESERVATION_TIME: Duration = Duration::from_secs(30);
 
 /// A host's term, and how often it has yielded the service.
 pub(crate) type Epoch = (u64, u64);
@@ -61,6 +66,8 @@ pub(crate) struct Failover {
     /// By the name of the server.
     candidates: BTreeMap<String, Candidate>,
     answers: Answers,
+    /// The servers that are about to become standbys, and until when they take no calls for that.
+    reserved: BTreeMap<ServerId, Time>,
 }
 
 impl Failover {
@@ -78,19 +85,35 @@ impl Failover {
     pub fn handle_map(&mut self, cx: &mut Context) {
         self.candidates.values_mut().for_each(Candidate::handle_map);
         for service in cx.config.placement.clone().services() {
-            if service_of(cx, &service.server).is_some() {
+            // The decree may have come after its reservation had ended.
+            let is_in_use = service.first != cx.config.host
+                && cx
+                    .servers
+                    .named(&service.server)
+                    .is_some_and(|it| cx.servers[it].may_have_state());
+            if service_of(cx, &service.server).is_some() && !is_in_use {
                 self.enlist(cx, service.server.clone());
             }
         }
     }
 
+    /// Keeps a server that has no data from getting any, while the decree is on its way.
+    pub fn reserve(&mut self, cx: &mut Context, now: Time, server: &str) {
+        if !self.candidates.contains_key(server) {
+            let id = cx.servers.intern(server);
+            cx.servers.set_duty(id, Duty::Standby);
+            self.reserved.insert(id, now + RESERVATION_TIME);
+        }
+    }
+
     fn enlist(&mut self, cx: &mut Context, server: String) {
+        self.reserved.remove(&cx.servers.intern(&server));
         self.candidates.entry(server).or_insert_with_key(|server| Candidate::new(cx, server));
     }
 
     /// Takes any message that is about claims or roles.
     pub fn handle_message(&mut self, cx: &mut Context, from: HostId, message: Message) {
-        let Self { candidates, answers } = self;
+        let Self { candidates, answers, .. } = self;
         match message {
             Message::ClaimService(claim) => {
                 answers.handle_claim(cx, candidates.get_mut(&claim.server), from, claim)
@@ -156,15 +179,22 @@ impl Failover {
         self.candidates.values().filter_map(|it| it.state(cx, transfers)).collect()
     }
 
-    pub fn flush(&mut self, cx: &mut Context, txns: &Manager) {
+    pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
+        for (id, _) in self.reserved.extract_if(.., |_, until| *until <= cx.now) {
+            cx.servers.set_duty(id, Duty::Plain);
+        }
         for candidate in self.candidates.values_mut() {
-            candidate.flush(cx, txns.table(), txns.intake() == Intake::Nothing);
+            candidate.flush(cx, txns);
         }
         self.answers.flush(cx, txns.table(), &mut self.candidates);
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.candidates.values().filter_map(Candidate::wake_at).min()
+        self.candidates
+            .values()
+            .filter_map(Candidate::wake_at)
+            .chain(self.reserved.values().copied())
+            .min()
     }
 }
 

@@ -1,6 +1,6 @@
 //! When a standby claims, and which of two claims goes first. A wrong choice costs time, never a right answer.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use amalgam_wire::{
     HostId,
@@ -23,10 +23,15 @@ pub(super) struct Owner {
     pub candidates: Vec<HostId>,
 }
 
+#[derive(Default)]
 pub(super) struct Policy {
     owner: Option<Owner>,
     /// A standby claims then, unless it hears again that another host serves or is about to.
     claim_at: Time,
+    /// How much later than that it claims, so that the standbys before it on the list go first.
+    deference: Duration,
+    /// The other candidates that have answered since their links were last lost.
+    heard: BTreeSet<HostId>,
     /// Until then an operator wants the service here.
     planned_until: Time,
     /// None while this host could not claim.
@@ -41,14 +46,7 @@ impl Policy {
     pub fn new(cx: &Context, server: &str) -> Self {
         let has_copy = cx.replicas.own_ledger().copy_number(server).is_some();
         let claim_at = if has_copy { cx.now } else { cx.now + cx.config.patience };
-        Self {
-            owner: None,
-            claim_at,
-            planned_until: Time(0),
-            poll_at: None,
-            vacant_since: None,
-            is_stopping: false,
-        }
+        Self { claim_at, ..Self::default() }
     }
 
     pub fn owner(&self) -> Option<&Owner> {
@@ -56,7 +54,7 @@ impl Policy {
     }
 
     pub fn forget_owner(&mut self) {
-        self.owner = None;
+        (self.owner, self.deference) = (None, Duration::ZERO);
     }
 
     /// While another host serves, the claim waits until this one has nearly all of its records.
@@ -78,12 +76,15 @@ impl Policy {
     }
 
     /// This host's claim has failed by itself. The hosts that yielded to it get their turn before it tries again.
-    pub fn back_off(&mut self, cx: &Context) {
-        self.claim_at = cx.now + 2 * cx.config.patience;
+    pub fn back_off(&mut self, now: Time, patience: Duration) {
+        self.claim_at = now + 2 * patience;
+        // This turn's poll is over, and nothing else may wake an idle host.
+        self.poll_at = Some(now + POLL_INTERVAL);
         self.end_plan();
     }
 
     pub fn note_gone(&mut self, now: Time, host: HostId) {
+        self.heard.remove(&host);
         if self.owner.take_if(|it| it.host == host).is_some() {
             self.claim_at = now;
         }
@@ -95,10 +96,16 @@ impl Policy {
     }
 
     pub fn handle_role(&mut self, cx: &Context, host: HostId, answer: &RoleAnswer) {
+        self.heard.insert(host);
         match &answer.copy {
             Some(_) if !answer.is_active => return self.note_gone(cx.now, host),
             Some(copy) => {
                 let (number, candidates) = (Some(copy.number), copy.candidates.clone());
+                let ahead = candidates.iter().take_while(|&&it| it != cx.config.host);
+                // Their polls are out of step by up to one interval.
+                self.deference = 2
+                    * poll_interval(cx)
+                    * ahead.filter(|&it| *it != host && self.heard.contains(it)).count() as u32;
                 self.owner = Some(Owner { host, number, candidates });
             }
             None => {}
@@ -122,17 +129,21 @@ impl Policy {
             return false;
         }
         if self.poll_at.is_none_or(|at| at <= cx.now) {
-            self.poll_at = Some(cx.now + POLL_INTERVAL.min(cx.config.patience / 4));
+            self.poll_at = Some(cx.now + poll_interval(cx));
             others(cx, server)
                 .into_iter()
                 .for_each(|it| cx.send(it, AskRole { server: server.into() }));
         }
-        self.claim_at <= cx.now
+        self.claim_at + self.deference <= cx.now
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.poll_at.map(|at| at.min(self.claim_at))
+        self.poll_at.map(|at| at.min(self.claim_at + self.deference))
     }
+}
+
+fn poll_interval(cx: &Context) -> Duration {
+    POLL_INTERVAL.min(cx.config.patience / 4)
 }
 
 /// The other hosts that may have a copy, as far as the map says.
@@ -148,4 +159,16 @@ pub(super) fn goes_first(cx: &Context, is_planned: bool, rival: &ClaimService) -
     let number = cx.replicas.own_ledger().copy_number(&rival.server);
     (is_planned, number, place(cx.config.host))
         > (rival.is_planned, rival.number, place(rival.claimer))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_claim_that_is_given_up_leaves_a_timer() {
+        let mut policy = Policy::default();
+        policy.back_off(Time(0), Duration::from_secs(1));
+        assert!(policy.wake_at().is_some_and(|at| at <= policy.claim_at));
+    }
 }

@@ -122,7 +122,11 @@ impl Host {
             Request::Hello(_) => {
                 sessions.insert(session);
                 let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
-                cx.notify(session, Welcome { host, hosts, cluster: Some(cx.config.cluster) });
+                let descent = cx.config.placement.descent();
+                let restored_in = descent.filter(|it| it.is_restored).map(|it| it.first_term);
+                let rescued_in = descent.filter(|it| !it.is_restored).map(|it| it.first_term);
+                let cluster = Some(cx.config.cluster);
+                cx.notify(session, Welcome { host, hosts, cluster, restored_in, rescued_in });
             }
             _ if !sessions.contains(&session) => return Err(Violation("say hello first".into())),
 
@@ -185,7 +189,10 @@ impl Host {
                 cx.refuse(session, attach.tag, why);
             }
             Request::Attach(attach) => self.attach(session, attach),
-            Request::Seize(seize) if cx.replicas.own_ledger().copies().contains(&seize.name) => {
+            Request::Seize(seize)
+                if cx.replicas.own_ledger().copies().contains(&seize.name)
+                    || cx.config.placement.service_at(cx.config.host, &seize.name).is_some() =>
+            {
                 cx.refuse(session, seize.tag, "that server belongs to a service with standbys");
             }
             Request::Seize(seize) => streams.seize(cx, txns.table(), session, seize),

@@ -2,31 +2,63 @@
 
 use amalgam_wire::{
     Abort, Marks, Style,
+    fleet::CheckCandidate,
     local::{Attach, Call},
 };
 
 use super::Host;
-use crate::{SessionId, servers::Duty};
+use crate::{
+    SessionId, Time,
+    replica::Standing,
+    servers::{Duty, Server},
+};
 
 impl Host {
     /// Fails unless this host could be the first host of a service with this server, or else a standby.
-    pub fn check_candidate(&self, name: &str, is_first: bool) -> Result<(), String> {
+    pub fn check_candidate(&mut self, now: Time, check: &CheckCandidate) -> Result<(), String> {
+        let name = &check.server;
         let server = self.cx.servers.named(name).map(|it| &self.cx.servers[it]);
-        let stream = self.cx.replicas.own_ledger().stream(name);
-        Err(match server.filter(|it| it.ready().is_some()) {
-            _ if !self.has_opened() => "it is not open".into(),
-            Some(it) if it.marks_cuts || !it.coordinator_log && it.style != Style::Stateless => {
-                format!(
-                    "{name:?} may keep state outside the log; only a store, a stateless server or \
-                     one that uses the coordinator log can have standbys"
-                )
-            }
-            None if is_first => format!("no server {name:?} runs there"),
-            _ if !is_first && stream.is_some_and(|it| it.tail < it.next) => format!(
+        let is_outside =
+            |it: &Server| it.marks_cuts || !it.coordinator_log && it.style != Style::Stateless;
+        if self.cx.replicas.standing() != Standing::Open {
+            return Err(format!("it is not open: {}", self.cx.replicas.standing_in_words()));
+        } else if server.is_some_and(is_outside) {
+            return Err(format!(
+                "{name:?} may keep state outside the log; only a stateless server, or a store or \
+                 other server with `coordinator_log` turned on, can have standbys"
+            ));
+        } else if check.is_first {
+            let process = server.and_then(Server::ready);
+            return process.map(drop).ok_or(format!("no server {name:?} runs there"));
+        }
+        self.check_name_is_free(name)?;
+        if check.reserves() {
+            self.failover.reserve(&mut self.cx, now, name);
+        }
+        Ok(())
+    }
+
+    /// A service's records would replace whatever this host has under the name.
+    fn check_name_is_free(&self, name: &str) -> Result<(), String> {
+        let server = self.cx.servers.named(name).map(|it| &self.cx.servers[it]);
+        let (process, ledger) = (server.and_then(Server::ready), self.cx.replicas.own_ledger());
+        let stream = ledger.stream(name);
+        let has_records = stream.is_some_and(|it| it.tail < it.next || it.restoring.is_some())
+            || process.is_some_and(|it| self.streams.log_bytes(it) > 0);
+        Err(if has_records || stream.is_some_and(|it| it.prepares_outside) {
+            format!(
                 "it has its own server {name:?}, with data; choose another standby, or stop that \
                  server and delete its data with `amalgam retire`"
-            ),
-            _ => return Ok(()),
+            )
+        } else if server.is_some_and(Server::may_have_state) {
+            format!(
+                "it runs its own server {name:?}, which has taken calls and may have data; choose \
+                 another standby, or stop that process and start it again afterwards"
+            )
+        } else if stream.is_some_and(|it| it.coordinator_log) && ledger.has_gap() {
+            format!("it has restarted, and other hosts may hold commits of its own server {name:?}")
+        } else {
+            return Ok(());
         })
     }
 

@@ -121,6 +121,7 @@ impl Host {
         inspector.flush(cx);
         while let Some((to, mut answer)) = inspector.answer_next(cx, txns.table(), detector) {
             answer.report.summary.awaited_groups = fencing.awaited();
+            answer.report.summary.takes_no_calls = Some(txns.intake() == crate::Intake::Nothing);
             cx.send(to, answer);
         }
     }

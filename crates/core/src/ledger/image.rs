@@ -29,6 +29,7 @@ impl Ledger {
             shift: Some(stream.shift).filter(|&it| it > 0),
             follows: stream.follows,
             marks_cuts: stream.marks_cuts.then_some(true),
+            prepares_outside: stream.prepares_outside.then_some(true),
         });
         let open = self.open.iter().map(|(&txn, open)| OpenImage {
             txn,
@@ -68,6 +69,7 @@ impl Ledger {
         let image = LedgerImage::decode(bytes).ok()?;
         let streams = image.streams.into_iter().map(|stream| {
             let (coordinator_log, marks_cuts) = (stream.coordinator_log(), stream.marks_cuts());
+            let prepares_outside = stream.prepares_outside();
             let (shift, follows) = (stream.shift(), stream.follows);
             let StreamImage { server, tail, next, bytes, kept_bytes, restoring, .. } = stream;
             let aborted = stream.aborted.into_iter().collect();
@@ -84,6 +86,7 @@ impl Ledger {
                     coordinator_log,
                     restoring,
                     marks_cuts,
+                    prepares_outside,
                     shift,
                     follows,
                 },

@@ -20,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
     record::{
-        BallotName, Data, Decided, Loss, Prepared, Record, Restoring, ServiceCopy, Tail, Trust,
-        Voided, Witnesses,
+        BallotName, Data, Decided, Loss, Prepared, Record, Restoring, Run, ServiceCopy, Tail,
+        Trust, Voided, Witnesses,
     },
 };
 
@@ -54,6 +54,8 @@ pub struct Stream {
     pub coordinator_log: bool,
     /// It kept state outside the log then, and marked the cuts of backups there.
     pub marks_cuts: bool,
+    /// It used plain two-phase commit then, and so may have prepared work outside the log.
+    pub prepares_outside: bool,
     /// Only some of its records have come from this backup so far.
     pub restoring: Option<u64>,
     /// The server knows each record by its LSN less this. It is 0 unless the records come from another host.
@@ -114,6 +116,7 @@ impl Ledger {
                     let stream = self.streams.entry(enrolled.server.clone()).or_default();
                     stream.coordinator_log = enrolled.coordinator_log;
                     stream.marks_cuts = enrolled.marks_cuts();
+                    stream.prepares_outside = enrolled.prepares_outside();
                 }
                 &Record::Trust(Trust { birth, term: Some(term) }) => {
                     self.trusted.insert(birth, term);
@@ -244,7 +247,14 @@ impl Ledger {
 
     /// Whether a server may keep its state elsewhere, as in a database. None such uses the coordinator log.
     pub fn may_have_outside_state(&self) -> bool {
-        self.streams.values().any(|stream| !stream.coordinator_log && stream.tail < stream.next)
+        (self.streams.values())
+            .any(|it| it.prepares_outside || !it.coordinator_log && it.tail < it.next)
+    }
+
+    /// The servers that may have data in the log. A store's first commits may be only in other hosts' logs so far.
+    pub fn servers_with_data(&self) -> impl Iterator<Item = &String> {
+        let streams = self.streams.iter().filter(|(_, it)| it.tail < it.next || it.coordinator_log);
+        streams.map(|(server, _)| server)
     }
 
     /// What became of the transaction of a record, if a server still needs that record.
@@ -284,8 +294,10 @@ impl Ledger {
     }
 
     /// For a log that goes into a new cluster, whose operator has accepted all but these losses.
-    pub fn reset_watermarks(&mut self, losses: impl Iterator<Item = Loss>) {
+    pub fn reset_watermarks(&mut self, host: HostId, losses: impl Iterator<Item = Loss>) {
         self.watermarks = Watermarks::default();
+        // Its guardians must be able to name its end, even if its host never runs.
+        self.watermarks.begin_run(&Run { host, id: 0, generation: 0 });
         // What a stream follows is named by a generation too.
         self.streams.values_mut().for_each(|stream| stream.follows = None);
         losses.for_each(|loss| self.watermarks.note_loss(loss));

@@ -40,6 +40,8 @@ pub(crate) struct Server {
     takes_previews: bool,
     pub prepares_when_asked: bool,
     pub duty: Duty,
+    /// Its present process has been called, and so may have data in its memory.
+    pub was_called: bool,
     presence: Presence,
     /// For how many reasons it may not start again yet.
     closures: usize,
@@ -114,6 +116,11 @@ impl Server {
 
     pub fn is_held(&self) -> bool {
         !matches!(self.presence, Presence::Absent)
+    }
+
+    /// Whether its process may hold data that is in no log.
+    pub fn may_have_state(&self) -> bool {
+        self.was_called && self.style != Style::Stateless
     }
 
     /// Whether a process has begun to recover under its name.
@@ -285,6 +292,7 @@ impl Servers {
         let bytes = invoke.payload.len() + CALL_OVERHEAD_BYTES;
         server.unanswered.insert(invoke.call, bytes);
         server.unanswered_bytes += bytes;
+        server.was_called = true;
         if !planted!("call-overtakes-ends") {
             server.hear_ends(out);
         }

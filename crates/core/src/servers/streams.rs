@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use amalgam_wire::{
-    Abort, Lsn, Reason, TxnId,
+    Abort, Lsn, Reason, Style, TxnId,
     local::{Attach, Attached, CheckpointWanted, Forced, Scan, Scanned, Seize, Write},
-    record::{Data, Enrolled, Tail},
+    record::{Data, Enrolled, Restoring, Tail},
 };
 use rustc_hash::FxHashMap;
 
@@ -83,6 +83,8 @@ pub(crate) struct Streams {
     cursors: FxHashMap<SessionId, Cursor>,
     /// Attach requests that wait for the host to open, or for their server to.
     waiting: Vec<(SessionId, u64)>,
+    /// The sessions that hold a name for an admin, and are no process of its server.
+    seizures: Vec<SessionId>,
     forces: Awaiting<(SessionId, AfterForce)>,
     /// The forces that are done, of servers that must not go on before the disks have more room, or
     /// before their host knows that it still has their service.
@@ -114,7 +116,9 @@ impl Streams {
         } else if stream(cx, &name).is_none() {
             cx.refuse(session, tag, "this host has never had a server of that name");
         } else {
+            let waiting = self.waiting.len();
             self.attach(cx, session, Attach { tag, name, ..Attach::default() });
+            self.seizures.extend((self.waiting.len() > waiting).then_some(session));
         }
     }
 
@@ -212,7 +216,12 @@ impl Streams {
         let (server, coordinator_log) =
             (cx.servers[id].name.clone(), cx.servers[id].coordinator_log);
         let marks_cuts = cx.servers[id].marks_cuts.then_some(true);
-        cx.replicas.write(Enrolled { server, coordinator_log, marks_cuts }.into());
+        let prepares_outside =
+            (cx.servers[id].style == Style::TwoPhase && !coordinator_log).then_some(true);
+        if !self.seizures.contains(&session) {
+            let enrolled = Enrolled { server, coordinator_log, marks_cuts, prepares_outside };
+            cx.replicas.write(enrolled.into());
+        }
         cx.servers.start_recovery(id);
         let then = AfterForce::Attached { tag, in_doubt: txns.joined_by(id) };
         self.forces.push(cx.replicas.force(), (session, then));
@@ -365,8 +374,14 @@ impl Streams {
             cursor.checkpoint.as_ref().map_or(kept_bytes, |it| it.written_bytes.min(kept_bytes));
         (cursor.checkpoint, cursor.outgrown_bytes, cursor.bulk_bytes) = (None, 0, 0);
         let (server, lsn) = (cursor.server.clone(), cursor.tail);
+        let is_retired = lsn == cursor.next && self.seizures.contains(&session);
         self.outgrown.remove(&server);
-        cx.replicas.write(Tail { server, lsn, kept_bytes }.into());
+        cx.replicas.write(Tail { server: server.clone(), lsn, kept_bytes }.into());
+        if is_retired {
+            cx.replicas
+                .write(Restoring { server: server.clone(), first: lsn, source: None }.into());
+            cx.replicas.write(Enrolled { server, ..Enrolled::default() }.into());
+        }
         cx.out.count("checkpoints");
         Ok(())
     }
@@ -426,6 +441,7 @@ impl Streams {
     pub fn handle_disconnected(&mut self, session: SessionId) {
         self.previews.handle_disconnected(session);
         self.cursors.remove(&session);
+        self.seizures.retain(|&it| it != session);
         self.forces.retain(|&(waiting, _)| waiting != session);
         self.waiting.retain(|&(waiting, _)| waiting != session);
     }

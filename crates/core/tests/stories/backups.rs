@@ -65,7 +65,12 @@ fn ledger(stage: &mut Stage, host: HostId, group: HostId) -> Ledger {
 fn records(stage: &mut Stage, cut: &Ledgers, group: HostId) -> Vec<Data> {
     let mut all = Vec::new();
     while cut.0[&group].stream(STORE).is_some_and(|it| (all.len() as u64) < it.next) {
-        let read = ReadRecords { group, server: STORE.into(), from: all.len() as u64 };
+        let read = ReadRecords {
+            group,
+            server: STORE.into(),
+            from: all.len() as u64,
+            ..ReadRecords::default()
+        };
         all.extend(order(stage, group, read).unwrap().records);
     }
     all

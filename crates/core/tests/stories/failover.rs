@@ -27,7 +27,14 @@ pub struct Play {
 
 fn map_with(candidates: &[HostId]) -> Placement {
     let (name, server, hosts) = ("stock".into(), "store".into(), CANDIDATES.into());
-    let service = Service { name, server, first: 4, candidates: candidates.into(), hosts };
+    let service = Service {
+        name,
+        server,
+        first: 4,
+        candidates: candidates.into(),
+        hosts,
+        given_up_after: None,
+    };
     Placement::ring(HOSTS, 4).with_services(vec![service])
 }
 
@@ -555,4 +562,34 @@ fn a_former_host_confirms_no_force_while_it_asks_who_has_the_service() {
     play.stage.heal();
     play.stage.pass_ms(1000);
     hears!(play.stage, former, Refused);
+}
+
+#[test]
+fn the_first_standby_takes_over_from_a_dead_process_whichever_asks_first() {
+    for lag_ms in [0, 30, 60, 90] {
+        let mut play = Play::unnamed();
+        play.set_candidates(&CANDIDATES);
+        play.start(12);
+        play.stage.pass_ms(50);
+        play.start(8);
+        play.stage.pass_ms(500 + lag_ms);
+        play.stage.input(4, Input::Disconnected(play.stores[&4].session));
+        play.stage.pass_ms(2500);
+        assert_eq!(play.serving(), [8], "after {lag_ms} ms");
+    }
+}
+
+#[test]
+fn the_first_host_opens_a_new_service_although_it_has_left_the_list() {
+    let mut play = Play::unnamed();
+    let commit = play.commit_at(4);
+    // Its first claim waits for this group, until a rival's claim has come.
+    (12..16).for_each(|host| play.kill(host));
+    play.set_candidates(&[8, 12]);
+    play.start(8);
+    play.stage.pass_ms(3000);
+    assert!(play.standing(4).starts_with("taking over"), "{}", play.standing(4));
+    (12..16).for_each(|host| play.stage.restart(host));
+    play.stage.pass_ms(3000);
+    assert_eq!(play.move_service(4, 8), [commit]);
 }

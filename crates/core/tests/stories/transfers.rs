@@ -27,7 +27,14 @@ impl Plot {
             Stage::with(HOSTS, |it| (it.checkpoint_bytes, it.follow_bytes) = (1 << 30, 500_000));
         let (owner, store) = (stage.owner(0), stage.server(4, "store"));
         let (name, server, hosts) = ("stock".into(), "store".into(), vec![4, 8, 12]);
-        let service = Service { name, server, first: 4, candidates: hosts.clone(), hosts };
+        let service = Service {
+            name,
+            server,
+            first: 4,
+            candidates: hosts.clone(),
+            hosts,
+            given_up_after: None,
+        };
         let map = stage.config(0).placement.clone().with_services(vec![service]);
         stage.give_map(map, &Vec::from_iter(0..HOSTS));
         stage.warm_up(owner, &[store]);

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! backup.toml           its format, and whose backup it is
+//! writer.lock           empty; the command that adds cuts holds a lock on it
 //! cuts/NUMBER-TIME      a manifest, written when all its pieces are durable
 //! pieces/SHA256         ledgers, configs and runs of records, which the cuts share
 //! latest/HOST           what has been copied of each log, also for a cut that was not finished
@@ -36,6 +37,7 @@ pub const PIECE_BYTES: usize = 4 << 20;
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "backup.toml";
+const WRITER_LOCK: &str = "writer.lock";
 const FOLDERS: [&str; 3] = ["cuts", "pieces", "latest"];
 
 #[derive(Deserialize, Serialize)]
@@ -71,8 +73,10 @@ impl CutName {
 pub struct Archive {
     directory: PathBuf,
     cluster: String,
-    /// A reader holds a shared lock on it, so that nothing is deleted meanwhile.
+    /// A reader holds a shared lock on both, so that nothing is deleted meanwhile. NFS shows other machines only the
+    /// lock on the file, and the previous release takes only that on the directory.
     pieces: File,
+    label: File,
 }
 
 impl Archive {
@@ -86,8 +90,10 @@ impl Archive {
         ensure!(format == FORMAT, "{shown} has format {format}, and this build reads {FORMAT}");
         let pieces = File::open(directory.join("pieces"))
             .with_context(|| format!("the backup in {shown} is damaged: it has no pieces"))?;
+        let label = File::open(&path)?;
         pieces.lock_shared()?;
-        Ok(Self { directory: directory.into(), cluster, pieces })
+        label.lock_shared()?;
+        Ok(Self { directory: directory.into(), cluster, pieces, label })
     }
 
     /// Those that were finished, oldest first.
@@ -114,11 +120,6 @@ impl Archive {
         Ok(contents.into())
     }
 
-    /// Whether a file of the right size is there.
-    pub(crate) fn has(&self, piece: &Piece) -> bool {
-        self.path(piece).metadata().is_ok_and(|it| it.len() == piece.bytes)
-    }
-
     pub(super) fn path(&self, piece: &Piece) -> PathBuf {
         self.directory.join("pieces").join(piece.name())
     }
@@ -139,7 +140,7 @@ pub struct Writer {
     pub archive: Archive,
     /// The same for each command that writes here from this machine.
     pub id: u64,
-    _lock: File,
+    _locks: [File; 2],
 }
 
 impl Writer {
@@ -168,10 +169,13 @@ impl Writer {
         }
         let archive = Archive::open(directory)?;
         archive.pieces.unlock()?;
+        archive.label.unlock()?;
         ensure!(archive.cluster == cluster, "{shown} is another cluster's backup; name a new one");
+        let file = File::create(directory.join(WRITER_LOCK))?;
+        file.try_lock().with_context(|| format!("another command is writing to {shown}"))?;
         FOLDERS.iter().try_for_each(|it| make(&directory.join(it)))?;
         let place = format!("{:?} {:?}", nix::unistd::gethostname(), directory.canonicalize()?);
-        Ok(Self { archive, id: certificate::fingerprint(place.as_bytes()), _lock: lock })
+        Ok(Self { archive, id: certificate::fingerprint(place.as_bytes()), _locks: [lock, file] })
     }
 
     /// Makes a piece durable. It replaces a damaged one.
@@ -211,26 +215,41 @@ impl Writer {
         Ok(*self.archive.cuts()?.last().context("the cut has vanished")?)
     }
 
-    /// Deletes the cuts from before this time, but never the last, and then the pieces that no cut has. That
-    /// reads every manifest, so it waits until a sixteenth of them can go. It also waits while anybody reads.
-    pub fn prune(&self, before: SystemTime) -> Result<usize> {
+    /// Deletes the cuts from before this time, and then the pieces that no cut has. It keeps the last cut, and the last
+    /// that is whole. It reads every manifest, so it waits until a sixteenth of them can go, unless it `is_urgent`.
+    /// It also waits while anybody reads.
+    pub fn prune(&self, before: SystemTime, is_urgent: bool) -> Result<usize> {
         let cuts = self.archive.cuts()?;
-        let expired = cuts.windows(2).take_while(|pair| pair[0].time < before).count();
-        if expired * 16 < cuts.len() || self.archive.pieces.try_lock().is_err() {
+        let is_whole = |cut: &&CutName| self.archive.manifest(**cut).is_ok_and(|it| it.is_whole());
+        let mut expired =
+            Vec::from_iter(cuts.iter().rev().skip(1).filter(|it| it.time < before).copied());
+        if expired.len() * 16 < cuts.len() && !is_urgent || expired.is_empty() {
             return Ok(0);
         }
-        let deleted = self.delete(&cuts[..expired], &cuts[expired..]);
-        self.archive.pieces.unlock()?;
-        deleted.map(|()| expired)
-    }
-
-    fn delete(&self, expired: &[CutName], kept: &[CutName]) -> Result<()> {
-        let mut unused = BTreeSet::from_iter(self.archive.list("pieces")?);
-        for &cut in kept {
-            self.archive.manifest(cut)?.pieces().for_each(|it| _ = unused.remove(&it.name()));
+        let last_whole = cuts.iter().rfind(is_whole);
+        expired.retain(|cut| Some(cut) != last_whole);
+        let directory = &self.archive.directory;
+        // NFS gives an exclusive lock only on a file that is open for writing.
+        let locks = [
+            File::open(directory.join("pieces"))?,
+            File::options().write(true).open(directory.join(LABEL))?,
+        ];
+        if locks.iter().any(|it| it.try_lock().is_err()) {
+            return Ok(0);
         }
         expired.iter().try_for_each(|cut| self.remove(&cut.file()))?;
-        File::open(self.archive.directory.join("cuts"))?.sync_all()?;
+        File::open(directory.join("cuts"))?.sync_all()?;
+        self.delete_unused_pieces().map(|()| expired.len())
+    }
+
+    fn delete_unused_pieces(&self) -> Result<()> {
+        let mut unused = BTreeSet::from_iter(self.archive.list("pieces")?);
+        for cut in self.archive.cuts()? {
+            let manifest = self.archive.manifest(cut).context(
+                "no room is freed until this cut has expired, or you have mended or deleted its file",
+            )?;
+            manifest.pieces().for_each(|it| _ = unused.remove(&it.name()));
+        }
         unused.iter().try_for_each(|name| self.remove(&format!("pieces/{name}")))
     }
 

@@ -23,6 +23,12 @@ pub struct Manifest {
     /// The decrees that name services.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) services: Vec<NameService>,
+    /// In words, for each host whose own config it lacks: why, and what it has instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
+    /// One of those hosts was running, so its config should have been there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) lacks_a_config: bool,
 }
 
 /// Where a service's outside state, such as a database, must be restored to.
@@ -84,6 +90,11 @@ impl Piece {
 }
 
 impl Manifest {
+    /// Whether it has all that a restore needs.
+    pub fn is_whole(&self) -> bool {
+        !self.lacks_a_config && self.restore_points.iter().all(|it| it.name.is_some())
+    }
+
     /// The size of all its pieces. Other cuts share most of them.
     pub fn bytes(&self) -> u64 {
         self.pieces().map(|it| it.bytes).sum()

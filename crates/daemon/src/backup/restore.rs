@@ -53,20 +53,25 @@ impl<'a> Cut<'a> {
     }
 
     /// The servers with records that a name may mean, by host. A service that fails over counts once, with its newest
-    /// copy, and goes by its own name or by its server's.
+    /// copy, and goes by its own name or by its server's. A plain server has only one name, so it comes first.
     pub fn find(&self, name: &str) -> BTreeMap<HostId, String> {
         let service =
             self.manifest.services.iter().filter(|it| it.name == name).min_by_key(|it| it.clock);
         let named = service.map(|it| (self.ledgers.home(it.first, &it.server), it.server.as_str()));
         let plain = self.ledgers.0.keys().map(|&host| (host, name));
-        let found =
-            plain.chain(named).filter(|&(host, server)| self.ledgers.has_newest(host, server));
+        let found = named
+            .into_iter()
+            .chain(plain)
+            .filter(|&(host, server)| self.ledgers.has_newest(host, server));
         found.map(|(host, server)| (host, server.into())).collect()
     }
 
     /// Reads all that a restore would.
     pub fn verify(&self) -> Result<()> {
-        self.configs()?;
+        ensure!(
+            !self.configs()?.is_empty(),
+            "it has no host's config, so `restore` needs --configs"
+        );
         let progress = Progress::new("verified", self.manifest.bytes(), self.narrate);
         in_parallel(&Vec::from_iter(self.ledgers.0.keys()), |&&host| {
             self.all_records(host).try_for_each(|run| run.map(|it| progress.add(bytes_of(&it))))
@@ -91,9 +96,13 @@ impl<'a> Cut<'a> {
     fn configs(&self) -> Result<BTreeMap<HostId, PathBuf>> {
         let hosts = (0..).zip(&self.manifest.hosts);
         let pieces = hosts.filter_map(|(host, it)| Some((host, it.config.as_ref()?)));
-        pieces
-            .map(|(host, it)| self.archive.read(it).map(|_| (host, self.archive.path(it))))
-            .collect()
+        let mut configs = BTreeMap::new();
+        // The previous release may have kept a copy that a full disk had emptied.
+        for (host, piece) in pieces.filter(|(_, it)| it.bytes > 0) {
+            self.archive.read(piece)?;
+            configs.insert(host, self.archive.path(piece));
+        }
+        Ok(configs)
     }
 
     /// Stands for this cut's data, wherever the backup is kept.
@@ -141,6 +150,12 @@ impl<'a> Cut<'a> {
 }
 
 impl Logs for Cut<'_> {
+    const IS_BACKUP: bool = true;
+
+    fn last_term(&self) -> u64 {
+        self.ledgers.last_term()
+    }
+
     fn has(&self, host: HostId) -> bool {
         self.ledgers.0.contains_key(&host)
     }

@@ -65,6 +65,17 @@ impl Address {
         })
     }
 
+    /// The machine's IP addresses, or none if it cannot be found. Blocks like [`Self::look_up`].
+    pub(crate) fn ips(&self) -> Vec<IpAddr> {
+        self.look_up().unwrap_or_default().iter().map(SocketAddr::ip).collect()
+    }
+
+    /// By whatever names they are called. Blocks like [`Self::look_up`].
+    pub fn shares_machine_with(&self, other: &Self) -> bool {
+        let share_an_ip = |ours: Vec<IpAddr>| other.ips().iter().any(|it| ours.contains(it));
+        self.machine() == other.machine() || share_an_ip(self.ips())
+    }
+
     /// Blocks, for up to `patience` for each address that the machine has.
     pub(crate) fn connect(&self, patience: Duration) -> io::Result<TcpStream> {
         let none = Err(io::ErrorKind::NotFound.into());

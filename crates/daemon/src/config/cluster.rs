@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use amalgam_core::{Placement, Seal, Site};
+use amalgam_core::{Descent, Placement, Seal, Site};
 use amalgam_wire::{HostId, PEER_VERSION, PEER_VERSION_MIN, fleet::State};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
@@ -20,6 +20,7 @@ pub struct Cluster {
     pub(super) founders: Vec<Member>,
     /// The version that it began with, if the release that made it knew more than one.
     pub(super) first_protocol: Option<u32>,
+    pub(crate) descent: Option<Descent>,
     /// In the order of their arrival.
     pub(super) decrees: Vec<Entry>,
 }
@@ -52,19 +53,25 @@ pub struct Member {
     /// Its certificates with a lower serial number are void.
     #[serde(skip)]
     pub serial_min: u64,
+    /// Where it was before, oldest first. A config that is kept for it may still name any of these.
+    #[serde(skip)]
+    pub former_addresses: Vec<Address>,
 }
 
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 struct ClusterFile<H> {
     protocol: Option<u32>,
+    /// At most one of these is set. See [`Descent`].
+    restored_in_term: Option<u64>,
+    rescued_in_term: Option<u64>,
     host: Vec<H>,
 }
 
 impl Cluster {
     pub(crate) fn found(hosts: Vec<Member>) -> Self {
         let first_protocol = (PEER_VERSION != PEER_VERSION_MIN).then_some(PEER_VERSION);
-        Self { founders: hosts.clone(), first_protocol, hosts, decrees: Vec::new() }
+        Self { founders: hosts.clone(), first_protocol, hosts, descent: None, decrees: Vec::new() }
     }
 
     /// Reads and checks a cluster file, and the changes and the authority that are kept beside it.
@@ -79,6 +86,9 @@ impl Cluster {
         let offsets: Vec<usize> = file.host.iter().map(|member| member.span().start).collect();
         let mut cluster = Self::found(file.host.into_iter().map(Spanned::into_inner).collect());
         cluster.first_protocol = file.protocol;
+        let (first_term, is_restored) =
+            (file.restored_in_term.or(file.rescued_in_term), file.restored_in_term.is_some());
+        cluster.descent = first_term.map(|first_term| Descent { first_term, is_restored });
         cluster.check_protocol()?;
         let ids = cluster.ids();
         for (host, offset) in (0..).zip(offsets) {
@@ -116,6 +126,8 @@ impl Cluster {
     pub(crate) fn to_toml(&self) -> Result<String> {
         let hosts = toml::to_string(&ClusterFile {
             protocol: self.first_protocol,
+            restored_in_term: self.descent.filter(|it| it.is_restored).map(|it| it.first_term),
+            rescued_in_term: self.descent.filter(|it| !it.is_restored).map(|it| it.first_term),
             host: self.founders.iter().collect(),
         })?;
         Ok(format!(
@@ -147,6 +159,7 @@ impl Cluster {
             .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
             .with_protocol(self.active_protocol())
+            .with_descent(self.descent)
             .with_changes(self.changes())
             .with_services(self.services())
     }

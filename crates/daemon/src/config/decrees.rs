@@ -37,18 +37,16 @@ pub(super) struct Entry {
     name: u64,
     signed: Signed,
     decree: Decree,
+    slot: Option<u64>,
 }
 
 impl Entry {
     fn open(signed: Signed) -> Result<Self> {
-        let decree = DecreeFrame::decode(&*signed.decree)?.decree;
+        let DecreeFrame { decree, slot } = DecreeFrame::decode(&*signed.decree)?;
         let decree = decree.context("a change to the map is of a kind that needs a newer build")?;
-        Ok(Self { name: certificate::fingerprint(&signed.decree), signed, decree })
+        Ok(Self { name: certificate::fingerprint(&signed.decree), signed, decree, slot })
     }
 }
-
-/// Those that are trusted, with their generations, the oldest first.
-pub(crate) type Authorities = Vec<(u32, Der)>;
 
 pub(crate) fn changes_file(cluster_file: &Path) -> PathBuf {
     cluster_file.with_extension("changes")
@@ -102,9 +100,12 @@ impl Cluster {
                 first: decree.first,
                 candidates: Vec::new(),
                 hosts: vec![decree.first],
+                given_up_after: None,
             });
             if (&service.server, service.first) == (&decree.server, decree.first) {
                 service.candidates.clone_from(&decree.candidates);
+                service.candidates.retain(|&it| self.hosts[it as usize].state != State::Removed);
+                service.given_up_after = service.given_up_after.max(decree.given_up_after);
                 service.hosts.extend(&decree.candidates);
                 service.hosts.sort_unstable();
                 service.hosts.dedup();
@@ -182,18 +183,20 @@ impl Cluster {
         page(entries.enumerate().filter(is_needed).map(|(_, entry)| entry))
     }
 
-    pub(crate) fn authorities(&self, first: &Der) -> Authorities {
-        let (mut all, mut oldest) = (vec![(0, first.clone())], 0);
-        for decree in self.decrees() {
-            match decree {
-                Decree::Trust(it) => all.push((it.generation, it.certificate.to_vec().into())),
-                Decree::Retire(it) => oldest = oldest.max(it.generation),
-                _ => {}
-            }
-        }
-        all.retain(|(generation, _)| *generation >= oldest);
-        all.sort_by(|a, b| (a.0, &*a.1).cmp(&(b.0, &*b.1)));
-        all
+    /// The map without the decrees of these names. No other may rest on them.
+    pub(crate) fn without(&self, names: &FxHashSet<u64>) -> Result<Self> {
+        let mut earlier = self.clone();
+        earlier.decrees.retain(|entry| !names.contains(&entry.name));
+        earlier.fold().map(|()| earlier)
+    }
+
+    /// The first slot that no decree has.
+    pub(crate) fn next_slot(&self) -> u64 {
+        self.decrees
+            .iter()
+            .filter_map(|entry| entry.slot)
+            .max()
+            .map_or(0, |it| it.saturating_add(1))
     }
 
     /// The map with these decrees too, if any of them is new. One that is forged spoils them all.
@@ -205,6 +208,8 @@ impl Cluster {
         let mut held: FxHashSet<u64> = self.held().names.into_iter().collect();
         // Not what these very decrees retire: their sender may have heard of that before the rest.
         let mut signers = self.authorities(first_authority);
+        let oldest = self.oldest_signer();
+        signers.retain(|(generation, _)| *generation >= oldest);
         for signed in decrees.signed {
             let entry = Entry::open(signed)?;
             if held.insert(entry.name) {
@@ -248,6 +253,7 @@ impl Cluster {
         };
         let load = || {
             let bytes = bytes?;
+            ensure!(!FORMAT.starts_with(&bytes), "it is damaged; copy it from any other host");
             let rest = bytes.strip_prefix(FORMAT).context("this build reads only format 1")?;
             let is_intact =
                 |(sum, body): &(&[u8; 4], &[u8])| **sum == crc32c::crc32c(body).to_le_bytes();
@@ -305,7 +311,8 @@ impl Cluster {
             member.serial_min = member.serial_min.max(revocation.serial);
         }
         for (_, address, host) in addresses {
-            hosts.get_mut(host as usize).context(UNKNOWN)?.address = address.parse()?;
+            let member = hosts.get_mut(host as usize).context(UNKNOWN)?;
+            member.former_addresses.push(std::mem::replace(&mut member.address, address.parse()?));
         }
         ensure!(candidates.iter().all(|&it| (it as usize) < hosts.len()), UNKNOWN);
         self.hosts = hosts;
@@ -344,5 +351,6 @@ fn newcomer(admit: &Admit, hosts: &[Member]) -> Result<Member> {
         state: State::Active,
         is_unsettled: false,
         serial_min: admit.serial,
+        former_addresses: Vec::new(),
     })
 }

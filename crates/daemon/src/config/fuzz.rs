@@ -29,6 +29,7 @@ fn founders() -> Cluster {
         state: State::Active,
         is_unsettled: false,
         serial_min: 0,
+        former_addresses: Vec::new(),
     };
     Cluster::found((0..FOUNDERS).map(member).collect())
 }
@@ -40,13 +41,13 @@ fn samples(authority: &Authority) -> Vec<Signed> {
     let (failure_domain, guardians) = ("new".into(), vec![0, 1]);
     let admit = Admit { host, address, failure_domain, edge: false, guardians, serial: 1 };
     let decrees: [Decree; 7] = [
-        Bid { host, ballot: 1, admit: Some(admit.clone()) }.into(),
+        Bid { host, ballot: 1, admit: Some(admit.clone()), ..Bid::default() }.into(),
         admit.into(),
         Restate { host, state: State::Draining.into(), clock: 2, is_unsettled: None }.into(),
         Restate { host: 2, state: State::Removed.into(), clock: 3, is_unsettled: None }.into(),
         Revoke { hosts: vec![revocation] }.into(),
         authority.beget().unwrap().0.into(),
-        Retire { generation: 1 }.into(),
+        Retire { generation: 1, spared: Vec::new() }.into(),
     ];
     decrees.into_iter().map(|decree| authority.sign(decree).unwrap()).collect()
 }

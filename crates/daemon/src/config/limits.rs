@@ -3,7 +3,12 @@
 
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
+
+use super::settings::within;
+
+/// The largest number that TOML has.
+const LIMIT_MAX: u64 = i64::MAX as u64;
 
 /// A transaction counts twice while it makes a checkpoint.
 const CHECKPOINT: usize = 2;
@@ -11,21 +16,30 @@ const CHECKPOINT: usize = 2;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
+    #[serde(deserialize_with = "positive")]
     pub connections_per_process: usize,
+    #[serde(deserialize_with = "positive")]
     pub connections_per_user: usize,
+    #[serde(deserialize_with = "positive")]
     transaction_s: u32,
+    #[serde(deserialize_with = "positive")]
     log_mib: u64,
     connection: Shares,
     user: Shares,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 struct Shares {
+    #[serde(deserialize_with = "within::<_, _, 1, LIMIT_MAX>")]
     transactions: Option<usize>,
+    #[serde(deserialize_with = "within::<_, _, 1, LIMIT_MAX>")]
     requests: Option<usize>,
+    #[serde(deserialize_with = "within::<_, _, 1, LIMIT_MAX>")]
     call_mib: Option<usize>,
+    #[serde(deserialize_with = "within::<_, _, 1, LIMIT_MAX>")]
     buffer_mib: Option<usize>,
+    #[serde(deserialize_with = "within::<_, _, 1, LIMIT_MAX>")]
     waits: Option<usize>,
 }
 
@@ -96,4 +110,9 @@ impl Shares {
             self.waits.unwrap_or(waits),
         ]
     }
+}
+
+/// 0 may be meant as "no limit", but would let nothing through.
+fn positive<'de, D: Deserializer<'de>, T: TryFrom<u64>>(deserializer: D) -> Result<T, D::Error> {
+    within::<D, T, 1, LIMIT_MAX>(deserializer).map(|it| it.expect("it has read a value"))
 }

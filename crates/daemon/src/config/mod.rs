@@ -3,6 +3,7 @@
 
 mod access;
 mod address;
+mod authorities;
 mod cluster;
 mod decrees;
 #[cfg(test)]
@@ -22,8 +23,9 @@ pub(crate) use access::{Access, Identity, Rights};
 pub use address::Address;
 use amalgam_wire::HostId;
 use anyhow::{Context, Error, Result, anyhow};
+pub(crate) use authorities::Authorities;
 pub use cluster::{Cluster, Member};
-pub(crate) use decrees::{Authorities, changes_file};
+pub(crate) use decrees::changes_file;
 pub(crate) use limits::{Amounts, Limits, Resource};
 use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
@@ -100,6 +102,15 @@ impl HostConfig {
             Some(step) => anyhow!(step),
             None => error.into(),
         })
+    }
+
+    /// Where a config says that its log is, as it is written there.
+    pub(crate) fn log_named_in(path: &Path) -> Result<PathBuf> {
+        #[derive(Deserialize)]
+        struct Named {
+            log: PathBuf,
+        }
+        Ok(Document::read(path)?.parse::<Named>()?.log)
     }
 
     /// Reads a config and the cluster file that it names. Paths count from the config's directory.

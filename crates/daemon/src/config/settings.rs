@@ -87,7 +87,7 @@ impl Settings {
 }
 
 /// Checks a range while parsing, when the line is still known.
-fn within<'de, D: Deserializer<'de>, T: TryFrom<u64>, const MIN: u64, const MAX: u64>(
+pub(super) fn within<'de, D: Deserializer<'de>, T: TryFrom<u64>, const MIN: u64, const MAX: u64>(
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
     let value = u64::deserialize(deserializer)?;

@@ -93,7 +93,7 @@ impl Links {
 
     fn check(&self, Identity { facts, generation }: Identity) -> io::Result<()> {
         let Holder::Host(host) = facts.holder else { return Ok(()) };
-        let is_retired = generation < self.credentials.generations().0;
+        let is_retired = self.cluster.is_retired(&facts, generation);
         let objection = self.cluster.objection(host, facts.serial);
         match objection.or(is_retired.then_some("has a certificate of a retired authority")) {
             Some(why) => Err(invalid(format!("host {host} {why}"))),

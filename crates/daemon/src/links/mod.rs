@@ -82,7 +82,7 @@ pub trait Tap {
 
 impl Tap for () {}
 
-type ConnectionId = u64;
+pub type ConnectionId = u64;
 
 pub(crate) struct Links {
     host: HostId,

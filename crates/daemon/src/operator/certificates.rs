@@ -3,32 +3,101 @@
 
 use std::{
     collections::BTreeMap,
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
 use amalgam_wire::{
     HostId,
-    fleet::{ListLinks, Retire, Revocation, Revoke},
+    fleet::{ListLinks, Retire, Revocation, Revoke, Spared},
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use super::{Fleet, POLL_PAUSE};
-use crate::durably::{self, SECRET};
+use super::{Fleet, POLL_PAUSE, list};
+use crate::{
+    certificate::{self, Facts},
+    durably::{self, SECRET},
+};
 
 /// A link that is cut, or whose other end has stolen the old key, never shows the new one. It must not
 /// keep that key good for long.
 const PROVING_TIME: Duration = Duration::from_secs(5);
 
 impl Fleet {
-    /// Makes a new authority, and replaces the key in the directory. The hosts' certificates are
-    /// still the old one's, which stays trusted until [`Self::renew`] has reached them all.
+    /// Makes a new authority, and replaces the key in the directory. The old one can sign until
+    /// [`Self::renew`] has given the hosts new certificates.
     pub fn renew_authority(&mut self) -> Result<()> {
+        let is_unknown = |&host: &HostId| self.certificates_of(host).is_empty();
+        let unknown = Vec::from_iter(self.cluster.present().filter(is_unknown));
+        ensure!(
+            unknown.is_empty(),
+            "hosts {} do not answer, and this directory does not know their certificates. So those \
+             could not be told from forgeries by the old key. Bring the hosts back, or replace or \
+             remove them first",
+            list(&unknown)
+        );
         let ((trust, key), file) = (self.authority.beget()?, self.layout.authority_key());
         // Wherever this is interrupted, the file has the key that the map wants.
-        durably::write(&file, &(self.authority.key() + &key), SECRET)?;
-        self.decree(trust)?;
-        durably::write(&file, &key, SECRET)
+        let lock = self.lock_directory()?;
+        durably::write(
+            &file,
+            &format!("{}\n{key}", fs::read_to_string(&file)?.trim_end()),
+            SECRET,
+        )?;
+        drop(lock);
+        self.change(|fleet| {
+            let is_next = fleet.authority.generation + 1 == trust.generation;
+            ensure!(is_next, "another command has made a new authority at the same time");
+            Ok(Some(trust.clone().into()))
+        })?;
+        // The keys that follow it may be those of another command's authorities.
+        let _lock = self.lock_directory()?;
+        let keys = fs::read_to_string(&file)?;
+        durably::write(&file, &&keys[keys.find(&key).unwrap_or(0)..], SECRET)
+    }
+
+    /// Notes which certificate a host has, so that a new authority can spare it while the host is down.
+    pub(super) fn note_certificate(&self, host: HostId, facts: &Facts) {
+        let note = format!("{} {}\n", facts.serial, hex::encode(facts.digest));
+        self.keep(&self.layout.certificate_note(host), &note);
+    }
+
+    /// The certificate that a host shows, or else those that it may have.
+    fn certificates_of(&self, host: HostId) -> Vec<Spared> {
+        let spare = |digest: Vec<u8>| Spared { host, digest: digest.into() };
+        if let Some(reply) = self.reply(host) {
+            return vec![spare(reply.facts.digest.into())];
+        }
+        let noted = fs::read_to_string(self.layout.certificate_note(host)).ok().and_then(|note| {
+            let (serial, digest) = note.trim().split_once(' ')?;
+            Some((serial.parse().ok()?, hex::decode(digest).ok()?))
+        });
+        let own = certificate::read(&self.layout.host(host).join("host.pem")).ok();
+        let own = own.and_then(|it| Facts::of(&it)).map(|it| (it.serial, it.digest.into()));
+        let serial_min = self.cluster.hosts[host as usize].serial_min;
+        let good = noted.into_iter().chain(own).filter(|(serial, _)| *serial >= serial_min);
+        let earlier = self.cluster.spared().into_iter().filter(|it| it.host == host);
+        let mut all = Vec::from_iter(good.map(|(_, digest)| spare(digest)).chain(earlier));
+        all.dedup();
+        all
+    }
+
+    /// Ends the earlier authorities, except for the certificates of the hosts that have missed the rotation.
+    fn retire_authorities(&mut self) -> Result<()> {
+        let (oldest, generation) = self.credentials.generations();
+        let is_behind =
+            |&host: &HostId| self.reply(host).is_none_or(|it| it.generation < generation);
+        let behind = self.cluster.present().filter(is_behind);
+        let mut spared = Vec::from_iter(behind.flat_map(|host| self.certificates_of(host)));
+        if self.cluster.oldest_signer() == generation {
+            spared = self.cluster.spared();
+            let before = spared.len();
+            spared.retain(|it| self.ensure_present(it.host).is_ok() && is_behind(&it.host));
+            if oldest == generation || spared.len() == before && before > 0 {
+                return Ok(());
+            }
+        }
+        self.decree(Retire { generation, spared })
     }
 
     /// Gives these hosts, or else all, new keys and certificates, and voids the old. Returns those
@@ -54,12 +123,7 @@ impl Fleet {
         self.await_proofs(&revocations);
         self.decree(Revoke { hosts: revocations })?;
         self.seal()?;
-
-        let (oldest, generation) = self.credentials.generations();
-        let has_moved = |host| self.reply(host).is_some_and(|it| it.generation == generation);
-        if oldest < generation && self.cluster.present().all(has_moved) {
-            self.decree(Retire { generation })?;
-        }
+        self.retire_authorities()?;
         Ok(renewed)
     }
 

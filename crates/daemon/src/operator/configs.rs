@@ -5,24 +5,37 @@
 //! the other hosts' configs count too, and the command stops rather than choose between them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
 
 use amalgam_wire::{HostId, fleet::ReadConfig};
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, ensure};
 use serde::Serialize;
 use toml::Value;
 
 use super::Fleet;
 use crate::{
-    Address,
+    Address, Member,
     setup::{Options, options::Consensus},
 };
 
 /// The options for a new directory, and in words where they come from and what they lack.
 type Inheritance = (Options, String);
+
+/// By host, with the text that they come from.
+type Configs = BTreeMap<HostId, (Options, String)>;
+
+/// What the hosts that answer say of their configs.
+#[derive(Default)]
+pub(super) struct Fetched {
+    pub configs: Configs,
+    /// Why a host that answers has given none that a daemon would accept.
+    pub failures: BTreeMap<HostId, Error>,
+    /// For each host that has given none, the keys that the others have changed since its copy was made.
+    pub outdated: BTreeMap<HostId, BTreeSet<String>>,
+}
 
 /// A setting that the running hosts do not agree on.
 #[derive(Serialize)]
@@ -34,25 +47,67 @@ pub struct Difference {
 }
 
 impl Fleet {
-    /// Keeps a copy of the config of each host that answers, and returns those configs.
-    pub fn copy_configs(&self) -> BTreeMap<HostId, Options> {
+    /// Keeps a copy of the config of each host that answers, and notes its certificate.
+    pub fn copy_configs(&self) {
+        self.fetch_configs();
+    }
+
+    /// The same, and returns those configs with their text, or why they cannot be had.
+    pub(super) fn fetch_configs(&self) -> Fetched {
         let replies = self.tell(self.answering().map(|host| (host, Some(ReadConfig {}.into()))));
-        let mut configs = BTreeMap::new();
+        let mut fetched = Fetched::default();
         for (host, reply) in replies {
-            let Some(text) = reply.ok().and_then(|it| it.answer.remark) else { continue };
-            // A file that is being edited must not displace a sound copy.
-            let Ok(options) = Options::parse(&text) else { continue };
-            configs.insert(host, options);
-            let path = self.layout.config_copy(host);
-            if fs::read_to_string(&path).ok().as_ref() != Some(&text) {
-                let directory = path.parent().expect("it is in a directory");
-                let written = fs::create_dir_all(directory).and_then(|()| fs::write(&path, text));
-                if let Err(error) = written {
-                    (self.narrate)(&format!("cannot keep {}: {error}", path.display()));
-                }
+            let read = reply.and_then(|reply| {
+                self.note_certificate(host, &reply.facts);
+                let text = reply.answer.remark.unwrap_or_default();
+                Ok((Options::parse(&text)?, text))
+            });
+            match read {
+                Ok(config) => drop(fetched.configs.insert(host, config)),
+                // A file that is being edited must not displace a sound copy.
+                Err(error) => drop(fetched.failures.insert(host, error)),
             }
         }
-        configs
+        // The old copies show what has changed, so this comes before they are replaced.
+        for host in self.cluster.present().filter(|it| !fetched.configs.contains_key(it)) {
+            let keys = self.keys_changed_without(host, &fetched.configs);
+            if !keys.is_empty() {
+                self.keep(&self.outdated_note(host), &Vec::from_iter(keys.clone()).join("\n"));
+            }
+            fetched.outdated.insert(host, keys);
+        }
+        for (&host, (_, text)) in &fetched.configs {
+            self.keep(&self.layout.config_copy(host), text);
+            _ = fs::remove_file(self.outdated_note(host));
+        }
+        fetched
+    }
+
+    /// The keys in which a host's copy was like another host's config, and is like none any more.
+    fn keys_changed_without(&self, host: HostId, now: &Configs) -> BTreeSet<String> {
+        let noted = fs::read_to_string(self.outdated_note(host)).unwrap_or_default();
+        let mut changed = BTreeSet::from_iter(noted.lines().map(String::from));
+        let kept = |host| Some(Options::read(&self.kept_config(host)?).ok()?.0.by_key());
+        let Some(own) = kept(host) else { return changed };
+        let before = Vec::from_iter(now.keys().filter_map(|&other| kept(other)));
+        let now = Vec::from_iter(now.values().map(|(options, _)| options.by_key()));
+        let is_shared = |key, others: &[BTreeMap<String, Value>]| {
+            others.iter().any(|it| it.get(key) == own.get(key))
+        };
+        let keys =
+            now.iter().chain([&own]).flat_map(BTreeMap::keys).filter(|it| !Options::is_address(it));
+        changed
+            .extend(keys.filter(|&key| is_shared(key, &before) && !is_shared(key, &now)).cloned());
+        changed
+    }
+
+    fn outdated_note(&self, host: HostId) -> PathBuf {
+        self.layout.config_copy(host).with_extension("outdated")
+    }
+
+    /// The newer of the two files here that may hold a host's config.
+    pub(super) fn kept_config(&self, host: HostId) -> Option<PathBuf> {
+        newest([self.layout.config(host), self.layout.config_copy(host)])
     }
 
     /// For a host that moves to `address`. It fails if the host's config is in doubt.
@@ -62,16 +117,17 @@ impl Fleet {
         address: &Address,
         given: Option<&Path>,
     ) -> Result<Inheritance> {
-        let (own, old_address) = (self.layout.config(host), self.address(host));
+        let (own, member) = (self.layout.config(host), &self.cluster.hosts[host as usize]);
         let has_run_here = own.with_file_name("machine").exists() && own.exists();
         if let Some(path) = given.or(has_run_here.then_some(&own)) {
-            return from_file(path, old_address, address);
+            return from_file(path, member, address);
         }
-        let others = self.consensus(Some(host), address);
+        let fetched = self.fetch_configs();
+        let others = self.consensus(&fetched, Some(host), address);
         let advice = "Nothing was changed. Name the amalgam.toml to take its options from with \
                       --config; there are copies of the hosts' in";
         let copies = self.layout.config_copy(host).with_file_name("");
-        let Some(path) = newest([own, self.layout.config_copy(host)]) else {
+        let Some(path) = self.kept_config(host) else {
             let disputed = others.disputed.iter().filter(|key| !Options::is_address(key));
             let disputed = Vec::from_iter(disputed.cloned());
             ensure!(
@@ -83,13 +139,20 @@ impl Fleet {
             );
             return Ok(others.into_options());
         };
-        let (copy, account) = from_file(&path, old_address, address)?;
+        let (copy, account) = from_file(&path, member, address)?;
         let (has, lacks) = (copy.by_key(), others.agreed.by_key());
         let differs = |(key, value): &(&String, &Value)| match has.get(*key) {
             Some(own) => own != *value && !Options::is_address(key),
             None => true,
         };
-        let outdated = Vec::from_iter(lacks.iter().filter(differs).map(|(key, _)| key.as_str()));
+        let mut outdated = BTreeSet::from_iter(lacks.iter().filter(differs).map(|(key, _)| key));
+        outdated.extend(fetched.outdated.get(&host).into_iter().flatten());
+        let is_unique =
+            |key: &&String| !lacks.contains_key(*key) && !others.disputed.contains(*key);
+        let is_compared =
+            |key: &&String| Options::is_fleet_wide(key) && !fetched.configs.is_empty();
+        outdated.extend(has.keys().filter(is_unique).filter(is_compared));
+        let outdated = Vec::from_iter(outdated.into_iter().cloned());
         ensure!(
             outdated.is_empty(),
             "{} may be out of date: all other hosts have something else for {}. {advice} {}",
@@ -108,15 +171,21 @@ impl Fleet {
         given: Option<&Path>,
     ) -> Result<Inheritance> {
         match given {
-            Some(path) => from_file(path, address, address),
-            None => Ok(self.consensus(None, address).into_options()),
+            Some(path) => Options::read(path),
+            None => Ok(self.consensus(&self.fetch_configs(), None, address).into_options()),
         }
     }
 
     /// What the configs of the running hosts would each be at `address`.
-    fn consensus(&self, except: Option<HostId>, address: &Address) -> Consensus {
-        let configs = self.copy_configs().into_iter();
-        let configs = configs.map(|(host, it)| it.moved(self.address(host), address));
+    pub(super) fn consensus(
+        &self,
+        fetched: &Fetched,
+        except: Option<HostId>,
+        address: &Address,
+    ) -> Consensus {
+        let configs = fetched.configs.iter().map(|(&host, (options, _))| (host, options.clone()));
+        let configs =
+            configs.map(|(host, it)| it.moved(&self.cluster.hosts[host as usize], address));
         let neighbours = self.cluster.present().filter(|&host| Some(host) != except);
         Consensus::of(configs, address, neighbours.map(|host| self.address(host)))
     }
@@ -135,7 +204,7 @@ impl Fleet {
     }
 }
 
-fn from_file(path: &Path, old: &Address, new: &Address) -> Result<Inheritance> {
+fn from_file(path: &Path, old: &Member, new: &Address) -> Result<Inheritance> {
     Options::read(path).map(|(options, account)| (options.moved(old, new), account))
 }
 

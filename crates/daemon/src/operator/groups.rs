@@ -18,6 +18,13 @@ impl Fleet {
         to: Option<HostId>,
     ) -> Result<HostId> {
         let mut others = self.group(ward)?.members;
+        self.state(from)?;
+        // An earlier run has timed out, and its move has ended since.
+        if let Some(to) =
+            to.filter(|it| *it != ward && others.contains(it) && !others.contains(&from))
+        {
+            return Ok(to);
+        }
         ensure!(from != ward && others.contains(&from), "host {from} does not guard host {ward}");
         others.retain(|&host| host != from);
         let is_wanted = |host: &HostId| *host != from && to.is_none_or(|to| to == *host);

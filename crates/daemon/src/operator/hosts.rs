@@ -8,13 +8,15 @@ use std::{
 use amalgam_core::Host;
 use amalgam_wire::{
     HostId,
-    fleet::{Admit, Restate, Revocation, Revoke, State},
+    fleet::{Admit, Decree, Restate, Revocation, Revoke, State},
 };
 use anyhow::{Context, Result, bail, ensure};
+use rustls::pki_types::pem::PemObject;
 
-use super::{Fleet, GroupView, list};
+use super::{Fleet, GroupView, directory::Lock, list};
 use crate::{
-    Address, Files, HostConfig,
+    Address, Cluster, Files, HostConfig,
+    certificate::{Der, Facts},
     setup::{self, Options, Site, VALID_DAYS_DEFAULT},
 };
 
@@ -64,6 +66,7 @@ impl Fleet {
             }
             None => self.enrol(site).map(|admit| (admit.host, admit.serial))?,
         };
+        let _lock = self.lock_for_equipping(host, serial)?;
         let aside = unfinished.map(|host| self.put_aside(host)).transpose()?.flatten();
         self.equip(host, serial, &options)?;
         let settings = HostConfig::load(&self.layout.config(host))?.settings;
@@ -93,18 +96,35 @@ impl Fleet {
 
     /// Returns once the host begins nothing and guards nobody. It still takes calls.
     pub fn drain(&mut self, host: HostId) -> Result<()> {
-        self.ensure_present(host)?;
-        self.ensure_successors(host, false)?;
-        if self.state(host)? != State::Draining {
-            self.restate(host, State::Draining)?;
-        }
-        self.wait(|fleet| fleet.duties(host, false))
+        self.change(|fleet| {
+            let decree = fleet.restatement(host, State::Draining)?;
+            fleet.ensure_successors(host, false)?;
+            Ok((fleet.state(host)? != State::Draining).then_some(decree))
+        })?;
+        self.await_effect(host, State::Draining, |fleet| fleet.duties(host, false))
+    }
+
+    /// Like [`Self::wait`], but it fails if the host has not stored its new state, or has been given another.
+    pub(super) fn await_effect(
+        &mut self,
+        host: HostId,
+        state: State,
+        obstacle: impl Fn(&Self) -> Option<String>,
+    ) -> Result<()> {
+        let is_kept = |fleet: &Self| fleet.state(host).is_ok_and(|it| it == state);
+        self.wait(|fleet| {
+            let refusal = fleet.refusal(host).map(|why| format!("host {host}: {why}"));
+            refusal.or_else(|| obstacle(fleet)).filter(|_| is_kept(fleet))
+        })?;
+        let now = self.state(host)?;
+        ensure!(now == state, "another operator has made host {host} {now:?} at the same time");
+        Ok(())
     }
 
     /// Undoes a drain. The groups that have left stay where they are.
     pub fn resume(&mut self, host: HostId) -> Result<()> {
-        self.ensure_present(host)?;
-        self.restate(host, State::Active)
+        self.change(|fleet| fleet.restatement(host, State::Active).map(Some))?;
+        self.await_effect(host, State::Active, |_| None)
     }
 
     /// Shuts the host's machine out, and makes the directory of a new one with an empty log. It takes
@@ -142,6 +162,7 @@ impl Fleet {
         let (options, config) = self.inherit(host, address, config)?;
         let serial = self.revoke(&[(host, address.clone())])?;
         await_members(self)?;
+        let _lock = self.lock_for_equipping(host, serial)?;
         let aside = self.put_aside(host)?;
         self.equip(host, serial, &options)?;
         Ok(NewDirectory { host, config, aside })
@@ -149,7 +170,7 @@ impl Fleet {
 
     fn check_replacement(&self, host: HostId, address: &Address, is_off: bool) -> Result<()> {
         self.ensure_present(host)?;
-        ensure!(self.reply(host).is_none(), "host {host} answers; stop its daemon first");
+        ensure!(!self.is_running(host), "host {host} answers; stop its daemon first");
         ensure!(
             self.has_guardians(host) || is_off,
             "the log of host {host} has no other replica to be rebuilt from. If you have that log or a \
@@ -160,7 +181,8 @@ impl Fleet {
             "host {host} has never run; `amalgam fleet add` it again, or remove it"
         );
         ensure!(!self.has_left_no_trace(host), without_a_trace(host));
-        self.ensure_free(address, Some(host))
+        self.ensure_free(address, Some(host))?;
+        self.ensure_own_domain(host, address, &self.cluster.hosts)
     }
 
     /// Whether its log has other replicas.
@@ -211,22 +233,29 @@ impl Fleet {
         self.has_left_no_trace(host) && self.replicas().all(|(_, it)| it.group != host)
     }
 
-    pub(super) fn restate(&mut self, host: HostId, state: State) -> Result<()> {
+    /// The decree that puts a host into this state.
+    pub(super) fn restatement(&self, host: HostId, state: State) -> Result<Decree> {
+        self.ensure_present(host)?;
         let is_unsettled =
             (state == State::Removed && self.may_have_outside_state(host)).then_some(true);
-        self.decree(Restate {
-            host,
-            state: state.into(),
-            clock: self.next_number(),
-            is_unsettled,
-        })?;
-        let now = self.state(host)?;
-        ensure!(now == state, "another operator has made host {host} {now:?} at the same time");
-        Ok(())
+        Ok(Restate { host, state: state.into(), clock: self.next_number(), is_unsettled }.into())
+    }
+
+    /// Of two commands that make the same host's directory here, the one whose certificate is void must not come last.
+    fn lock_for_equipping(&self, host: HostId, serial: u64) -> Result<Lock> {
+        let lock = self.lock_directory()?;
+        let saved = Cluster::load(&self.layout.cluster_file())?;
+        ensure!(
+            saved.objection(host, serial).is_none(),
+            "another operator has replaced or removed host {host} at the same time"
+        );
+        Ok(lock)
     }
 
     fn equip(&self, host: HostId, serial: u64, options: &Options) -> Result<()> {
         let pass = self.authority.issue(host, serial, VALID_DAYS_DEFAULT)?;
+        let leaf = Der::from_pem_slice(pass.chain.as_bytes())?;
+        Facts::of(&leaf).inspect(|facts| self.note_certificate(host, facts));
         setup::equip(&self.layout, host, pass, options)
             .with_context(|| format!("cannot make {}", self.layout.host(host).display()))?;
         self.cluster.save(&self.layout.host(host).join("cluster.toml"))
@@ -259,7 +288,13 @@ impl Fleet {
     }
 
     pub(super) fn duties(&self, host: HostId, own_too: bool) -> Option<String> {
-        let wards: Vec<_> = self.seats(host, own_too).map(|group| group.ward).collect();
+        let mut wards: Vec<_> = self.seats(host, own_too).map(|group| group.ward).collect();
+        // A handover that a leader had proposed before the drain still stands.
+        let leaders =
+            self.replicas().filter(|(_, it)| it.leads && it.epoch == self.epoch(it.group));
+        let handovers = leaders.filter_map(|(_, it)| it.state.as_ref()?.handover.as_ref());
+        let coming = handovers.filter(|it| it.group != host && it.members.contains(&host));
+        wards.extend(Vec::from_iter(coming.map(|it| it.group).filter(|it| !wards.contains(it))));
         (!wards.is_empty())
             .then(|| format!("host {host} has a seat in the groups of {}", list(&wards)))
     }

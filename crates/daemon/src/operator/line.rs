@@ -9,7 +9,7 @@ use std::{
 
 use amalgam_wire::{
     HostId, PEER_VERSION_MIN,
-    fleet::{Answer, Order},
+    fleet::{Answer, Held, Order},
     frame::Framed,
 };
 use anyhow::{Context, Error, Result, anyhow, bail};
@@ -36,6 +36,11 @@ pub struct Reply {
     pub generation: u32,
 }
 
+/// The host runs, and has said no.
+#[derive(Debug, thiserror::Error)]
+#[error("it refuses: {0}")]
+pub struct Refusal(String);
+
 /// Stands in 1980, so that a host whose certificate has expired can still be given a new one.
 #[derive(Debug)]
 struct StoppedClock;
@@ -52,9 +57,10 @@ pub fn credentials(authority: &Authority, authorities: Authorities) -> Result<Cr
     Credentials::parse(&pass.chain, &pass.key, authorities, Arc::new(StoppedClock))
 }
 
-/// Brings the host's map up to date, and then gives it the order.
+/// Gives the host all decrees but the `withheld`, and then the order.
 pub fn ask(
     cluster: &Cluster,
+    withheld: &Held,
     credentials: &Credentials,
     host: HostId,
     order: Order,
@@ -65,10 +71,13 @@ pub fn ask(
     let Order { epochs, is_mending, .. } = order;
     let plain = Order { held: cluster.held(), epochs, is_mending, ..Order::default() };
     let mut answer = exchange(plain.clone())?;
-    let mut decrees = cluster.beyond(&answer.held);
+    let lacking = |it: &Answer| {
+        cluster.beyond(&Held { names: [&it.held.names[..], &withheld.names].concat() })
+    };
+    let mut decrees = lacking(&answer);
     while decrees.has_more() {
         answer = exchange(Order { decrees, ..plain.clone() })?;
-        decrees = cluster.beyond(&answer.held);
+        decrees = lacking(&answer);
     }
     decrees.signed.extend(order.decrees.signed);
     if !decrees.signed.is_empty() || order.action.is_some() {
@@ -104,7 +113,10 @@ pub fn connect(
     let leaf = line.conn.peer_certificates().and_then(<[_]>::first).context("no certificate")?;
     let facts = Facts::of(leaf).context("its certificate names no host")?;
     let generation = credentials.issuer_of(leaf).unwrap_or(0);
-    if let Some(why) = cluster.objection(host, facts.serial) {
+    let retired = cluster
+        .is_retired(&facts, generation)
+        .then_some("has a certificate of a retired authority");
+    if let Some(why) = cluster.objection(host, facts.serial).or(retired) {
         bail!("the daemon at {address} {why}");
     }
     Ok((line, facts, generation))
@@ -112,7 +124,7 @@ pub fn connect(
 
 pub fn granted(answer: io::Result<Answer>, address: &Address) -> Result<Answer> {
     match answer.map_err(|it| plainly(it, address))? {
-        Answer { refusal: Some(why), .. } => Err(anyhow!("it refuses: {why}")),
+        Answer { refusal: Some(why), .. } => Err(Refusal(why).into()),
         answer => Ok(answer),
     }
 }

@@ -5,11 +5,13 @@
 //! effect. All progress is in the map, so a command that was interrupted can simply be run again.
 
 mod addresses;
+mod agreement;
 mod assurance;
 mod backup;
 mod certificates;
 mod checkup;
 mod configs;
+mod directory;
 mod groups;
 mod hosts;
 mod line;
@@ -20,6 +22,7 @@ mod regrouping;
 mod removal;
 mod reopening;
 mod sealing;
+mod service_views;
 mod services;
 mod shutting_out;
 mod survey;
@@ -33,7 +36,7 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    fleet::{Action, Decree, Decrees, Order, State},
+    fleet::{Action, Decree, Decrees, Held, Order, Signed, State},
     replica::Roster,
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -44,7 +47,8 @@ use line::Reply;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 pub use refounding::Refounding;
 pub use removal::Removal;
-pub use services::{ServiceView, StandbyView};
+use rustc_hash::FxHashSet;
+pub use service_views::{ServiceView, StandbyView};
 pub use survey::{GroupView, HostView, Survey};
 
 use crate::{
@@ -63,6 +67,9 @@ pub struct Fleet {
     first_authority: Der,
     authority: Authority,
     credentials: Credentials,
+    /// The names of the decrees that only the [directory] is known to have, and of those that were dropped for that.
+    unconfirmed: FxHashSet<u64>,
+    disowned: FxHashSet<u64>,
     /// The last from each host that is not removed.
     replies: BTreeMap<HostId, Result<Reply>>,
     /// The latest that any host has told of, for each group that has left its first.
@@ -99,6 +106,8 @@ impl Fleet {
         let authority = Authority::load(&layout.authority_key(), &cluster, &first_authority)?;
         let mut fleet = Self {
             credentials: line::credentials(&authority, cluster.authorities(&first_authority))?,
+            unconfirmed: cluster.held().names.into_iter().collect(),
+            disowned: FxHashSet::default(),
             replies: BTreeMap::new(),
             rosters: BTreeMap::new(),
             findings: Vec::new(),
@@ -118,6 +127,18 @@ impl Fleet {
         Ok(fleet)
     }
 
+    /// Reads the directory anew, and asks the hosts. It may have another authority's key by now, or other addresses.
+    fn begin_again(&mut self) -> Result<()> {
+        let cluster = Cluster::load(&self.layout.cluster_file())?;
+        // A directory that is read-only has not kept what the hosts have told.
+        if !self.cluster.has(&cluster.held()) {
+            self.adopt(Some(cluster))?;
+        }
+        self.unconfirmed = self.cluster.held().names.into_iter().collect();
+        self.rosters.clear();
+        self.canvass()
+    }
+
     /// Fails unless some host answers, and says why not.
     pub fn ensure_answers(&self) -> Result<()> {
         match self.replies.first_key_value() {
@@ -128,31 +149,53 @@ impl Fleet {
         }
     }
 
-    /// Asks every host, until none has told of another change.
+    /// Asks every host, and keeps what they tell of the map.
     fn canvass(&mut self) -> Result<()> {
+        let before = self.cluster.digest();
+        self.exchange()?;
+        if self.cluster.digest() != before {
+            self.cache_map();
+        }
+        Ok(())
+    }
+
+    /// Asks every host, until none has told of another change, and each has been given all that are confirmed.
+    fn exchange(&mut self) -> Result<()> {
         self.findings.clear();
         loop {
-            let changes = self.cluster.changes();
+            let (digest, unconfirmed) = (self.cluster.digest(), self.unconfirmed.len());
             let asked = self.cluster.present().filter(|host| !self.given_up.contains(host));
-            let mut replies = self.tell(asked.map(|host| (host, None)));
-            for reply in replies.values_mut() {
-                let Ok(Reply { answer, .. }) = reply else { continue };
-                for roster in &answer.rosters {
-                    if roster.epoch > self.epoch(roster.group) {
-                        self.rosters.insert(roster.group, roster.clone());
-                    }
-                }
-                match self.cluster.with(answer.decrees.clone(), &self.first_authority) {
-                    Ok(later) => self.adopt(later)?,
-                    Err(forged) => *reply = Err(forged),
-                }
-            }
-            replies.extend(self.replies.extract_if(.., |host, _| self.given_up.contains(host)));
-            self.replies = replies;
-            if self.cluster.changes() == changes {
+            self.absorb(self.tell(asked.map(|host| (host, None))))?;
+            let is_behind =
+                |it: &Reply| (it.answer.held.names.len() as u64) < self.cluster.changes();
+            let has_more = self.unconfirmed.len() < unconfirmed
+                && self.replies.values().flatten().any(is_behind);
+            if self.cluster.digest() == digest && !has_more {
                 return Ok(());
             }
         }
+    }
+
+    fn absorb(&mut self, mut replies: BTreeMap<HostId, Result<Reply>>) -> Result<()> {
+        let changes = self.cluster.changes();
+        for reply in replies.values_mut() {
+            let Ok(Reply { answer, .. }) = reply else { continue };
+            // A host that lacks a seal may have its rosters from void keys.
+            let is_current = answer.held.names.len() as u64 >= changes;
+            for roster in answer.rosters.iter().filter(|_| is_current) {
+                if roster.epoch > self.epoch(roster.group) {
+                    self.rosters.insert(roster.group, roster.clone());
+                }
+            }
+            answer.held.names.iter().for_each(|name| _ = self.unconfirmed.remove(name));
+            match self.cluster.with(answer.decrees.clone(), &self.first_authority) {
+                Ok(later) => self.adopt(later)?,
+                Err(forged) => *reply = Err(forged),
+            }
+        }
+        replies.extend(self.replies.extract_if(.., |host, _| self.given_up.contains(host)));
+        self.replies = replies;
+        self.disown_unconfirmed()
     }
 
     /// All at once, so that any number of silent hosts cost one wait.
@@ -162,13 +205,16 @@ impl Fleet {
     ) -> BTreeMap<HostId, Result<Reply>> {
         let epochs =
             Vec::from_iter((0..self.cluster.hosts.len()).map(|it| self.epoch(it as HostId)));
+        let withheld = &Held { names: self.unconfirmed.iter().copied().collect() };
         thread::scope(|scope| {
             let ask = |(host, action)| {
                 let (epochs, is_mending) = (epochs.clone(), Some(self.is_mending));
                 let order = Order { action, epochs, is_mending, ..Order::default() };
                 (
                     host,
-                    scope.spawn(move || line::ask(&self.cluster, &self.credentials, host, order)),
+                    scope.spawn(move || {
+                        line::ask(&self.cluster, withheld, &self.credentials, host, order)
+                    }),
                 )
             };
             let asking: Vec<_> = orders.into_iter().map(ask).collect();
@@ -180,13 +226,13 @@ impl Fleet {
     }
 
     fn order(&self, host: HostId, action: impl Into<Action>) -> Result<Reply> {
+        self.ensure_present(host)?;
         let reply = self.tell([(host, Some(action.into()))]).remove(&host).expect("it was asked");
         reply.with_context(|| format!("host {host}"))
     }
 
     fn adopt(&mut self, later: Option<Cluster>) -> Result<()> {
         let Some(cluster) = later else { return Ok(()) };
-        cluster.save(&self.layout.cluster_file())?;
         let authorities = cluster.authorities(&self.first_authority);
         if authorities != self.credentials.authorities {
             let key = self.layout.authority_key();
@@ -199,11 +245,22 @@ impl Fleet {
 
     /// Returns once it is on the disk of every host that answers. The others hear of it by gossip.
     fn decree(&mut self, decree: impl Into<Decree>) -> Result<()> {
+        self.deliver(self.authority.sign(decree)?)
+    }
+
+    /// The directory gets it first, since hosts that know of a new authority take no order by the old one's key.
+    fn deliver(&mut self, signed: Signed) -> Result<()> {
         self.ensure_answers()?;
-        let signed = vec![self.authority.sign(decree)?];
-        self.adopt(self.cluster.with(Decrees::from(signed), &self.first_authority)?)?;
-        self.canvass()?;
-        self.ensure_answers().context("the change is kept, and the next command delivers it")
+        let lock = self.lock_directory()?;
+        self.prepare_to_sign(&lock)?;
+        self.adopt(self.cluster.with(Decrees::from(vec![signed]), &self.first_authority)?)?;
+        self.save_map(&lock)?;
+        let saved = self.cluster.digest();
+        self.exchange()?;
+        if self.cluster.digest() != saved {
+            self.save_map(&lock)?;
+        }
+        self.ensure_answers().context("the change may have reached no host; run this command again")
     }
 
     fn wait(&mut self, mut obstacle: impl FnMut(&Self) -> Option<String>) -> Result<()> {
@@ -260,6 +317,21 @@ impl Fleet {
 
     fn reply(&self, host: HostId) -> Option<&Reply> {
         self.replies.get(&host)?.as_ref().ok()
+    }
+
+    /// Why a host that runs has given no reply. That must never pass for silence.
+    fn refusal(&self, host: HostId) -> Option<&line::Refusal> {
+        self.replies.get(&host)?.as_ref().err()?.downcast_ref()
+    }
+
+    fn is_running(&self, host: HostId) -> bool {
+        self.reply(host).is_some() || self.refusal(host).is_some()
+    }
+
+    /// In words, the hosts that run but refuse, such as those that cannot store a change.
+    pub fn refusals(&self) -> Vec<String> {
+        let refusal = |host| Some(format!("host {host}: {}", self.refusal(host)?));
+        self.cluster.present().filter_map(refusal).collect()
     }
 
     fn state(&self, host: HostId) -> Result<State> {

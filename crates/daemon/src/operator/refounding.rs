@@ -74,7 +74,7 @@ impl Fleet {
             fleet.shut_out_silent_members(ward, survivor)?;
             // A bid for an id that is taken only counts as a change, and the new epoch grows with those.
             // So it is later than that of an earlier try, on a survivor that has been silent since.
-            fleet.decree(Bid { host: ward, ballot: fleet.next_number(), admit: None })?;
+            fleet.decree(Bid { host: ward, ballot: fleet.next_number(), ..Bid::default() })?;
             let plan = fleet.plan_refounding(ward, from)?;
             fleet.shut_out_silent_members(ward, plan.survivor)?;
             let (members, with_gaps) = (plan.members.clone(), Some(plan.gaps.is_some()));
@@ -103,8 +103,11 @@ impl Fleet {
                 let members = group.members.iter().filter(|&&host| fleet.reply(host).is_some());
                 fleet.tell(members.map(|&host| (host, Some(word.into()))));
             }
-            (!group.is_some_and(|it| it.has_majority()))
-                .then(|| format!("the new members are copying the log of host {ward}"))
+            (!group.is_some_and(|it| it.has_majority())).then(|| {
+                fleet
+                    .stall_of(ward)
+                    .unwrap_or(format!("the new members are copying the log of host {ward}"))
+            })
         })?;
         Ok((plan, lost))
     }

@@ -66,6 +66,11 @@ impl Fleet {
         if has_grown { GROWS_TO } else { at_first }
     }
 
+    /// Whether [`Self::grow`] was begun, and has not been finished.
+    pub fn is_growing(&self) -> bool {
+        self.replicas_wanted() == GROWS_TO && self.can_grow()
+    }
+
     /// How many replicas [`Self::regroup`] would make.
     pub(super) fn misplaced(&self) -> usize {
         self.plan(self.replicas_wanted()).map_or(0, |plan| plan.steps_left(&self.groups()))

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use amalgam_core::replica::reopening::survivors_needed;
 use amalgam_wire::{
     HostId,
-    fleet::{Order, Reopen, Restate, State},
+    fleet::{Held, Order, Reopen, Restate, State},
     replica::{Position, ReplicaState, Roster},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -37,6 +37,9 @@ impl Fleet {
         let Removal { host, is_dead, accepts_loss } = removal;
         if self.state(host)? == State::Removed {
             return Ok(());
+        }
+        if let Some(refusal) = self.refusal(host) {
+            bail!("host {host} runs, but {refusal}. Mend that, or stop its daemon and say --dead");
         }
         match (self.reply(host), is_dead) {
             (Some(_), true) => bail!("host {host} is not dead: it answers"),
@@ -94,6 +97,14 @@ impl Fleet {
         };
         let mut last = None;
         if self.state(host)? != State::Removed {
+            if !is_dead {
+                // From now on no service gains the host.
+                self.change(|fleet| {
+                    fleet.check_removal(removal)?;
+                    let is_active = fleet.state(host)? == State::Active;
+                    is_active.then(|| fleet.restatement(host, State::Draining)).transpose()
+                })?;
+            }
             self.empty(removal)?;
             if !is_dead {
                 self.close(host)?;
@@ -101,7 +112,7 @@ impl Fleet {
                 last = self.await_only_guardian(host)?;
             }
             let before = self.cluster.clone();
-            self.restate(host, State::Removed)?;
+            self.shut_out_for_good(removal)?;
             self.dismiss(&before, host);
         }
         // Only now that it is shut out is it certain that a host has never started.
@@ -126,6 +137,47 @@ impl Fleet {
         self.wait(|fleet| fleet.unheard_majority(host))
     }
 
+    /// The waits before this may have taken minutes, so it checks all again.
+    fn shut_out_for_good(&mut self, removal: Removal) -> Result<()> {
+        let Removal { host, is_dead, accepts_loss } = removal;
+        // Without other replicas, most hosts may be lost for good while the rest work.
+        let quorum = |fleet: &Self| match is_dead && accepts_loss {
+            true => Ok(()),
+            false => fleet.ensure_quorum(is_dead.then_some(host)),
+        };
+        self.change_among(quorum, |fleet| {
+            let state = fleet.state(host)?;
+            if state == State::Removed {
+                return Ok(None);
+            }
+            let is_closed = is_dead || state == State::Closed;
+            ensure!(is_closed, "another operator has made host {host} {state:?} at the same time");
+            fleet.check_removal(removal)?;
+            if let Some(service) = fleet.services_of(removal).first() {
+                bail!(
+                    "the service {} needs host {host} again; run this command again",
+                    service.name
+                );
+            }
+            fleet.restatement(host, State::Removed).map(Some)
+        })
+    }
+
+    /// The servers of a host that may have data, whether they run or not, and how many more there are.
+    pub fn servers_of(&self, host: HostId) -> (BTreeSet<String>, usize) {
+        let replicas = || self.replicas().map(|(_, it)| it).filter(|it| it.group == host);
+        let running = self.reply(host).into_iter().flat_map(|it| &it.answer.servers);
+        let named = running.chain(replicas().flat_map(|it| &it.servers_with_data));
+        let unnamed = replicas().map(|it| {
+            (it.servers_with_data_count() as usize).saturating_sub(it.servers_with_data.len())
+        });
+        // A host keeps its old copy of a service that has left it.
+        let map = self.cluster.placement();
+        let has_left =
+            |server| map.service_at(host, server).is_some_and(|it| !it.candidates.contains(&host));
+        (named.filter(|it| !has_left(it)).cloned().collect(), unnamed.max().unwrap_or(0))
+    }
+
     /// The operator's word that nothing is left prepared by the servers of a removed host.
     pub fn settle(&mut self, host: HostId) -> Result<()> {
         ensure!(self.state(host)? == State::Removed, "host {host} has not been removed");
@@ -148,8 +200,15 @@ impl Fleet {
     /// Returns once the host takes no call, and has no part in any transaction.
     fn close(&mut self, host: HostId) -> Result<()> {
         self.drain(host)?;
-        self.restate(host, State::Closed)?;
-        self.wait(|fleet| match fleet.reply(host).map(|it| it.answer.transactions) {
+        self.change(|fleet| {
+            let state = fleet.state(host)?;
+            ensure!(
+                state != State::Active,
+                "another operator has resumed host {host} at the same time"
+            );
+            fleet.restatement(host, State::Closed).map(Some)
+        })?;
+        self.await_effect(host, State::Closed, |fleet| match fleet.reply(host).map(|it| it.answer.transactions) {
             Some(0) => None,
             Some(_) => Some(format!(
                 "transactions are still under way on host {host}, which takes no calls unless it is \
@@ -172,7 +231,7 @@ impl Fleet {
     }
 
     /// No guardian could answer for it.
-    fn has_only_copy(&self, host: HostId) -> bool {
+    pub(super) fn has_only_copy(&self, host: HostId) -> bool {
         self.cluster.hosts[host as usize].guardians.is_empty() || self.has_left_no_trace(host)
     }
 
@@ -190,7 +249,9 @@ impl Fleet {
             return Some(format!("host {other} is unsettled; see `amalgam fleet settle`"));
         }
         let answer = |host| self.reply(host).map(|reply| &reply.answer);
-        if let Some(hosts) = those(&|it| answer(it).is_none_or(|answer| !answer.open)) {
+        let cannot_say =
+            |it| answer(it).is_none_or(|answer| !answer.open) && !self.has_left_no_trace(it);
+        if let Some(hosts) = those(&cannot_say) {
             return Some(format!("hosts {hosts} cannot say whether they still need it"));
         }
         if let Some(hosts) = those(&|it| answer(it).is_some_and(|it| it.depends_on.contains(&host)))
@@ -261,6 +322,6 @@ impl Fleet {
     fn dismiss(&self, before: &Cluster, host: HostId) {
         let decrees = self.cluster.beyond(&before.held());
         let order = Order { decrees, ..Default::default() };
-        let _ = line::ask(before, &self.credentials, host, order);
+        let _ = line::ask(before, &Held::default(), &self.credentials, host, order);
     }
 }

@@ -47,6 +47,9 @@ impl Fleet {
     pub fn wait_for_majorities(&mut self, wards: &[HostId]) -> Result<()> {
         self.wait(|fleet| {
             let ward = fleet.stalled().into_iter().find(|ward| wards.contains(ward))?;
+            if let Some(stall) = fleet.stall_of(ward) {
+return Some(stall);
+}
             let states = fleet.states(ward);
             let silent = fleet.group(ward).ok()?.members.into_iter().find(|it| !states.contains_key(it));
             Some(match silent.filter(|_| states.values().all(|state| state.at_gate)) {
@@ -57,6 +60,16 @@ impl Fleet {
                 None => format!("the members are copying the log of host {ward}"),
             })
         })
+    }
+
+    /// What a member of this host's group says that it needs of the operator.
+    pub(super) fn stall_of(&self, ward: HostId) -> Option<String> {
+        let replicas =
+            self.replicas().filter(|(_, it)| it.group == ward && it.epoch == self.epoch(ward));
+        let stalls =
+            replicas.filter_map(|(host, it)| Some(format!("host {host}: {}", it.stall.as_ref()?)));
+        let stalls = stalls.reduce(|all, next| format!("{all}; {next}"))?;
+        Some(format!("the log of host {ward} has no majority yet ({stalls})"))
     }
 
     pub(super) fn states(&self, ward: HostId) -> States {

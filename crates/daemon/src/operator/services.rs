@@ -3,58 +3,25 @@
 //! A decree only says which hosts the operator wants as candidates. The list that counts is the one that the
 //! serving host has forced to its log, so each command waits until it sees that.
 
+use std::time::{Duration, Instant};
+
 use amalgam_core::Service;
 use amalgam_wire::{
     HostId, NAME_BYTES_MAX,
-    fleet::{CheckCandidate, NameService, ServiceState, State, TakeService},
+    fleet::{CheckCandidate, NameService, State, TakeService},
 };
 use anyhow::{Context, Result, bail, ensure};
-use serde::Serialize;
 
-use super::{Fleet, Removal, list};
+use super::{Fleet, Removal, StandbyView, list};
 
 /// Every candidate's group must answer before a service opens, so more of them make it less available.
 const CANDIDATES_MAX: usize = 5;
-
-/// A named service at one moment.
-#[derive(Serialize)]
-pub struct ServiceView {
-    /// What callers name it by.
-    pub name: String,
-    /// What its processes attach as.
-    pub server: String,
-    /// Where it takes calls.
-    pub host: Option<HostId>,
-    /// The other hosts that may run it, in the order in which they take over.
-    pub standbys: Vec<StandbyView>,
-}
-
-/// A host that may take a service over.
-#[derive(Serialize)]
-pub struct StandbyView {
-    /// Its id.
-    pub host: HostId,
-    /// It is open, and a process of the service has attached there.
-    pub ready: bool,
-    /// In words.
-    pub standing: String,
-}
-
-impl ServiceView {
-    /// Why it takes no calls.
-    pub fn outage(&self) -> Option<String> {
-        let hosts = self.standbys.iter().map(|it| format!("host {}: {}", it.host, it.standing));
-        let hosts = Vec::from_iter(hosts).join("; ");
-        self.host.is_none().then(|| format!("no host runs the service {} ({hosts})", self.name))
-    }
-}
+/// With fewer, the guardians of a dead host cannot answer for it.
+const REPLICAS_MIN: usize = 3;
+/// A move fails once a host has named an obstacle for so long.
+const OBSTACLE_TIME: Duration = Duration::from_secs(10);
 
 impl Fleet {
-    /// From the last answers, in order of name.
-    pub fn services(&self) -> Vec<ServiceView> {
-        self.living_services().iter().map(|it| self.service_view(it)).collect()
-    }
-
     /// Names a running server, or gives a named one these standbys. Returns once they could take over.
     pub fn add_service(
         &mut self,
@@ -70,52 +37,104 @@ impl Fleet {
             "a service's name begins with a letter, and has at most {NAME_BYTES_MAX} ASCII letters, \
              digits, '-', '_' or '.'"
         );
-        let candidates = [&[host], standbys].concat();
-        let (name, server) = (name.to_owned(), server.to_owned());
-        let service = match self.service(&name) {
-            Ok(it) if it.server == server && it.hosts.contains(&host) => it,
-            Ok(it) => bail!("{name} is already the name of {}@{}", it.server, it.first),
-            Err(_) => {
-                Service { name, server, first: host, candidates: Vec::new(), hosts: Vec::new() }
-            }
-        };
-        if let Some((owner, _)) = self.owner(&service).filter(|it| !candidates.contains(&it.0)) {
-            bail!(
-                "{} runs on host {owner}; keep that host in the list, or move it first",
-                service.name
-            );
-        }
-        self.set_candidates(&service, candidates)
+        ensure!(
+            standbys.is_empty() || self.replicas_wanted() >= REPLICAS_MIN,
+            "a standby can take over only if logs have {REPLICAS_MIN} replicas or more. To move the \
+             service, name it without --standby, and use `amalgam service move`"
+        );
+        self.set_candidates(name, |fleet| {
+            let service = match fleet.service(name) {
+                Ok(it) if it.server == server && it.hosts.contains(&host) => it,
+                Ok(it) => bail!("{name} is already the name of {}@{}", it.server, it.first),
+                Err(_) => Service {
+                    name: name.into(),
+                    server: server.into(),
+                    first: host,
+                    candidates: Vec::new(),
+                    hosts: Vec::new(),
+                    given_up_after: None,
+                },
+            };
+            Ok((service, [&[host], standbys].concat()))
+        })
     }
 
     /// Returns once the service takes calls on that host, which becomes a candidate if it was none.
     pub fn move_service(&mut self, name: &str, to: HostId) -> Result<()> {
-        let service = self.service(name)?;
+        let is_listed = self.service(name)?.candidates.contains(&to);
         self.ensure_active(to)?;
         ensure!(self.reply(to).is_some(), "host {to} does not answer");
-        if !service.candidates.contains(&to) {
-            self.set_candidates(&service, [&service.candidates[..], &[to]].concat())?;
+        if !is_listed {
+            self.set_candidates(name, |fleet| {
+                let service = fleet.service(name)?;
+                let others = service.candidates.iter().copied().filter(|&it| it != to);
+                Ok((service.clone(), others.chain([to]).collect()))
+            })?;
         }
+        let (mut clear_at, mut failure) = (Instant::now(), Ok(()));
         self.wait(|fleet| {
-            if fleet.owner(&service).is_some_and(|(owner, _)| owner == to) {
-                return None;
+            let step = fleet.urge_move(name, to, &mut clear_at);
+            step.map_err(|error| failure = Err(error)).ok()?
+        })?;
+        failure
+    }
+
+    /// Returns what the move still waits for. `clear_at` is when no host last named an obstacle.
+    fn urge_move(&self, name: &str, to: HostId, clear_at: &mut Instant) -> Result<Option<String>> {
+        let service = self.service(name)?;
+        if self.owner(&service).is_some_and(|(owner, _)| owner == to) {
+            return Ok(None);
+        }
+        self.ensure_active(to)?;
+        ensure!(service.candidates.contains(&to), changed_meanwhile(name));
+        let target = self.service_state(&service, to).map(|state| (to, state));
+        let mut ends = self.holder(&service).into_iter().chain(target);
+        if let Some((host, why)) = ends.find_map(|(host, it)| Some((host, it.obstacle.as_ref()?))) {
+            ensure!(
+                clear_at.elapsed() < OBSTACLE_TIME,
+                "{name} cannot move now: host {host}: {why}"
+            );
+            return Ok(Some(format!("host {host}: {why}")));
+        }
+        *clear_at = Instant::now();
+        let StandbyView { ready, standing, .. } = self.standby_view(&service, to);
+        Ok(Some(match ready.then(|| self.order(to, TakeService { name: name.into() })) {
+            Some(Err(why)) => format!("{why:#}"),
+            _ => format!("host {to}: {standing}"),
+        }))
+    }
+
+    /// Lets a service begin empty, if its newest copy was lost with a log. No copy that is whole is given up.
+    pub fn give_up_lost_copy(&mut self, name: &str) -> Result<()> {
+        self.change(|fleet| {
+            let service = fleet.service(name)?;
+            if fleet.holder(&service).is_some() {
+                return Ok(None);
             }
-            let StandbyView { ready, standing, .. } = fleet.standby_view(&service, to);
-            match ready.then(|| fleet.order(to, TakeService { name: name.into() })) {
-                Some(Err(why)) => Some(format!("{why:#}")),
-                _ => Some(format!("host {to}: {standing}")),
+            let is_unheard = |&&host: &&HostId| fleet.ensure_present(host).is_ok() && !fleet.is_open(host);
+            if let Some(host) = service.hosts.iter().find(is_unheard) {
+                bail!("host {host} is not open, and may have the newest copy of {name}; bring it back or replace it");
             }
+            let given_up_after = Some(fleet.newest_copy(&service).map_or(0, |(_, it)| it.number()));
+            let naming = fleet.naming(&service, service.candidates.clone());
+            Ok(Some(NameService { given_up_after, ..naming }.into()))
         })
     }
 
     /// The named services that a host must give up before it is removed.
-    pub fn services_of(&self, Removal { host, accepts_loss, .. }: Removal) -> Vec<Service> {
-        let is_forced =
-            |it: &Service| self.owner(it).is_some_and(|(_, it)| it.candidates.contains(&host));
-        let may_be_forced = |it: &Service| it.hosts.contains(&host) && self.owner(it).is_none();
+    pub fn services_of(&self, Removal { host, accepts_loss, is_dead }: Removal) -> Vec<Service> {
+        let needs_it = |it: &Service| match self.home(it) {
+            _ if it.candidates.contains(&host) => true,
+            Some((home, state)) => home == host || state.candidates.contains(&host),
+            None => it.hosts.contains(&host),
+        };
+        let is_given_up = |it: &Service| match self.holder(it) {
+            Some((holder, _)) => holder == host && it.candidates.iter().all(|&it| it == host),
+            // It cannot open until that log is dissolved.
+            None => it.candidates == [host] || is_dead && self.has_only_copy(host),
+        };
         let mut services = self.living_services();
-        services.retain(|it| !accepts_loss || it.candidates != [host]);
-        services.retain(|it| it.candidates.contains(&host) || is_forced(it) || may_be_forced(it));
+        services.retain(|it| needs_it(it) && !(accepts_loss && is_given_up(it)));
         services
     }
 
@@ -129,13 +148,21 @@ impl Fleet {
     /// Moves the host's named services away, and takes it off their lists.
     pub(super) fn empty(&mut self, removal: Removal) -> Result<()> {
         let host = removal.host;
-        for service in self.services_of(removal) {
+        for Service { name, .. } in self.services_of(removal) {
+            let service = self.service(&name)?;
             let to = self.place_besides(&service, host)?;
-            if self.owner(&service).is_none_or(|(owner, _)| owner != to) {
-                self.move_service(&service.name, to)?;
+            if self.holder(&service).is_none_or(|(holder, _)| holder != to) {
+                self.move_service(&name, to)?;
             }
-            let others = service.candidates.iter().copied().filter(|&it| it != host);
-            self.set_candidates(&service, others.collect())?;
+            self.set_candidates(&name, |fleet| {
+                let service = fleet.service(&name)?;
+                let mut others =
+                    Vec::from_iter(service.candidates.iter().copied().filter(|&it| it != host));
+                // It may have failed over to a host that was just leaving the list.
+                let home = fleet.home(&service).map(|(home, _)| home);
+                others.extend(home.filter(|it| *it != host && !service.candidates.contains(it)));
+                Ok((service, others))
+            })?;
         }
         Ok(())
     }
@@ -144,7 +171,11 @@ impl Fleet {
         let view = self.service_view(service);
         let ready =
             view.standbys.iter().filter(|it| it.ready && self.ensure_active(it.host).is_ok());
-        let mut places = view.host.into_iter().chain(ready.map(|it| it.host));
+        let mut places = self
+            .holder(service)
+            .map(|(holder, _)| holder)
+            .into_iter()
+            .chain(ready.map(|it| it.host));
         places.find(|&it| it != host).with_context(|| {
             format!(
                 "the service {0} needs host {host}, and has no standby that is ready; see `amalgam \
@@ -154,60 +185,116 @@ impl Fleet {
         })
     }
 
-    fn set_candidates(&mut self, service: &Service, candidates: Vec<HostId>) -> Result<()> {
+    /// Gives a service the list that `wanted` makes from the latest map, and waits until its host has logged that.
+    fn set_candidates(
+        &mut self,
+        name: &str,
+        wanted: impl Fn(&Self) -> Result<(Service, Vec<HostId>)>,
+    ) -> Result<()> {
+        let is_new = self.service(name).is_err();
+        self.change(|fleet| {
+            let (service, candidates) = wanted(fleet)?;
+            if candidates == service.candidates {
+                return Ok(None);
+            }
+            let naming = fleet.naming(&service, candidates);
+            fleet.check_list(&service, &naming.candidates)?;
+            fleet.check_new_hosts(&naming, false)?;
+            Ok(Some(naming.into()))
+        })?;
+        // A later change by another operator stands, so this waits for whatever the map says.
+        self.wait(|fleet| {
+            let service = fleet.service(name).ok()?;
+            let Service { candidates, first, .. } = &service;
+            match if is_new { fleet.owner(&service) } else { fleet.holder(&service) } {
+                Some((holder, _)) if !candidates.contains(&holder) => Some(format!(
+                    "{name} has failed over to host {holder}; move it to one of hosts {}",
+                    list(candidates)
+                )),
+                Some((holder, state)) => {
+                    let is_forced = state.candidates.len() == candidates.len()
+                        && candidates.iter().all(|it| state.candidates.contains(it));
+                    (!is_forced)
+                        .then(|| format!("host {holder} has yet to log the standbys of {name}"))
+                }
+                None if is_new => Some(format!(
+                    "host {first} has yet to open the new service {name} ({})",
+                    fleet.standby_view(&service, *first).standing
+                )),
+                None => fleet.service_view(&service).outage(),
+            }
+        })
+    }
+
+    fn naming(&self, service: &Service, candidates: Vec<HostId>) -> NameService {
         let Service { name, server, first, .. } = service.clone();
+        NameService {
+            name,
+            server,
+            first,
+            candidates,
+            clock: self.next_number(),
+            given_up_after: None,
+        }
+    }
+
+    /// A list keeps the host with the newest copy, and gains only active hosts.
+    fn check_list(&self, service: &Service, candidates: &[HostId]) -> Result<()> {
+        let name = &service.name;
         ensure!(
             candidates.len() <= CANDIDATES_MAX,
             "a service may have {} standbys at most",
             CANDIDATES_MAX - 1
         );
-        let is_alive = service.candidates.is_empty()
-            || self.living_services().iter().any(|it| it.name == name);
-        ensure!(is_alive, "{name} was removed with its only host; choose another name");
-        if candidates != service.candidates {
-            for (at, &host) in candidates.iter().enumerate() {
-                ensure!(!candidates[..at].contains(&host), "host {host} is named twice");
-                self.check_candidate(service, host)?;
-            }
-            let (name, candidates, clock) = (name.clone(), candidates.clone(), self.next_number());
-            self.decree(NameService { name, server, first, candidates, clock })?;
+        if !service.hosts.is_empty() {
+            let is_alive = self.living_services().iter().any(|it| it.name == *name);
+            ensure!(is_alive, "{name} was removed with its only host; choose another name");
+            let (home, _) = self.home(service).with_context(|| {
+                let outage = self.service_view(service).outage().unwrap_or_default();
+                format!("{outage}. Its list cannot change until it runs again, or all of those hosts are open")
+            })?;
+            ensure!(
+                candidates.contains(&home),
+                "{name} runs on host {home}; keep that host in the list, or move it first"
+            );
         }
-        let now = self.service(&name)?;
-        ensure!(
-            (&now.server, now.first, &now.candidates) == (&service.server, first, &candidates),
-            "another operator has changed {name} at the same time; see `amalgam service list`"
-        );
-        self.wait(|fleet| match fleet.owner(&now) {
-            Some((owner, _)) if !candidates.contains(&owner) => Some(format!(
-                "{name} has failed over to host {owner}; move it to one of hosts {}",
-                list(&candidates)
-            )),
-            Some((owner, state)) => {
-                let is_forced = state.candidates.len() == candidates.len()
-                    && candidates.iter().all(|it| state.candidates.contains(it));
-                (!is_forced).then(|| format!("host {owner} has yet to log the standbys of {name}"))
+        for (at, &host) in candidates.iter().enumerate() {
+            ensure!(!candidates[..at].contains(&host), "host {host} is named twice");
+            // The server of a drained host may be named, so that it can move away.
+            let is_founder = service.hosts.is_empty() && host == service.first;
+            if !(service.candidates.contains(&host)
+                || is_founder && self.state(host)? == State::Draining)
+            {
+                self.ensure_active(host)?;
             }
-            None if service.candidates.is_empty() => Some(format!(
-                "host {first} has yet to open the new service {name} ({})",
-                fleet.standby_view(&now, first).standing
-            )),
-            None => fleet.service_view(&now).outage(),
-        })
+        }
+        Ok(())
     }
 
-    fn check_candidate(&self, service: &Service, host: HostId) -> Result<()> {
-        let server = service.server.clone();
-        if !service.candidates.contains(&host) && host != service.first {
-            self.ensure_active(host)?;
+    /// Fails unless each host that the list gains could take the server's name for the service.
+    pub(super) fn check_new_hosts(&self, naming: &NameService, reserves: bool) -> Result<()> {
+        let (map, server) = (self.cluster.placement(), &naming.server);
+        for &host in &naming.candidates {
+            match map.service_at(host, server) {
+                Some(it) if it.name != naming.name => {
+                    bail!("{server}@{host} belongs to the service {}", it.name)
+                }
+                Some(it) if it.candidates.contains(&host) => continue,
+                Some(_) => {}
+                None => {
+                    let (is_first, reserves) = (host == naming.first, Some(reserves));
+                    self.order(
+                        host,
+                        CheckCandidate { server: server.clone(), is_first, reserves },
+                    )?;
+                }
+            }
+            ensure!(
+                self.is_open(host),
+                "host {host} is not open, or most replicas of its log do not answer"
+            );
         }
-        self.ensure_present(host)?;
-        match self.cluster.placement().service_at(host, &server) {
-            Some(it) if it.name == service.name => Ok(()),
-            Some(it) => bail!("{server}@{host} belongs to the service {}", it.name),
-            None => self
-                .order(host, CheckCandidate { server, is_first: host == service.first })
-                .map(drop),
-        }
+        Ok(())
     }
 
     fn ensure_active(&self, host: HostId) -> Result<()> {
@@ -218,46 +305,8 @@ impl Fleet {
         );
         Ok(())
     }
+}
 
-    /// Without those that were removed together with their only host.
-    fn living_services(&self) -> Vec<Service> {
-        let mut services = self.cluster.services();
-        services.retain(|it| it.candidates.iter().any(|&it| self.ensure_present(it).is_ok()));
-        services
-    }
-
-    fn service(&self, name: &str) -> Result<Service> {
-        let found = self.cluster.services().into_iter().find(|it| it.name == name);
-        found.with_context(|| format!("no service is named {name:?}; see `amalgam service list`"))
-    }
-
-    fn service_state(&self, service: &Service, host: HostId) -> Option<&ServiceState> {
-        self.reply(host)?.answer.services.iter().find(|it| it.name == service.name)
-    }
-
-    /// The host that takes its calls. One that is cut off may still say so, but then another has a newer copy.
-    fn owner(&self, service: &Service) -> Option<(HostId, &ServiceState)> {
-        let states =
-            service.hosts.iter().filter_map(|&it| Some((it, self.service_state(service, it)?)));
-        let (host, state) = states.max_by_key(|(_, it)| it.number)?;
-        let is_ready = self.reply(host)?.answer.servers.contains(&service.server);
-        (state.serves && is_ready).then_some((host, state))
-    }
-
-    fn service_view(&self, service: &Service) -> ServiceView {
-        let host = self.owner(service).map(|(host, _)| host);
-        let standbys = service.candidates.iter().filter(|&&it| Some(it) != host);
-        let standbys = standbys.map(|&it| self.standby_view(service, it)).collect();
-        ServiceView { name: service.name.clone(), server: service.server.clone(), host, standbys }
-    }
-
-    fn standby_view(&self, service: &Service, host: HostId) -> StandbyView {
-        let (ready, standing) = match (self.reply(host), self.service_state(service, host)) {
-            (None, _) => (false, "it does not answer".into()),
-            (Some(it), _) if !it.answer.open => (false, it.answer.standing.clone()),
-            (_, Some(state)) if state.has_process => (true, state.standing.clone()),
-            _ => (false, format!("no process of {:?} runs there", service.server)),
-        };
-        StandbyView { host, ready, standing }
-    }
+fn changed_meanwhile(name: &str) -> String {
+    format!("another operator has changed {name} at the same time; see `amalgam service list`")
 }

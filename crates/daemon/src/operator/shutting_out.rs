@@ -49,7 +49,7 @@ impl Fleet {
             list(&silent),
             list(&silent).replace(' ', "")
         );
-        let running = self.answering().filter(|host| self.said_to_be_off.contains(host));
+        let running = self.said_to_be_off.iter().copied().filter(|&host| self.is_running(host));
         let running = Vec::from_iter(running);
         ensure!(
             silent.is_empty() || running.is_empty(),

@@ -22,7 +22,7 @@ pub struct Survey {
     pub cluster: String,
     /// How many decrees its map has.
     pub changes: u64,
-    /// The generations of the authorities that are trusted.
+    /// The generations of the authorities whose certificates may still be in use.
     pub authorities: Vec<u32>,
     /// In order of id.
     pub hosts: Vec<HostView>,
@@ -105,6 +105,12 @@ impl Fleet {
                     "host {host} keeps a copy of the log of host {ward} that may hold lost commits"
                 )
             }));
+            if self.cluster.hosts[*host as usize].state == State::Closed {
+                problems.push(format!(
+                    "host {host} takes no calls, since its removal is unfinished; run `amalgam fleet \
+                     remove {host}` again, or `amalgam fleet resume {host}`"
+                ));
+            }
             problems.extend(trouble.iter().map(|why| format!("host {host}: {why}")));
             problems.extend(certificate_days_left.filter(|&days| days < WARNING_DAYS).map(
                 |days| {
@@ -117,10 +123,20 @@ impl Fleet {
                 },
             ));
         }
+        if self.cluster.oldest_signer() < self.authority.generation {
+            problems
+                .push("an old authority's key is still good; run `amalgam fleet rotate`".into());
+        }
         problems.extend(self.findings.iter().cloned());
         // One whose processes were all stopped is no trouble of the fleet's.
-        let wanted = self.services().into_iter().filter(|it| it.standbys.iter().any(|it| it.ready));
-        problems.extend(wanted.filter_map(|service| service.outage()));
+        let wanted = self.living_services().into_iter().filter(|service| {
+            service
+                .candidates
+                .iter()
+                .filter_map(|&it| self.service_state(service, it))
+                .any(|it| it.has_process)
+        });
+        problems.extend(wanted.filter_map(|service| self.service_view(&service).outage()));
         for group in groups.iter().filter(|group| group.sound != group.members) {
             let missing = group.members.iter().filter(|host| !group.sound.contains(host));
             let missing = list(&Vec::from_iter(missing.copied()));

@@ -23,6 +23,26 @@ pub(super) fn make(directory: &Path, fill: impl FnOnce(&Layout) -> Result<()>) -
     Ok(File::open(directory.join(".."))?.sync_all()?)
 }
 
+/// The same in a directory that exists. Its cluster file comes last.
+pub(super) fn make_within(target: &Layout, fill: impl FnOnce(&Layout) -> Result<()>) -> Result<()> {
+    let layout = Layout(target.0.join("cluster.unfinished"));
+    let _draft = begin_draft(&layout.0)?;
+    let fill_and_move = || {
+        fill(&layout)?;
+        let names = fs::read_dir(&layout.0)?.map(|entry| Ok(entry?.file_name()));
+        let mut names = names.collect::<Result<Vec<_>>>()?;
+        names.retain(|name| name != DRAFT_MARK);
+        names.sort_by_key(|name| layout.0.join(name) == layout.cluster_file());
+        for path in names.iter().map(|name| target.0.join(name)) {
+            ensure!(!path.exists(), "{} is in the way", path.display());
+        }
+        names.iter().try_for_each(|name| fs::rename(layout.0.join(name), target.0.join(name)))?;
+        Ok(File::open(&target.0)?.sync_all()?)
+    };
+    let made = fill_and_move();
+    made.and(fs::remove_dir_all(&layout.0).map_err(Into::into))
+}
+
 /// Makes and locks the directory in which a cluster is put together. It clears what an interrupted command has left.
 fn begin_draft(directory: &Path) -> Result<File> {
     let (shown, mark) = (directory.display(), directory.join(DRAFT_MARK));

@@ -4,6 +4,7 @@
 //! cluster.toml
 //! authority.pem, authority.key    signs the hosts' certificates; no daemon needs the key
 //! configs/host-0.toml             the config that the host had at the last `amalgam fleet` command
+//! certificates/host-0             which certificate it had then
 //! host-0/                         all that this host needs: copy it to its machine
 //!   amalgam.toml, cluster.toml, authority.pem, host.pem, host.key
 //!   log/                          its disk; empty, it is rebuilt from the guardians
@@ -46,6 +47,11 @@ impl Layout {
     /// The operator's copy of a host's config.
     pub(crate) fn config_copy(&self, host: HostId) -> PathBuf {
         self.0.join("configs").join(host_name(host)).with_extension("toml")
+    }
+
+    /// The serial number and the digest of the certificate that a host was last seen with.
+    pub(crate) fn certificate_note(&self, host: HostId) -> PathBuf {
+        self.0.join("certificates").join(host_name(host))
     }
 
     /// A host's log directory.

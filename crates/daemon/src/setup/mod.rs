@@ -1,6 +1,7 @@
 //! Makes a new cluster: its authority, the choice of guardians, and a directory for each host.
 
 mod authority;
+mod disks;
 mod draft;
 mod layout;
 pub(crate) mod options;
@@ -120,7 +121,11 @@ pub fn init_counting(
         })?;
         Ok(File::open(&layout.0)?.sync_all()?)
     };
-    if directory.exists() { fill(layout) } else { draft::make(directory, fill) }?;
+    if directory.exists() {
+        draft::make_within(layout, fill)
+    } else {
+        draft::make(directory, fill)
+    }?;
     Ok(cluster)
 }
 
@@ -184,6 +189,7 @@ fn plan(sites: &[Site], replicas: u32) -> Result<Cluster> {
         state: Default::default(),
         is_unsettled: false,
         serial_min: 0,
+        former_addresses: Vec::new(),
     });
     let mut members = Vec::from_iter(members);
     let unplaced = Cluster::found(members.clone()).placement();
@@ -218,7 +224,7 @@ pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, options: &Option
     let directory = layout.host(host);
     fs::create_dir(&directory)?;
     for shared in ["cluster.toml", "authority.pem"] {
-        fs::hard_link(layout.0.join(shared), directory.join(shared))?;
+        write(&directory.join(shared), &fs::read(layout.0.join(shared))?, PUBLIC)?;
     }
     write(&directory.join("host.pem"), &pass.chain, PUBLIC)?;
     write(&directory.join("host.key"), &pass.key, SECRET)?;

@@ -3,14 +3,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt, fs,
-    net::SocketAddr,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::Path,
 };
 
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use crate::{Address, HostConfig, Settings};
+use crate::{Address, HostConfig, Member, Settings};
 
 /// Keys are kept as they are written, so an option that a later release adds is carried over too.
 #[derive(Clone, Debug, Default)]
@@ -86,15 +86,50 @@ impl Options {
         matches!(key, "listen" | "metrics")
     }
 
-    /// For a host whose peers reach it at `new`. What named the old address names the new one.
-    pub(crate) fn moved(mut self, old: &Address, new: &Address) -> Self {
+    /// Whether this key grants a right over other hosts' data, or weakens a safeguard of their logs.
+    pub(crate) fn is_fleet_wide(key: &str) -> bool {
+        key.starts_with("access.") && !key.starts_with("access.services.")
+            || key == "settings.disks_are_never_restored"
+    }
+
+    /// With what `others` has for these keys, in the place of its own.
+    pub(crate) fn updated(&self, keys: &BTreeSet<String>, others: &Self) -> Self {
+        let own = self.by_key().into_iter().filter(|(key, _)| !keys.contains(key));
+        let taken = others.by_key().into_iter().filter(|(key, _)| keys.contains(key));
+        Self::from_keys(own.chain(taken).collect())
+    }
+
+    /// Where it serves metrics.
+    pub(super) fn metrics(&self) -> Option<SocketAddr> {
+        self.table.get("metrics")?.as_str()?.parse().ok()
+    }
+
+    pub(super) fn drop_metrics(&mut self) {
+        self.table.remove("metrics");
+    }
+
+    /// For a host whose peers reach it at `new`. What named any address that `member` has had names the new one.
+    pub(crate) fn moved(self, member: &Member, new: &Address) -> Self {
+        let addresses = member.former_addresses.iter().chain([&member.address]);
+        addresses.fold(self, |options, old| options.replace_address(old, new))
+    }
+
+    fn replace_address(mut self, old: &Address, new: &Address) -> Self {
         for (_, value) in self.table.iter_mut().filter(|(key, _)| Self::is_address(key)) {
             let Some(at) = value.as_str().and_then(|it| it.parse::<SocketAddr>().ok()) else {
                 continue;
             };
-            let is_old = old.look_up().is_ok_and(|all| all.iter().any(|it| it.ip() == at.ip()));
-            let new_ip = || Some(new.look_up().ok()?.first()?.ip());
-            let ip = is_old.then(new_ip).flatten().unwrap_or(at.ip());
+            // A name may lead to another machine by now, which cannot bind any address of the old one.
+            let is_same_machine = old.ip().is_some() && old.ip() == new.ip();
+            let is_anywhere = at.ip().is_unspecified() || at.ip().is_loopback();
+            let is_old = old.ips().contains(&at.ip()) || !is_same_machine && !is_anywhere;
+            let ip = match &new.ips()[..] {
+                ips if !is_old || ips.contains(&at.ip()) => at.ip(),
+                &[first, ..] => first,
+                [] if at.ip().is_loopback() => at.ip(),
+                [] if at.is_ipv4() => Ipv4Addr::UNSPECIFIED.into(),
+                [] => Ipv6Addr::UNSPECIFIED.into(),
+            };
             let port = if at.port() == old.port() { new.port() } else { at.port() };
             *value = SocketAddr::new(ip, port).to_string().into();
         }
@@ -102,7 +137,7 @@ impl Options {
     }
 
     /// The config of a new directory. `[settings]` comes last, so that a script can append to it.
-    pub(super) fn config_text(&self, host: &str) -> Result<String> {
+    pub(crate) fn config_text(&self, host: &str) -> Result<String> {
         let (mut tables, values): (Table, Table) =
             self.table.clone().into_iter().partition(|(_, value)| value.is_table());
         let settings = tables.remove("settings").unwrap_or_else(|| Table::new().into());

@@ -4,43 +4,31 @@
 //! keeps its id, since services and transactions are known by it. The old directories are only read.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     path::{Path, PathBuf},
-    sync::Arc,
-    thread,
-    time::Duration,
+    time::UNIX_EPOCH,
 };
 
-use amalgam_core::{
-    Config,
-    replica::{Rescue, Rescued},
-};
+use amalgam_core::{Config, Descent};
 use amalgam_wire::{
     HostId,
-    fleet::{Decree, Decrees, NameService, Renew, Reopen, Restate, State},
+    fleet::{Decree, Decrees, NameService, Reopen, Restate, Seal, State},
     replica::Roster,
 };
-use anyhow::{Context, Result, bail, ensure};
-use rustls::{CertificateError, time_provider::DefaultTimeProvider};
+use anyhow::{Context, Result, ensure};
 
 use super::{
-    Authority, Layout, Options, Site, VALID_DAYS_DEFAULT, draft, equip, host_name, make_authority,
-    options::Consensus,
+    Layout, Options, Site, VALID_DAYS_DEFAULT, disks::Disks, draft, equip, host_name,
+    make_authority, options::Consensus,
 };
-use crate::{
-    Cluster, Files, HostConfig, Member, Settings,
-    certificate::{self, Der, Facts, Holder},
-    disk,
-    links::Credentials,
-    overlay::Overlay,
-};
-
-/// For an answer from an old host's address.
-const PATIENCE: Duration = Duration::from_secs(3);
+use crate::{Cluster, HostConfig, Member, certificate, clock};
 
 /// Where the logs of the new cluster come from: old disks, or a backup.
 pub trait Logs {
+    /// The cluster that they come from may still run.
+    const IS_BACKUP: bool;
+
     /// Whether anything is left of this host's log.
     fn has(&self, host: HostId) -> bool;
 
@@ -49,100 +37,28 @@ pub trait Logs {
         None
     }
 
+    /// The latest term that they know of.
+    fn last_term(&self) -> u64;
+
+    /// If the service's newest copy may be gone, the number of the last that they know of.
+    fn lost_copy(&self, _service: &NameService) -> Option<u64> {
+        None
+    }
+
     /// Makes the log of each of these hosts, in an empty directory.
     fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()>;
-}
-
-/// The logs in the directories of old hosts.
-pub struct Disks {
-    rescue: Rescue<Overlay>,
-    narrate: fn(&str),
-}
-
-impl Logs for Disks {
-    fn has(&self, host: HostId) -> bool {
-        self.rescue.plan(host).is_some()
-    }
-
-    fn replicas(&self) -> Option<usize> {
-        Some(self.rescue.replicas_max())
-    }
-
-    fn write(&mut self, hosts: &[(Config, PathBuf)]) -> Result<()> {
-        (1..).zip(hosts).try_for_each(|(nth, (config, log))| {
-            (self.narrate)(&format!("writing log {nth} of {}", hosts.len()));
-            let written = self.rescue.write(config, &mut Files::open(log)?);
-            written.with_context(|| format!("cannot make {}", log.display()))
-        })
-    }
 }
 
 /// What is left of a cluster.
 pub struct Remains<L = Disks> {
     /// All that its directories know of its map.
-    cluster: Cluster,
+    pub(super) cluster: Cluster,
     /// Where each host's own `amalgam.toml` would be.
-    configs: BTreeMap<HostId, PathBuf>,
-    services: Vec<NameService>,
-    logs: L,
+    pub(super) configs: BTreeMap<HostId, PathBuf>,
+    pub(super) services: Vec<NameService>,
+    pub(super) logs: L,
     /// No daemon can start from these directories while they are held.
-    _locks: Vec<File>,
-}
-
-impl Remains {
-    /// Reads these directories of hosts. It fails if a daemon of their cluster is found to run.
-    pub fn read(paths: &[PathBuf], narrate: fn(&str)) -> Result<Self> {
-        let first = paths.first().context("there is no directory to rescue from")?;
-        let not_a_host = |path: &Path| format!("{} is not the directory of a host", path.display());
-        let authority = certificate::read(&first.join("authority.pem"));
-        let authority = authority.with_context(|| not_a_host(first))?;
-        let mut cluster = Cluster::load(&first.join("cluster.toml"))?;
-        let (mut directories, mut locks) = (BTreeMap::new(), Vec::new());
-        for path in paths {
-            let host = holder(path).with_context(|| not_a_host(path))?;
-            let is_ours = certificate::read(&path.join("authority.pem"))? == authority;
-            let (one, other) = (first.display(), path.display());
-            ensure!(is_ours, "{one} and {other} belong to different clusters");
-            if let Some(twin) = directories.insert(host, path.clone()) {
-                bail!("{} and {other} are both of host {host}; name the later one", twin.display());
-            }
-            locks.push(disk::lock(&path.join("log")).context("stop all daemons first")?);
-            let map = Cluster::load(&path.join("cluster.toml"))?;
-            while let Some(later) = cluster.with(map.beyond(&cluster.held()), &authority)? {
-                cluster = later;
-            }
-        }
-        ensure_all_stopped(&cluster, &authority)?;
-
-        let (name, mut logs) = (certificate::fingerprint(&authority), Rescue::default());
-        for (&host, path) in &directories {
-            let (log, config) = (
-                path.join("log"),
-                Settings::default().core_config(name, host, cluster.placement()),
-            );
-            narrate(&format!("reading {}", log.display()));
-            let mut storage = Overlay::new(&log);
-            let read = disk::name::check(&log, &mut storage, name)
-                .and_then(|()| Ok(logs.read(&config, storage)?));
-            let has_log = read.with_context(|| format!("cannot read {}", log.display()))?;
-            ensure!(has_log, "{} holds no log; leave that directory out", log.display());
-        }
-        let configs = directories.into_iter().map(|(host, it)| (host, it.join("amalgam.toml")));
-        Ok(Self {
-            services: cluster.namings().cloned().collect(),
-            cluster,
-            configs: configs.collect(),
-            logs: Disks { rescue: logs, narrate },
-            _locks: locks,
-        })
-    }
-
-    /// What is left of each log. That of a removed host is listed only if it has a replica.
-    pub fn logs(&self) -> Vec<(HostId, Option<Rescued>)> {
-        let logs =
-            (0..self.cluster.hosts.len() as HostId).map(|host| (host, self.logs.rescue.plan(host)));
-        logs.filter(|(host, log)| log.is_some() || !self.is_removed(*host)).collect()
-    }
+    pub(super) _locks: Vec<File>,
 }
 
 impl<L: Logs> Remains<L> {
@@ -194,7 +110,13 @@ impl<L: Logs> Remains<L> {
                 },
             }
         };
-        Ok(Cluster::found((0..self.cluster.hosts.len() as HostId).map(member).collect()))
+        let mut cluster =
+            Cluster::found((0..self.cluster.hosts.len() as HostId).map(member).collect());
+        cluster.descent = Some(Descent {
+            first_term: first_term(self.logs.last_term()),
+            is_restored: L::IS_BACKUP,
+        });
+        Ok(cluster)
     }
 
     /// Makes the directory of the [new cluster](Self::place), whole or not at all. `configs` may hold a
@@ -219,7 +141,7 @@ impl<L: Logs> Remains<L> {
     ) -> Result<()> {
         let authority = make_authority(layout, &cluster)?;
         let first = certificate::read(&layout.authority())?;
-        let decrees = self.removals().into_iter().chain(self.services.drain(..).map(Decree::from));
+        let decrees = self.removals(&cluster).into_iter().chain(self.namings());
         let decrees = decrees.map(|decree| authority.sign(decree)).collect::<Result<Vec<_>>>()?;
         let cluster = cluster.with(Decrees::from(decrees), &first)?.unwrap_or(cluster);
         cluster.save(&layout.cluster_file())?;
@@ -235,18 +157,34 @@ impl<L: Logs> Remains<L> {
         self.logs.write(&hosts)
     }
 
-    /// The decrees that keep removed hosts out. A log of theirs that is gone counts as dissolved.
-    fn removals(&self) -> Vec<Decree> {
+    /// The services' decrees, with clocks below any that the new cluster's operators will use.
+    fn namings(&self) -> Vec<Decree> {
+        let mut namings = self.services.clone();
+        namings.sort_by_key(|it| it.clock);
+        let renumber = |(clock, it): (u64, NameService)| {
+            let given_up_after = it.given_up_after.max(self.logs.lost_copy(&it));
+            NameService { clock, given_up_after, ..it }.into()
+        };
+        (0..).zip(namings).map(renumber).collect()
+    }
+
+    /// The decrees that keep removed hosts out, also of their own groups. A log that is gone counts as dissolved.
+    fn removals(&self, new: &Cluster) -> Vec<Decree> {
+        let (executor, map) = (self.cluster.present().next(), new.placement());
         let mut decrees = Vec::new();
         for host in (0..self.cluster.hosts.len() as HostId).filter(|&it| self.is_removed(it)) {
             let is_unsettled = self.member(host).is_unsettled.then_some(true);
             let state = State::Removed.into();
             decrees.push(Restate { host, state, clock: 0, is_unsettled }.into());
-            if !self.logs.has(host) {
-                let next = Some(Roster { group: host, epoch: 1, ..Roster::default() });
-                decrees.push(Reopen { group: host, next, ..Reopen::default() }.into());
-            }
+            let members = executor.iter().chain(map.guardians(host)).copied();
+            let members = Vec::from_iter(members.filter(|_| self.logs.has(host)));
+            let incarnations = vec![0; members.len()];
+            let next =
+                Some(Roster { group: host, epoch: 1, members, incarnations, ..Roster::default() });
+            decrees.push(Reopen { group: host, next, ..Reopen::default() }.into());
         }
+        let shut_outs = (self.cluster.hosts.len() - self.cluster.present().count()) as u32;
+        decrees.extend((shut_outs > 0).then(|| Seal { shut_outs, ..Seal::default() }.into()));
         decrees
     }
 
@@ -275,7 +213,7 @@ impl<L: Logs> Remains<L> {
         );
         let options = |host: HostId| {
             let address = &new.hosts[host as usize].address;
-            let moved = |host, it: &Options| it.clone().moved(&self.member(host).address, address);
+            let moved = |host, it: &Options| it.clone().moved(self.member(host), address);
             if let Some((own, account)) = known.get(&host) {
                 return (host, (moved(host, own), account.clone()));
             }
@@ -284,56 +222,36 @@ impl<L: Logs> Remains<L> {
             let neighbours = neighbours.map(|other| &new.hosts[other as usize].address);
             (host, Consensus::of(others, address, neighbours).into_options())
         };
-        Ok(self.cluster.present().map(options).collect())
+        let mut all = BTreeMap::from_iter(self.cluster.present().map(options));
+        // Hosts that had a machine each may share one now.
+        let mut ports = BTreeSet::new();
+        for (&host, (options, account)) in &mut all {
+            let machine = new.hosts[host as usize].address.machine();
+            if let Some(taken) = options.metrics().filter(|it| !ports.insert((machine, it.port())))
+            {
+                options.drop_metrics();
+                *account += &format!(
+                    " It serves no metrics, since another host of its machine has port {}.",
+                    taken.port()
+                );
+            }
+        }
+        Ok(all)
     }
 
     fn member(&self, host: HostId) -> &Member {
         &self.cluster.hosts[host as usize]
     }
 
-    fn is_removed(&self, host: HostId) -> bool {
+    pub(super) fn is_removed(&self, host: HostId) -> bool {
         self.member(host).state == State::Removed
     }
 }
 
-/// The host whose directory this is.
-fn holder(directory: &Path) -> Result<HostId> {
-    match Facts::of(&certificate::read(&directory.join("host.pem"))?).map(|it| it.holder) {
-        Some(Holder::Host(host)) => Ok(host),
-        _ => bail!("its certificate names no host"),
-    }
-}
-
-/// Whatever takes a connection at a host's address counts as its daemon, unless its certificate is
-/// another cluster's. A daemon that is paused or of another version completes no handshake.
-fn ensure_all_stopped(cluster: &Cluster, first: &Der) -> Result<()> {
-    // Only the other end's certificate matters, so this end shows one that no daemon accepts.
-    let Renew { chain, key } = Authority::found()?.0.certify(Holder::Operator, 1, 1)?;
-    let (authorities, clock) = (cluster.authorities(first), Arc::new(DefaultTimeProvider));
-    let credentials = &Credentials::parse(&chain, &key, authorities, clock)?;
-    let runs = move |host: HostId| -> Result<bool> {
-        let address = &cluster.hosts[host as usize].address;
-        let Ok(mut socket) = address.connect(PATIENCE) else {
-            return Ok(false);
-        };
-        socket.set_read_timeout(Some(PATIENCE))?;
-        let failure = credentials.dial(host)?.complete_io(&mut socket).err();
-        Ok(!matches!(
-            failure.and_then(|error| error.downcast().ok()),
-            Some(rustls::Error::InvalidCertificate(
-                CertificateError::UnknownIssuer | CertificateError::BadSignature
-            ))
-        ))
-    };
-    thread::scope(|scope| {
-        let asking = cluster.present().map(|host| (host, scope.spawn(move || runs(host))));
-        for (host, asked) in Vec::from_iter(asking) {
-            ensure!(
-                !asked.join().expect("it does not panic")?,
-                "host {host} still listens at {}; stop all daemons first",
-                cluster.hosts[host as usize].address
-            );
-        }
-        Ok(())
-    })
+/// Other clusters may have been founded from the same data, and a transaction's id holds its term. The clock, in
+/// microseconds, puts this one's terms above theirs. The random step keeps them apart even if the clock is wrong.
+fn first_term(last_term: u64) -> u64 {
+    const STEP: u64 = 1 << 20;
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    now.max(last_term + STEP) + clock::unique_seed() % STEP
 }

@@ -123,6 +123,8 @@ impl Page<'_> {
             replicas.iter().map(move |it| ([("group", it.group.to_string())], value(it)))
         };
         self.gauges("group_size", "Its replicas", each(|it| it.members.len() as u64))?;
+        let help = "How many of them a force needs";
+        self.gauges("group_quorum", help, each(|it| it.quorum().into()))?;
         let help = "Whether the replica on this host has passed the gate";
         self.gauges("replica_caught_up", help, each(|it| it.caught_up.into()))?;
         self.gauges("replica_leads", "Whether it leads its group", each(|it| it.leads.into()))?;

@@ -18,6 +18,7 @@ pub fn draw_service(dice: &mut Dice, first: HostId, hosts: u32) -> Service {
         candidates.extend(Some(host).filter(|it| !candidates.contains(it)));
     }
     Service {
+        given_up_after: None,
         name: ROAMING.into(),
         server: ROAMING.into(),
         first,

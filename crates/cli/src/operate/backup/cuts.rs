@@ -2,7 +2,6 @@
 
 use std::{
     fmt,
-    io::{self, Write},
     process::ExitCode,
     str::FromStr,
     time::{Duration, SystemTime},
@@ -60,6 +59,7 @@ pub struct Summary {
     time: Timestamp,
     bytes: u64,
     restore_points: Vec<RestorePoint>,
+    notes: Vec<String>,
 }
 
 impl Summary {
@@ -69,6 +69,7 @@ impl Summary {
             time: name.time.try_into()?,
             bytes: manifest.bytes(),
             restore_points: manifest.restore_points.clone(),
+            notes: manifest.notes.clone(),
         })
     }
 
@@ -85,6 +86,7 @@ impl Summary {
             return print_line(serde_json::to_string(&Line { summary: self, more })?);
         }
         print_line(words)?;
+        self.notes.iter().try_for_each(|note| print_line(format!("  {note}")))?;
         self.restore_points.iter().try_for_each(|RestorePoint { host, service, name, failure }| {
             let point = match (name, failure.as_deref().unwrap_or_default()) {
                 (Some(name), _) => format!("has the restore point {}", text::name(name)),
@@ -129,5 +131,5 @@ pub fn report_each(
 }
 
 fn print_line(line: impl fmt::Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{line}")?)
+    Ok(text::write_out(format!("{line}\n").as_bytes())?)
 }

@@ -4,6 +4,7 @@ mod cuts;
 pub mod restore;
 
 use std::{
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
@@ -15,7 +16,7 @@ use amalgam_daemon::{
     operator::{Backup, Fleet},
     setup::Layout,
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result, ensure};
 use serde_json::json;
 
 use self::cuts::{At, Summary};
@@ -38,7 +39,7 @@ pub struct Args {
     /// Delete the cuts that are older than this, such as 7d [default: keep all]
     #[arg(long, value_name = "TIME", value_parser = cuts::duration)]
     keep: Option<Duration>,
-    /// Copy everything again, as after `verify` has found damage
+    /// Copy everything again
     #[arg(long)]
     full: bool,
     /// Read at most so many MB a second from each host
@@ -90,16 +91,38 @@ fn take_cuts(args: &Args, to: &Path) -> Result<ExitCode> {
     if args.full {
         backup.start_afresh()?;
     }
+    let Some(interval) = args.every else { return take_cut(args, &mut backup) };
     loop {
         let began = Instant::now();
-        let code = take_cut(args, &mut backup)?;
-        let Some(interval) = args.every else { return Ok(code) };
+        if let Err(error) = take_cut(args, &mut backup) {
+            narrate(&format!("Error: {error:#}. The series goes on"));
+        }
         thread::sleep(interval.saturating_sub(began.elapsed()));
     }
 }
 
+/// Returns whether it has deleted a cut.
+fn prune(args: &Args, backup: &Backup, is_urgent: bool) -> Result<bool> {
+    let Some(keep) = args.keep else { return Ok(false) };
+    let deleted = backup.prune(keep, is_urgent).context("cannot delete old cuts")?;
+    if deleted > 0 {
+        narrate(&format!("deleted {}", text::count(deleted as u32, "old cut")));
+    }
+    Ok(deleted > 0)
+}
+
+fn is_out_of_room(error: &Error) -> bool {
+    let kind = error.root_cause().downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
 fn take_cut(args: &Args, backup: &mut Backup) -> Result<ExitCode> {
-    let taken = backup.take(Duration::from_secs(args.timeout.into()))?;
+    let patience = Duration::from_secs(args.timeout.into());
+    // While the cluster gives no new cuts, the old ones stay, unless they are what is in the way.
+    let taken = match backup.take(patience) {
+        Err(error) if is_out_of_room(&error) && prune(args, backup, true)? => backup.take(patience),
+        taken => taken,
+    }?;
     let summary = Summary::new(taken.name, &taken.manifest)?;
     let mut words = format!("Took {summary}. {} were new.", text::size(taken.copied_bytes));
     if !taken.absent_hosts.is_empty() {
@@ -108,14 +131,13 @@ fn take_cut(args: &Args, backup: &mut Backup) -> Result<ExitCode> {
     }
     let more = json!({ "copied_bytes": taken.copied_bytes, "absent_hosts": taken.absent_hosts });
     summary.print(args.json, &words, more)?;
-    if let Some(keep) = args.keep {
-        let deleted = backup.prune(keep).context("cannot delete old cuts")?;
-        if deleted > 0 {
-            narrate(&format!("deleted {}", text::count(deleted as u32, "old cut")));
-        }
-    }
-    let is_whole = taken.manifest.restore_points.iter().all(|it| it.name.is_some());
-    Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    prune(args, backup, false)?;
+    ensure!(
+        taken.manifest.is_whole(),
+        "cut {} is kept, but cannot be restored whole",
+        taken.name.number
+    );
+    Ok(ExitCode::SUCCESS)
 }
 
 fn list(backup: &Path, json: bool) -> Result<ExitCode> {

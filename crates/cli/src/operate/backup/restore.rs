@@ -39,11 +39,17 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', conflicts_with = "service")]
     machines: Vec<String>,
     /// The port of each machine's first host; the others follow it
-    #[arg(long, default_value_t = 7400, requires = "machines")]
+    #[arg(long, default_value_t = 7400, requires = "machines", value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
+    /// Take the machines' names unchecked, since they do not exist yet or are unknown here
+    #[arg(long, requires = "machines")]
+    no_lookup: bool,
     /// Copies of each host's log [default: as before]
     #[arg(long, conflicts_with = "service")]
     replicas: Option<u32>,
+    /// Has a host-N.toml for hosts whose config the cut lacks, as `configs` in the old operator's directory does
+    #[arg(long, value_name = "DIR", conflicts_with = "service")]
+    configs: Option<PathBuf>,
     /// Restore only this service, into a running cluster
     #[arg(long, value_name = "NAME", requires = "new_name")]
     service: Option<String>,
@@ -82,18 +88,20 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
         true => setup::loopback_sites(sites.len() as u32)?,
         false => machine_sites(&args.machines, sites.len(), args.port)?,
     };
-    check_machines(&mut moved)?;
+    if !args.no_lookup {
+        check_machines(&mut moved)?;
+    }
     move_to(&mut sites, moved);
     let cluster = remains.place(&sites, replicas)?;
-    let hosts = remains.found(&args.dir, cluster, None)?;
+    let hosts = remains.found(&args.dir, cluster, args.configs.as_deref())?;
 
     let (layout, size) = (Layout(args.dir.clone()), count(hosts.len() as u32, "host"));
     let mut lines = vec![format!("Made a new cluster of {size} in {}.", layout.0.display())];
     lines.push(explain_replicas(replicas));
     let mut listed = Vec::new();
-    for ((host, _), site) in hosts.into_iter().zip(&sites) {
+    for ((host, config), site) in hosts.into_iter().zip(&sites) {
         let directory = layout.host(host).display().to_string();
-        lines.push(format!("{directory} is for {}.", site.address));
+        lines.push(format!("{directory} is for {}. {config}", site.address));
         listed.push(crate::operate::init::host_as_json(&layout, host, &site.address));
     }
     lines.push(how_to_start(&layout, &sites));

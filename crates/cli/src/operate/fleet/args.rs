@@ -12,7 +12,7 @@ pub struct Args {
     /// The directory that `amalgam init` made, with authority.key
     #[arg(long, global = true, default_value = crate::DEFAULT_DIRECTORY)]
     pub(super) dir: PathBuf,
-    /// How long to wait for a change to take effect. It goes on regardless
+    /// How long to wait for a change to take effect. After that, run the command again
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 600)]
     pub(super) timeout: u32,
     /// Print JSON: what was done, and the fleet as it is then

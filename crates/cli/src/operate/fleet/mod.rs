@@ -51,7 +51,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     fleet.copy_configs();
     let shut_out = shut_out_advice(&fleet.shut_out_hosts());
     let result = result.inspect_err(|_| shut_out.iter().for_each(|it| eprintln!("{it}")))?;
-    let message = Vec::from_iter([result.message].into_iter().chain(shut_out)).join("\n");
+    let refusals =
+        fleet.refusals().into_iter().filter(|_| !shows).map(|it| format!("Warning: {it}"));
+    let message =
+        Vec::from_iter([result.message].into_iter().chain(shut_out).chain(refusals)).join("\n");
     let report = Report { result: Effect { message, ..result }, fleet: fleet.survey() };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
@@ -91,6 +94,11 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
                 _ if !unsettled.is_empty() => {
                     done(format!("Any one host may be stopped, but outcomes pile up.{unsettled}"))
                 }
+                _ if fleet.is_growing() => done(
+                    "Any one host may be stopped, but not every log has six replicas yet. Run \
+                     `amalgam fleet grow` again."
+                        .into(),
+                ),
                 Survey { misplaced: 0, can_grow: true, .. } => done(
                     "All is well. After `amalgam fleet grow` the fleet would open by itself when a \
                      power loss leaves a host down."
@@ -176,7 +184,7 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         }
         Command::Rotate { hosts, authority, days } => rotate(fleet, &hosts, authority, days)?,
         Command::Vouch { no_disk_was_restored, old_machines_are_off, on } => {
-            vouch(fleet, Assurance { no_disk_was_restored, old_machines_are_off }, &on)
+            vouch(fleet, Assurance { no_disk_was_restored, old_machines_are_off }, &on)?
         }
         Command::Reopen { hosts, no_disk_was_restored, machines_off } => {
             fleet.take_as_off(&machines_off)?;
@@ -189,8 +197,8 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
     })
 }
 
-fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Effect {
-    let (told, missed) = fleet.vouch(word, on);
+fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Result<Effect> {
+    let (told, missed) = fleet.vouch(word, on)?;
     let mut message = match told[..] {
         [] => "No replica was waiting for that word.".to_owned(),
         _ => format!("The replicas that waited on hosts {} have your word.", list(&told)),
@@ -198,7 +206,7 @@ fn vouch(fleet: &Fleet, word: Assurance, on: &[HostId]) -> Effect {
     if !missed.is_empty() {
         message += &format!(" It does not cover hosts {}, which do not answer.", list(&missed));
     }
-    done(message)
+    Ok(done(message))
 }
 
 /// A host whose group has lost replicas asks the other groups for its last commits.
@@ -247,10 +255,15 @@ fn domain_of(address: &Address, fleet: &Fleet) -> String {
     if is_local(ip) && hosts.iter().all(|host| is_local(host.address.ip())) {
         return address.to_string();
     }
-    let neighbour = hosts.into_iter().rfind(|host| {
-        host.address.machine() == address.machine() || ip.is_some() && ip_of(&host.address) == ip
+    if let Some(neighbour) = hosts.iter().rfind(|host| host.address.shares_machine_with(address)) {
+        return neighbour.failure_domain.clone();
+    }
+    // A host that was replaced on another machine has taken this one's name along.
+    let mut names = (1..).map(|nth| match nth {
+        1 => address.machine(),
+        _ => format!("{}-{nth}", address.machine()),
     });
-    neighbour.map_or(address.machine(), |host| host.failure_domain)
+    names.find(|name| hosts.iter().all(|host| host.failure_domain != *name)).unwrap_or_default()
 }
 
 /// Who has yet to hear that a host's key is void.
@@ -268,8 +281,10 @@ fn remove(fleet: &mut Fleet, removal: Removal, is_sure: bool) -> Result<Effect> 
     fleet.check_removal(removal)?;
     let host = removal.host;
     let named = fleet.services_of(removal);
-    let mut services = fleet.survey().hosts.swap_remove(host as usize).services;
-    services.retain(|server| named.iter().all(|it| it.server != *server));
+    let (servers, more) = fleet.servers_of(host);
+    let lost = servers.iter().filter(|server| named.iter().all(|it| it.server != **server));
+    let lost = lost.map(|server| crate::text::name(server).to_string());
+    let services = Vec::from_iter(lost.chain((more > 0).then(|| format!("up to {more} more"))));
     let (moved, other) = match list(named.iter().map(|it| &it.name)) {
         names if names.is_empty() => (names, ""),
         names => (format!(" Other hosts run its named services ({names})."), " other"),
@@ -323,7 +338,7 @@ fn rotate(fleet: &mut Fleet, hosts: &[HostId], authority: bool, days: u32) -> Re
     }
     if survey.authorities.len() > 1 {
         lines.push(
-            "The old authority is trusted until a rotation finds every host with the new one."
+            "The old authority's key is void. The hosts that were missed keep their certificates."
                 .into(),
         );
     }

@@ -16,10 +16,10 @@ use super::{refused, restore, run, value_in, with_files};
 use crate::{fixture::*, fleet::fleet};
 
 const ALL: [HostId; 4] = [0, 1, 2, 3];
-const BACK_UP: &str = "backup --dir . --to vault";
+pub const BACK_UP: &str = "backup --dir . --to vault";
 
 /// It makes no checkpoints, which would write all its data anew.
-fn file_cluster() -> Fixture {
+pub fn file_cluster() -> Fixture {
     Fixture::start(4, |mut spec| {
         spec.settings.checkpoint_bytes = Some(1 << 30);
         with_files(Spec { rigged: true, ..spec })
@@ -31,7 +31,7 @@ fn piece(number: u32) -> String {
 }
 
 /// Adds 100 kB for each number to a file on host 1.
-fn upload(cluster: &Fixture, numbers: std::ops::Range<u32>) {
+pub fn upload(cluster: &Fixture, numbers: std::ops::Range<u32>) {
     eventually(|| {
         let mut txn = cluster.begin(1)?;
         for number in numbers.clone() {
@@ -47,15 +47,15 @@ fn assert_has_pieces(cluster: &Fixture, count: u32) {
     (0..count).for_each(|it| assert!(ask(&format!("read atlas {it}")) == piece(it), "piece {it}"));
 }
 
-fn files_in(directory: PathBuf) -> Vec<PathBuf> {
+pub fn files_in(directory: PathBuf) -> Vec<PathBuf> {
     fs::read_dir(directory).into_iter().flatten().map(|it| it.unwrap().path()).collect()
 }
 
 /// A command that is killed when this is dropped.
-struct Running(Child);
+pub struct Running(Child);
 
 impl Running {
-    fn start(directory: &Path, line: &str) -> Self {
+    pub fn start(directory: &Path, line: &str) -> Self {
         let mut command = Command::new(BINARY);
         command.current_dir(directory).args(line.split(' ')).stdout(Stdio::null());
         Self(command.spawn().unwrap())
@@ -68,7 +68,7 @@ impl Drop for Running {
     }
 }
 
-fn wait_until(is_so: impl Fn() -> bool) {
+pub fn wait_until(is_so: impl Fn() -> bool) {
     eventually(|| {
         ensure!(is_so(), "not yet");
         Ok(())

@@ -2,8 +2,10 @@
 
 mod books;
 mod commands;
+mod series;
 mod services;
 mod under_load;
+mod wholeness;
 
 use std::{path::Path, thread};
 
@@ -13,19 +15,20 @@ use amalgam_wire::HostId;
 use bytes::Bytes;
 use serde_json::Value;
 
+pub use self::commands::{Running, wait_until};
 use crate::fixture::*;
 
 /// Runs a command that must succeed, and returns its JSON.
 #[track_caller]
-fn run(directory: &Path, command: &str) -> Value {
+pub fn run(directory: &Path, command: &str) -> Value {
     let (succeeded, said) =
         amalgam(directory, &Vec::from_iter(command.split(' ').chain(["--json"])));
     assert!(succeeded, "{command}: {said}");
-    serde_json::from_str(said.lines().next().unwrap()).unwrap()
+    serde_json::Deserializer::from_str(&said).into_iter().next().unwrap().unwrap()
 }
 
 #[track_caller]
-fn refused(directory: &Path, command: &str, why: &str) {
+pub fn refused(directory: &Path, command: &str, why: &str) {
     let (succeeded, said) = amalgam(directory, &Vec::from_iter(command.split(' ')));
     assert!(!succeeded, "{command}: {said}");
     assert_says(said, why);
@@ -53,7 +56,16 @@ fn value_in(cluster: &Fixture, host: HostId, name: &str, key: &str) -> String {
 }
 
 /// It takes `KEY` and `KEY=VALUE`, until the result is dropped.
-fn start_store(cluster: &Fixture, host: HostId, name: &str) -> impl Drop + use<> {
+pub fn start_store(cluster: &Fixture, host: HostId, name: &str) -> impl Drop + use<> {
+    start_store_as(cluster, host, name, Durability::Recoverable)
+}
+
+pub fn start_store_as(
+    cluster: &Fixture,
+    host: HostId,
+    name: &str,
+    durability: Durability,
+) -> impl Drop + use<> {
     let (socket, (stop, stopped)) = (cluster.socket(host), tokio::sync::oneshot::channel::<()>());
     let get = |txn: Access, key: Bytes| async move {
         if let Some(at) = key.iter().position(|&it| it == b'=') {
@@ -66,7 +78,7 @@ fn start_store(cluster: &Fixture, host: HostId, name: &str) -> impl Drop + use<>
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
             tokio::select! {
-                failed = store::serve(&socket, &server, Durability::Recoverable, get) => panic!("{failed:?}"),
+                failed = store::serve(&socket, &server, durability, get) => panic!("{failed:?}"),
                 _ = stopped => {}
             }
         });

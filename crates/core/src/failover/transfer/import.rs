@@ -79,7 +79,8 @@ impl Import {
                 Discarded { server: server() }.into(),
                 Tail { server: server(), lsn: tail, kept_bytes }.into(),
                 importing.clone().into(),
-                Enrolled { server: server(), coordinator_log, marks_cuts }.into(),
+                Enrolled { server: server(), coordinator_log, marks_cuts, prepares_outside: None }
+                    .into(),
             ]);
         }
         let decided = excerpt
@@ -152,7 +153,7 @@ impl Import {
 }
 
 /// A standby that only follows also leaves room for the checkpoints of its host's other servers, or drops its records.
-fn fits(cx: &Context, own: &Stream, source: &Stream, is_awaited: bool) -> bool {
+pub(super) fn fits(cx: &Context, own: &Stream, source: &Stream, is_awaited: bool) -> bool {
     let segment_bytes = u64::from(cx.config.segment_bytes);
     let streams = cx.replicas.own_ledger().streams().values();
     let others =

@@ -33,7 +33,7 @@ use crate::{
     Time,
     context::Context,
     fencing::{Collection, Fencing, Relay},
-    ledger::Ledger,
+    ledger::{Ledger, Stream},
     replica::{Standing, Ticket},
 };
 
@@ -50,6 +50,8 @@ pub(crate) struct Transfers {
     /// By server.
     transfers: BTreeMap<String, Transfer>,
     source: Source,
+    /// The servers whose copies would not have fitted into this host's log, when it last saw their size.
+    too_large: BTreeSet<String>,
 }
 
 struct Transfer {
@@ -87,6 +89,12 @@ impl Transfers {
                     && it.question.group == outline.end.host
                     && let Some(excerpt) = Ledger::decode(outline.excerpt.clone())
                 {
+                    let (server, none) = (&outline.question.server, Stream::default());
+                    let own = cx.replicas.own_ledger().stream(server).unwrap_or(&none);
+                    match import::fits(cx, own, excerpt.stream(server).unwrap_or(&none), true) {
+                        true => self.too_large.remove(server),
+                        false => self.too_large.insert(server.clone()),
+                    };
                     it.stage = Stage::Outlined(from, Box::new((outline, excerpt)));
                 }
             }
@@ -108,6 +116,11 @@ impl Transfers {
 
     pub fn handle_read(&mut self, cx: &mut Context, token: u64, records: Vec<Data>) {
         self.source.handle_read(cx, token, records);
+    }
+
+    /// Whether a claim would find no room for this server's records.
+    pub fn lacks_room(&self, server: &str) -> bool {
+        self.too_large.contains(server)
     }
 
     /// The birth hosts whose groups have yet to answer the fence of this server's claim.
@@ -250,11 +263,10 @@ impl Transfer {
     /// Whether the ledger has the stream's last record, and nothing from this host's own time with the service can
     /// still be added to it, or be put to its server as in doubt.
     fn may_write(&self, cx: &Context) -> bool {
-        let (ledger, server) = (cx.replicas.own_ledger(), &self.question.server);
-        let is_settled = !ledger.has_gap() && ledger.first_undecided(server).is_none();
+        let server = &self.question.server;
         self.force <= cx.replicas.forced()
             && cx.replicas.standing() == Standing::Open
-            && (is_settled || planted!("import-before-own-votes"))
+            && is_settled(cx, server)
             && !cx.servers.named(server).is_some_and(|it| cx.servers[it].has_started())
     }
 
@@ -283,6 +295,13 @@ impl Transfer {
             is_awaited || has_records || excerpt.stream(server)?.bytes >= cx.config.follow_bytes;
         has_work.then(|| Import::begin(cx, holder, (outline, excerpt), settlement, is_awaited))
     }
+}
+
+/// Whether all that this host's own log holds of a server is decided, and no more of it can be collected.
+pub(super) fn is_settled(cx: &Context, server: &str) -> bool {
+    let ledger = cx.replicas.own_ledger();
+    !ledger.has_gap() && ledger.first_undecided(server).is_none()
+        || planted!("import-before-own-votes")
 }
 
 impl Stage {

@@ -29,7 +29,7 @@ pub fn restore<R: Iterator<Item = Data>>(
 ) -> Result<(), Fatal> {
     write(config, storage, ledgers.last_term(), |group| {
         let mut ledger = ledgers.0.get(&group)?.clone();
-        ledger.reset_watermarks(std::iter::empty());
+        ledger.reset_watermarks(group, std::iter::empty());
         ledger.forget_hosts_from(config.placement.hosts());
         let applied = Position { term: ledger.term(), index: 1 };
         Some((Snapshot { applied, ledger: ledger.encode(), ..Snapshot::default() }, records(group)))
@@ -44,8 +44,10 @@ pub(super) fn write<R: IntoIterator<Item = Data>>(
     mut contents: impl FnMut(HostId) -> Option<(Snapshot, R)>,
 ) -> Result<(), Fatal> {
     let chunk_bytes = Limits::new(config.segment_bytes as usize).chunk_bytes;
-    let frames = first_promises(config).flat_map(|promises| {
-        let blank = Store::blank(Promises { term: last_term + TERMS_SKIPPED, ..promises });
+    let first_term = config.placement.descent().map_or(0, |it| it.first_term);
+    let term = first_term.max(last_term + TERMS_SKIPPED);
+    let frames = promises(config).flat_map(|promises| {
+        let blank = Store::blank(Promises { term, ..promises });
         let (snapshot, records) = contents(blank.group).unzip();
         let snapshot = Whole::of(&snapshot.unwrap_or_else(|| blank.snapshot()));
         let mut head = vec![Content::from(blank.promises.clone())];
@@ -55,6 +57,15 @@ pub(super) fn write<R: IntoIterator<Item = Data>>(
     });
     SharedLog::erase(config, storage, frames)?;
     Ok(())
+}
+
+/// Those of the host's replicas. The map gives the group of a removed host other members from the start.
+pub(super) fn promises(config: &Config) -> impl Iterator<Item = Promises> {
+    let signed = config.placement.rosters();
+    let first = first_promises(config)
+        .filter(|first| signed.iter().all(|it| it.group != first.roster.group));
+    let later = signed.iter().filter(|it| it.members.contains(&config.host));
+    first.chain(later.map(|it| Store::first_promises(config.host, it.clone())))
 }
 
 fn chunks(records: impl Iterator<Item = Data>, bytes_max: usize) -> impl Iterator<Item = Content> {

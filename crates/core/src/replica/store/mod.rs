@@ -186,7 +186,7 @@ impl Store {
             || records.any(|record| match record {
                 Record::Enrolled(it) => {
                     enrolled.insert(it.server, it.coordinator_log);
-                    false
+                    it.prepares_outside == Some(true)
                 }
                 Record::Data(it) => {
                     let earlier = || Some(self.ledger.stream(&it.server)?.coordinator_log);

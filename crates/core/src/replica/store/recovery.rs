@@ -46,7 +46,9 @@ pub fn init(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
 /// Creates the one replica that knows a later host's group to be new. Its guardians cannot tell.
 pub fn join(config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
     let own = first_promises(config).take(1);
-    create(config, storage, own.map(|own| Promises { founding: true, ..own }))
+    let first_term = config.placement.descent().map_or(0, |it| it.first_term);
+    let found = |own: Promises| Promises { founding: true, term: own.term.max(first_term), ..own };
+    create(config, storage, own.map(found))
 }
 
 /// The stores of a host's own group and of those that it guards, in that order. A disk that is

@@ -12,12 +12,10 @@ use amalgam_wire::{
     replica::{Promises, Snapshot},
 };
 
-use super::{
-    Indexer, Store, founding,
-    recovery::{first_promises, replay},
-};
+use super::{Indexer, Store, founding, recovery::replay};
 use crate::{
     Config, Fatal, Outbox, Output, Time,
+    ledger::Ledger,
     log::{Start, Storage},
     replica::{
         directory::Directory,
@@ -102,8 +100,20 @@ impl<S: Storage> Rescue<S> {
     pub fn plan(&self, group: HostId) -> Option<Rescued> {
         let mut plan = self.plan_from_replicas(group)?;
         plan.witness = self.losses().find(|it| it.lacking.host == group).map(|it| it.witness);
-        plan.is_whole &= plan.witness.is_none();
+        plan.is_whole &= plan.witness.is_none() && !self.needs_a_lost_log(self.ledger(group)?);
         Some(plan)
+    }
+
+    /// Whether a log may lack commits that only their birth hosts had logged, and one of those logs is not whole.
+    fn needs_a_lost_log(&self, ledger: &Ledger) -> bool {
+        let voted_from_memory = ledger.streams().values().any(|it| it.coordinator_log)
+            && ledger.witnesses().is_some_and(|it| it.with_votes());
+        let callers = ledger.news().hosts().filter(|_| voted_from_memory);
+        let in_doubt = ledger.open().keys().map(|txn| txn.birth);
+        callers.chain(ledger.trusted().keys().copied()).chain(in_doubt).any(|birth| {
+            !self.disks.iter().any(|it| it.directory.is_dissolved(birth))
+                && !self.plan_from_replicas(birth).is_some_and(|it| it.is_whole)
+        })
     }
 
     /// What other logs have seen of a log that looks whole, and that it lacks. Of any other log the
@@ -163,13 +173,23 @@ impl<S: Storage> Rescue<S> {
         })
     }
 
-    /// Makes the log of a host of the new cluster, on an empty disk. Its live records pass through memory.
-    pub fn write(&mut self, config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
+    /// The ledger of the replica that counts.
+    pub fn ledger(&self, group: HostId) -> Option<&Ledger> {
+        let replicas = self.replicas(group);
+        Some(&replicas[self.choose(&replicas)?].1.ledger)
+    }
+
+    /// The latest term that any disk knows of.
+    pub fn last_term(&self) -> u64 {
         let stores = self.disks.iter().flat_map(|it| it.stores.values());
         let heard = stores.clone().flat_map(|it| it.ledger.news().rows()).map(|row| row.term);
-        let last_term = stores.map(|it| it.promises.term).chain(heard).max().unwrap_or(0);
-        let mut contents = BTreeMap::new();
-        for group in first_promises(config).map(|it| it.roster.group) {
+        stores.map(|it| it.promises.term).chain(heard).max().unwrap_or(0)
+    }
+
+    /// Makes the log of a host of the new cluster, on an empty disk. Its live records pass through memory.
+    pub fn write(&mut self, config: &Config, storage: &mut impl Storage) -> Result<(), Fatal> {
+        let (last_term, mut contents) = (self.last_term(), BTreeMap::new());
+        for group in founding::promises(config).map(|it| it.roster.group) {
             contents.insert(group, self.contents(group, config.placement.hosts())?);
         }
         founding::write(config, storage, last_term, |group| contents.remove(&group)?)
@@ -229,7 +249,7 @@ impl<S: Storage> Rescue<S> {
         let sources = Vec::from_iter(self.sources(store).into_iter().map(|(at, _)| at));
         let mut ledger = store.ledger.clone();
         let is_concerned = |it: &Loss| it.lacking.host == group || it.witness == group;
-        ledger.reset_watermarks(self.losses().filter(is_concerned));
+        ledger.reset_watermarks(group, self.losses().filter(is_concerned));
         ledger.forget_hosts_from(hosts);
         // A server can recover from a prefix of its log, but not from one with holes.
         self.first_gaps(store).iter().for_each(|(server, lsn)| ledger.abort_from(server, *lsn));

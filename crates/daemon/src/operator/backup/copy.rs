@@ -43,7 +43,7 @@ impl Copier<'_> {
         for (server, runs) in &mut latest.streams {
             let tail = ledger.stream(server)?.tail;
             runs.retain(|run| tail < run.next);
-            runs.truncate(runs.iter().take_while(|run| archive.has(&run.piece)).count());
+            runs.truncate(runs.iter().take_while(|run| archive.read(&run.piece).is_ok()).count());
         }
         goes_on.then_some(latest.streams)
     }
@@ -53,7 +53,10 @@ impl Copier<'_> {
         for (server, stream) in to.streams() {
             let last = log.streams.get(server).and_then(|runs| runs.last());
             let first = last.map_or(stream.tail, |run| run.next);
-            let mut read = ReadRecords { group, server: server.clone(), from: first };
+            let cut_at = to.watermarks().own().filter(|_| !from.groups.contains(&group));
+            let until = Some(stream.next);
+            let mut read =
+                ReadRecords { group, server: server.clone(), from: first, cut_at, until };
             while read.from < stream.next {
                 let first = read.from;
                 let contents = self.fetch(from, &mut read, stream.next)?;

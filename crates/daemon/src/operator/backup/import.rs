@@ -25,6 +25,10 @@ const ORDER_BYTES: usize = 256 << 10;
 /// earlier release shows in no other way that its data is elsewhere.
 const POSTGRES_HEADERS: [&[u8]; 2] = [b"postgres/", b"postgres "];
 
+pub(super) fn is_postgres_header(record: &Data) -> bool {
+    POSTGRES_HEADERS.iter().any(|header| record.data.starts_with(header))
+}
+
 impl Fleet {
     /// Gives a new server the records that an old one had committed at the cut. Each is a host and a name.
     /// It goes on where an interrupted call has stopped.
@@ -36,13 +40,19 @@ impl Fleet {
     ) -> Result<()> {
         self.ensure_present(host)?;
         let settlement = (cut.ledgers.settle(old_host, old_name))
-            .with_context(|| format!("this cut cannot supply {old_name:?} of host {old_host}"))?;
+            .with_context(|| format!("this cut cannot supply {old_name:?} alone, since host {old_host} had not run since the \
+                 upgrade from a log format before 8. Restore the whole cluster, and back that up"))?;
         let stream = &cut.ledgers.0[&old_host].streams()[old_name];
+        ensure!(
+            stream.restoring.is_none(),
+            "this cut has only a part of {old_name:?}, whose own restore was unfinished then; \
+             restore the service that it came from"
+        );
         // Nothing is written unless all of it is intact.
         for records in cut.records(old_host, old_name, stream.tail) {
-            let is_header = |it: &Data| POSTGRES_HEADERS.iter().any(|to| it.data.starts_with(to));
             ensure!(
-                !stream.marks_cuts && (!records?.iter().any(is_header) || stream.coordinator_log),
+                !stream.marks_cuts
+                    && (!records?.iter().any(is_postgres_header) || stream.coordinator_log),
                 "{old_name:?} keeps its data outside the log, where a copy would act in its name"
             );
         }

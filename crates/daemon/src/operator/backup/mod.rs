@@ -2,37 +2,48 @@
 //! what the last one has copied.
 
 mod copy;
+mod hosts;
 mod import;
 mod source;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     path::Path,
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
-use amalgam_core::{backup::Ledgers, ledger::Ledger};
+use amalgam_core::{
+    backup::{BUSY_WITH_ANOTHER, Ledgers},
+    ledger::Ledger,
+};
 use amalgam_wire::{
     HostId,
     backup::{Arm, BackupReply, Confirm, Release, Take},
-    fleet::State,
+    replica::Copies,
 };
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, bail, ensure};
+use prost::Message;
 
 use self::{
     copy::Copier,
+    import::is_postgres_header,
     source::{Source, Spoiled},
 };
 use super::{Fleet, POLL_PAUSE};
 use crate::{
-    backup::{CutName, Host, Log, Manifest, Progress, RestorePoint, Writer},
+    backup::{CutName, Log, Manifest, Progress, RestorePoint, Writer},
     certificate, clock,
 };
 
 /// An attempt that fails later than this has been copying, and the next one keeps that.
 const WASTE_MAX: Duration = Duration::from_secs(10);
+
+/// Another machine that adds cuts may have a clock that is so far ahead.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+
+/// What each host has said when it confirmed a cut.
+type Replies = BTreeMap<HostId, BackupReply>;
 
 /// A backup that cuts are added to.
 pub struct Backup {
@@ -67,9 +78,17 @@ impl Backup {
         self.writer.forget_latest()
     }
 
-    /// Deletes old cuts, and says how many.
-    pub fn prune(&self, keep: Duration) -> Result<usize> {
-        self.writer.prune(SystemTime::now().checked_sub(keep).unwrap_or(SystemTime::UNIX_EPOCH))
+    /// Deletes old cuts, and says how many. Unless it `is_urgent`, it waits until that is worth the work.
+    pub fn prune(&self, keep: Duration, is_urgent: bool) -> Result<usize> {
+        let now = SystemTime::now();
+        if let Some(cut) = self.writer.archive.cuts()?.iter().find(|it| it.time > now + CLOCK_SLACK)
+        {
+            (self.fleet.narrate)(&format!(
+                "cut {} is dated in the future, and is kept until then",
+                cut.number
+            ));
+        }
+        self.writer.prune(now.checked_sub(keep).unwrap_or(SystemTime::UNIX_EPOCH), is_urgent)
     }
 
     /// Adds one cut. It gives up when attempts have failed for `patience`.
@@ -77,76 +96,109 @@ impl Backup {
         let (mut wasted, mut last_said) = (Duration::ZERO, String::new());
         loop {
             let began = Instant::now();
-            self.fleet.canvass()?;
+            self.fleet.begin_again()?;
             let error = match self.attempt() {
                 Err(error) if error.is::<Spoiled>() => error.to_string(),
                 other => return other,
             };
-            ensure!(wasted < patience, "no cut was taken: {error}");
+            let is_queued = error.contains(BUSY_WITH_ANOTHER);
+            ensure!(wasted < patience || is_queued, "no cut was taken: {error}");
             if error != last_said {
                 (self.fleet.narrate)(&format!("trying again: {error}"));
                 last_said = error;
             }
             // At random, so that two commands do not keep arming half of the hosts each.
             thread::sleep(POLL_PAUSE + POLL_PAUSE * (clock::unique_seed() % 256) as u32 / 256);
-            wasted += began.elapsed().min(WASTE_MAX);
+            if !is_queued {
+                wasted += began.elapsed().min(WASTE_MAX);
+            }
         }
     }
 
-    fn attempt(&self) -> Result<Taken> {
+    fn attempt(&mut self) -> Result<Taken> {
         let (fleet, cut) = (&self.fleet, clock::unique_seed());
-        let hosts = self.hosts()?;
-        let mut answering = Vec::from_iter(fleet.answering());
+        let manifest = self.begin_manifest()?;
+        let mut answering =
+            Vec::from_iter(fleet.cluster.present().filter(|&it| fleet.is_running(it)));
         let mut sources = on_each(&mut answering, |&mut host| Source::dial(fleet, host, cut))?;
         let time = SystemTime::now();
-        let copied = self
-            .cut(&mut sources)
-            .and_then(|(ledgers, points)| Ok((self.copy(&mut sources, &ledgers)?, points)));
+        let copied = self.cut(&mut sources).and_then(|(ledgers, replies)| {
+            Ok((self.copy(&mut sources, &ledgers)?, ledgers, replies))
+        });
         // A host that does not hear this gives the cut up by itself.
         _ = on_each(&mut sources, |it| it.ask(Release {}));
-        let (logs, restore_points) = copied?;
-        let services = fleet.cluster.namings().cloned().collect();
-        let manifest =
-            Manifest { hosts, logs, replicas: self.replicas(), restore_points, services };
+        let (logs, ledgers, replies) = copied?;
+        let restore_points = self.restore_points(&ledgers, &logs, &replies)?;
+        let manifest = Manifest { logs, restore_points, ..manifest };
         let is_present = |host| sources.iter().any(|it| it.host == host && it.has_own_log());
         Ok(Taken {
             name: self.writer.finish(&manifest, time)?,
             manifest,
             copied_bytes: sources.iter().map(|it| it.copied_bytes).sum(),
-            absent_hosts: fleet.cluster.present().filter(|&it| !is_present(it)).collect(),
+            absent_hosts: self.fleet.cluster.present().filter(|&it| !is_present(it)).collect(),
         })
     }
 
-    fn hosts(&self) -> Result<Vec<Host>> {
-        self.fleet.copy_configs();
-        let hosts = (0..).zip(&self.fleet.cluster.hosts).map(|(host, member)| {
-            let config = fs::read(self.fleet.layout.config_copy(host)).ok();
-            // The present guardians, so that a fleet which has grown is restored with six replicas.
-            let mut member = member.clone();
-            if let Some(roster) = self.fleet.rosters.get(&host) {
-                let name = |&it: &HostId| self.fleet.cluster.hosts[it as usize].name.clone();
-                member.guardians = roster.members.iter().skip(1).map(name).collect();
+    /// One for each service with a database, whether it has marked the cut or not.
+    fn restore_points(
+        &self,
+        ledgers: &Ledgers,
+        logs: &BTreeMap<HostId, Log>,
+        replies: &Replies,
+    ) -> Result<Vec<RestorePoint>> {
+        let mut points = Vec::new();
+        for (&host, ledger) in
+            ledgers.0.iter().filter(|(host, _)| self.fleet.ensure_present(**host).is_ok())
+        {
+            for (service, stream) in ledger.streams().iter().filter(|(_, it)| it.tail < it.next) {
+                let mut answers = replies.get(&host).into_iter().flat_map(|it| &it.restore_points);
+                let (name, failure) = match answers.find(|it| it.server == *service) {
+                    Some(it) => (it.failure.is_none().then(|| it.name.clone()), it.failure.clone()),
+                    None if stream.marks_cuts => {
+                        (None, Some("the service was down, or did not answer".into()))
+                    }
+                    None if !stream.coordinator_log
+                        && self.is_adapter(&logs[&host], service)? =>
+                    {
+                        (
+                            None,
+                            Some(
+                                "its adapter is of a release that makes none; upgrade the service"
+                                    .into(),
+                            ),
+                        )
+                    }
+                    None => continue,
+                };
+                points.push(RestorePoint { host, service: service.clone(), name, failure });
             }
-            Ok(Host {
-                is_removed: member.state == State::Removed,
-                is_unsettled: member.is_unsettled,
-                member,
-                config: config.map(|it| self.writer.write(&it)).transpose()?,
-            })
-        });
-        hosts.collect()
+        }
+        Ok(points)
     }
 
-    /// A fleet that is growing its groups counts as grown.
-    fn replicas(&self) -> u32 {
-        let replicas = self.fleet.replies.values().flatten().flat_map(|it| &it.answer.replicas);
-        replicas.map(|it| it.members.len() as u32).max().unwrap_or(1)
+    fn is_adapter(&self, log: &Log, service: &str) -> Result<bool> {
+        for run in log.streams.get(service).into_iter().flatten() {
+            if Copies::decode(self.writer.archive.read(&run.piece)?)?
+                .records
+                .iter()
+                .any(is_postgres_header)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    fn cut(&self, sources: &mut [Source]) -> Result<(Ledgers, Vec<RestorePoint>)> {
+    fn cut(&mut self, sources: &mut [Source]) -> Result<(Ledgers, Replies)> {
+        let digest = self.fleet.cluster.digest();
         self.arm(sources)?;
-        on_each(sources, |it| it.ask(Take {}))?;
+        on_each(sources, |it| it.ask(Take {}).map_err(|error| self.explain(it.host, error)))?;
         let replies = on_each(sources, |it| Ok((it.host, it.ask(Confirm {})?)))?;
+        // The command may have stalled since it read the map, and a new host have committed since.
+        self.fleet.canvass()?;
+        let is_unchanged = self.fleet.cluster.digest() == digest
+            && sources.iter().all(|it| self.fleet.is_running(it.host));
+        ensure!(is_unchanged, Spoiled("the fleet has just changed".into()));
         let all = on_each(sources, Source::ledgers)?.into_iter().flatten();
         // A removed host's log never learns that an operator has accepted what it lost.
         let (present, removed): (_, BTreeMap<_, _>) =
@@ -166,14 +218,24 @@ impl Backup {
                 bail!(Spoiled(format!("the map lacks the service of {server:?} on host {host}")));
             }
         }
-        let points = restore_points(&ledgers, &replies.into_iter().collect());
         ledgers.0.extend(removed);
         ledgers.0.values_mut().for_each(Ledger::drop_followed_records);
-        Ok((ledgers, points))
+        Ok((ledgers, replies.into_iter().collect()))
+    }
+
+    /// A host that cannot log the cut gives no answer.
+    fn explain(&self, host: HostId, error: Error) -> Error {
+        match self.fleet.reply(host).and_then(|it| it.answer.troubles.first()) {
+            Some(why) => Spoiled(format!(
+                "{error:#}, and {why}. With its daemon stopped, its guardians would stand in"
+            ))
+            .into(),
+            None => error,
+        }
     }
 
     /// Fails unless every log has a source.
-    fn arm(&self, sources: &mut [Source]) -> Result<()> {
+    fn arm(&mut self, sources: &mut [Source]) -> Result<()> {
         let fleet = &self.fleet;
         let mut lacking = BTreeSet::from_iter(0..fleet.cluster.hosts.len() as HostId);
         let is_orphan = |host: &HostId| !fleet.reply(*host).is_some_and(|it| it.answer.open);
@@ -187,6 +249,14 @@ impl Backup {
             source.groups = reply.groups.into_iter().filter(|it| lacking.remove(it)).collect();
             lacking.retain(|it| !reply.dissolved.contains(it));
         }
+        // A host that has never run has an empty log. If it starts now, its first message spoils the cut.
+        let is_unborn =
+            |fleet: &Fleet, host| !fleet.is_running(host) && fleet.has_left_no_trace(host);
+        if lacking.iter().any(|&host| is_unborn(fleet, host)) {
+            self.fleet.canvass()?;
+            lacking.retain(|&host| !is_unborn(&self.fleet, host));
+        }
+        let fleet = &self.fleet;
         let Some(host) = lacking.first() else { return Ok(()) };
         let why = match fleet.replies.get(host) {
             Some(Ok(reply)) => reply.answer.standing.clone(),
@@ -194,6 +264,31 @@ impl Backup {
             None => "removed".into(),
         };
         bail!(Spoiled(format!("neither host {host} ({why}) nor its guardians supply its log")))
+    }
+
+    /// A host whose disk hangs takes the cut, but reads no records. Its guardians have them too.
+    fn copy_log(
+        &self,
+        copier: &Copier,
+        source: &mut Source,
+        group: HostId,
+        ledger: &Ledger,
+    ) -> Result<Log> {
+        let error = match copier.copy(source, group, ledger) {
+            Err(error) if error.is::<Spoiled>() => error,
+            copied => return copied,
+        };
+        let members = self.fleet.group(group).map_or(Vec::new(), |it| it.members);
+        for host in members.into_iter().filter(|&it| it != source.host && self.fleet.is_running(it))
+        {
+            let Ok(mut other) = Source::dial(&self.fleet, host, 0) else { continue };
+            let copied = copier.copy(&mut other, group, ledger);
+            source.copied_bytes += other.copied_bytes;
+            if !copied.as_ref().is_err_and(|it| it.is::<Spoiled>()) {
+                return copied;
+            }
+        }
+        Err(error)
     }
 
     fn copy(&self, sources: &mut [Source], ledgers: &Ledgers) -> Result<BTreeMap<HostId, Log>> {
@@ -206,27 +301,12 @@ impl Backup {
         };
         let logs = on_each(sources, |source| {
             let groups = source.groups.clone().into_iter();
-            let copy = |group| Ok((group, copier.copy(source, group, &ledgers.0[&group])?));
+            let copy =
+                |group| Ok((group, self.copy_log(&copier, source, group, &ledgers.0[&group])?));
             groups.map(copy).collect::<Result<Vec<_>>>()
         })?;
         Ok(logs.into_iter().flatten().collect())
     }
-}
-
-fn restore_points(ledgers: &Ledgers, replies: &BTreeMap<HostId, BackupReply>) -> Vec<RestorePoint> {
-    let mut points = Vec::new();
-    for (&host, ledger) in &ledgers.0 {
-        let streams = ledger.streams().iter().filter(|(_, it)| it.marks_cuts && it.tail < it.next);
-        for (service, _) in streams {
-            let mut answers = replies.get(&host).into_iter().flat_map(|it| &it.restore_points);
-            let (name, failure) = match answers.find(|it| it.server == *service) {
-                Some(it) => (it.failure.is_none().then(|| it.name.clone()), it.failure.clone()),
-                None => (None, Some("the service was down, or did not answer".into())),
-            };
-            points.push(RestorePoint { host, service: service.clone(), name, failure });
-        }
-    }
-    points
 }
 
 /// All at once. Each runs to its end, also if another fails.

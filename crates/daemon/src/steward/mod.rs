@@ -1,36 +1,36 @@
 //! Keeps one host's map and certificate, and carries out the operator's orders.
 //!
-//! Its few small files are written on the event loop. That costs a force or two for each change to
-//! the fleet, and means that nobody ever sees a map that is not on the disk.
+//! A host goes by a new map at once, since its peers may listen to no host that lacks it. But it answers an
+//! operator only while all of its map is on the disk.
 
-use std::{collections::BTreeSet, fs, io, sync::Arc, time::Duration};
+mod chores;
+mod report;
+
+use std::{fs, sync::Arc, time::Duration};
 
 use amalgam_core::{Host, Input, Intake, Time};
 use amalgam_wire::{
-    HostId, PEER_VERSION,
-    fleet::{Action, Answer, Decrees, Order, Readiness, Renew, Replica, State},
-    local::Status,
+    HostId,
+    fleet::{Action, Answer, Decrees, Order, Readiness, Renew, State},
 };
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use rustls::time_provider::DefaultTimeProvider;
 
+use self::chores::{Chore, MapFile};
 use crate::{
-    HostConfig,
+    Address, HostConfig,
     certificate::{Der, Holder, WARNING_DAYS},
-    disk::{self, wreck},
+    disk,
     durably::{self, PUBLIC, SECRET},
-    links::{Credentials, Links, Mail},
+    links::{ConnectionId, Credentials, Links, Mail},
     poller::Turn,
     quarantine::Quarantine,
 };
 
 const DAY: Duration = Duration::from_secs(86_400);
 
-/// So long after it could not store changes to the map, it asks for them again.
-const RETRY: Duration = Duration::from_secs(1);
-
-/// So many of the servers that lack records are named to the operator.
-const SERVERS_NAMED_MAX: usize = 16;
+/// So many orders may wait for the disk or the name server.
+const ORDERS_MAX: usize = 256;
 
 pub struct Steward {
     config: HostConfig,
@@ -40,8 +40,20 @@ pub struct Steward {
     quarantine: Quarantine,
     /// When to look at the certificate's expiry, and to let go of the log's cached pages.
     look_at: Time,
-    /// When to ask the peers whose changes it could not store. They offer those only once.
-    retry: Option<(Time, BTreeSet<HostId>)>,
+    map_file: MapFile,
+    /// The orders that wait until the map is on the disk.
+    waiting: Vec<(ConnectionId, Order)>,
+    /// Those that a chore carries out.
+    errands: Vec<(ConnectionId, Order, Chore<Done>)>,
+    /// That of the last turn.
+    now: Time,
+}
+
+/// What has come of an order.
+enum Done {
+    Remark(Option<String>),
+    /// These are on the disk now.
+    Renewed(Box<Credentials>),
 }
 
 /// The rest of the daemon.
@@ -56,12 +68,23 @@ impl Steward {
         let quarantine = Quarantine::new(config.host);
         let settings = config.settings.with_defaults(config.host, config.cluster.placement());
         let settings = toml::to_string(&settings).ok();
-        Self { config, first_authority, settings, quarantine, look_at: Time(0), retry: None }
+        Self {
+            map_file: MapFile::new(&config.cluster_file, &config.cluster),
+            config,
+            first_authority,
+            settings,
+            quarantine,
+            look_at: Time(0),
+            waiting: Vec::new(),
+            errands: Vec::new(),
+            now: Time(0),
+        }
     }
 
     pub fn wake_at(&self) -> Time {
-        let retry_at = self.retry.as_ref().map(|it| it.0);
-        self.quarantine.wake_at().into_iter().chain(retry_at).fold(self.look_at, Time::min)
+        let errands = self.errands.iter().map(|(.., chore)| chore.look_at(self.now));
+        let times = errands.chain(self.map_file.wake_at(self.now)).chain(self.quarantine.wake_at());
+        times.fold(self.look_at, Time::min)
     }
 
     pub fn state(&self) -> State {
@@ -98,9 +121,7 @@ impl Steward {
                 tracing::warn!(days, "this host's certificate expires; run `amalgam fleet rotate`");
             }
         }
-        if let Some((_, peers)) = self.retry.take_if(|it| it.0 <= parts.turn.now) {
-            peers.into_iter().for_each(|peer| parts.links.ask_for_decrees(peer));
-        }
+        self.now = parts.turn.now;
         for mail in std::mem::take(&mut parts.links.mail) {
             match mail {
                 Mail::Decrees(peer, decrees) => {
@@ -109,10 +130,6 @@ impl Steward {
                         (true, Ok(())) => parts.links.ask_for_decrees(peer),
                         (_, Err(error)) => {
                             tracing::warn!(peer, "cannot take changes to the map: {error:#}");
-                            if error.is::<io::Error>() {
-                                let first = (parts.turn.now + RETRY, BTreeSet::new());
-                                self.retry.get_or_insert(first).1.insert(peer);
-                            }
                         }
                     }
                 }
@@ -126,17 +143,25 @@ impl Steward {
                 {
                     parts.host.handle_backup(parts.turn.now, id, order);
                 }
-                Mail::Order(id, order) if parts.links.may_give_orders(id) => {
-                    let answer = self.answer(order, parts);
-                    parts.links.answer(id, &answer);
+                Mail::Order(id, _) if !parts.links.may_give_orders(id) => {
+                    refuse(
+                        parts.links,
+                        id,
+                        anyhow!("the authority has been rotated, and this is its old key"),
+                    );
                 }
-                Mail::Order(id, _) => {
-                    let refusal =
-                        Some("the authority has been rotated, and this is its old key".into());
-                    parts.links.answer(id, &Answer { refusal, ..Answer::default() });
+                Mail::Order(id, _) if self.waiting.len() >= ORDERS_MAX => {
+                    refuse(parts.links, id, anyhow!("too many orders wait for its disk"));
+                }
+                Mail::Order(id, mut order) => {
+                    match self.learn(std::mem::take(&mut order.decrees), parts) {
+                        Ok(()) => self.waiting.push((id, order)),
+                        Err(error) => refuse(parts.links, id, error),
+                    }
                 }
             }
         }
+        self.carry_out_orders(parts);
         let Parts { host, links, turn } = parts;
         for peer in
             self.quarantine.sift(turn.now, &self.config.cluster, host.replicas(), &mut turn.inputs)
@@ -157,7 +182,6 @@ impl Steward {
         let Some(cluster) = self.config.cluster.with(decrees, &self.first_authority)? else {
             return Ok(());
         };
-        cluster.save(&self.config.cluster_file)?;
         parts.links.adopt(&cluster, cluster.authorities(&self.first_authority), parts.turn)?;
         self.config.cluster = cluster;
         // A removed host stops with this turn, which is no error.
@@ -169,46 +193,72 @@ impl Steward {
         Ok(())
     }
 
-    fn answer(&mut self, order: Order, parts: &mut Parts) -> Answer {
-        let unproven_peers = match &order.action {
-            Some(Action::ListLinks(it)) => parts.links.unproven_peers(&it.hosts),
-            _ => Vec::new(),
+    fn carry_out_orders(&mut self, parts: &mut Parts) {
+        self.map_file.flush(self.now, &self.config.cluster);
+        if self.waiting.is_empty() && self.errands.is_empty() {
+            return;
+        }
+        let Some(stored) = self.map_file.verdict(self.now, &self.config.cluster) else { return };
+        let stored = || stored.as_ref().map_err(|why| anyhow!("{why}"));
+        for (id, order, chore) in Vec::from_iter(self.errands.extract_if(.., |it| it.2.is_done())) {
+            let remark = chore.finish().map(|done| match done {
+                Done::Remark(remark) => remark,
+                Done::Renewed(new) => {
+                    tracing::info!(days = new.facts.days_left(), "took a new certificate");
+                    // The authorities may have changed meanwhile.
+                    let trusting = new.trusting(parts.links.credentials.authorities.clone());
+                    parts.links.renew(trusting.unwrap_or(*new));
+                    None
+                }
+            });
+            self.answer(id, &order, stored().and(remark), parts);
+        }
+        for (id, order) in std::mem::take(&mut self.waiting) {
+            match stored().and_then(|()| self.begin_errand(&order, parts.links)) {
+                Ok(Some(chore)) => self.errands.push((id, order, chore)),
+                Ok(None) => {
+                    let remark = self.act(order.action.clone(), parts);
+                    self.answer(id, &order, remark, parts);
+                }
+                Err(error) => refuse(parts.links, id, error),
+            }
+        }
+    }
+
+    fn answer(
+        &mut self,
+        id: ConnectionId,
+        order: &Order,
+        remark: Result<Option<String>>,
+        parts: &mut Parts,
+    ) {
+        if order.is_mending == Some(true) && self.config.cluster.has(&order.held) {
+            self.quarantine.note_shown_by_operator(self.now);
+        }
+        match remark.map(|remark| self.report(order, remark, parts)) {
+            Ok(answer) => parts.links.answer(id, &answer),
+            Err(error) => refuse(parts.links, id, error),
+        }
+    }
+
+    /// None for an order that cannot block.
+    fn begin_errand(&self, order: &Order, links: &Links) -> Result<Option<Chore<Done>>> {
+        let work: Box<dyn FnOnce() -> Result<Done> + Send> = match order.action.clone() {
+            Some(Action::Renew(renew)) => Box::new(self.renewal(renew, links)?),
+            Some(Action::ReadConfig(_)) => {
+                let path = self.config.path.clone();
+                Box::new(|| Ok(Done::Remark(Some(fs::read_to_string(path)?))))
+            }
+            Some(Action::LookUp(it)) => Box::new(|| {
+                for address in it.addresses {
+                    address.parse::<Address>()?.look_up()?;
+                }
+                Ok(Done::Remark(None))
+            }),
+            _ => return Ok(None),
         };
-        let done = self.learn(order.decrees, parts).and_then(|()| self.act(order.action, parts));
-        let (host, cluster) = (&*parts.host, &self.config.cluster);
-        if order.is_mending == Some(true) && cluster.has(&order.held) {
-            self.quarantine.note_shown_by_operator(parts.turn.now);
-        }
-        let status = host.status();
-        let known = |group| order.epochs.get(group as usize).copied().unwrap_or(0);
-        let rosters = host.replicas().changed_rosters().filter(|it| it.epoch > known(it.group));
-        Answer {
-            refusal: done.as_ref().err().map(|error| format!("{error:#}")),
-            remark: done.ok().flatten(),
-            held: cluster.held(),
-            decrees: cluster.beyond(&order.held),
-            rosters: rosters.cloned().collect(),
-            depends_on: host.depends_on().into_iter().collect(),
-            holds_redo_of: host.holds_redo_of().into_iter().collect(),
-            troubles: troubles(host, &status),
-            owes_force: Some(host.replicas().owes_force()),
-            kept_bytes: Some(wreck::bytes(&self.config.log)),
-            unproven_peers,
-            settings: self.settings.clone(),
-            upgrade_awaits: Vec::new(),
-            backup: None,
-            services: host.service_states(),
-            protocol: Some(PEER_VERSION),
-            logs_with_losses: host.logs_with_losses().into_iter().collect(),
-            open: status.open,
-            standing: status.standing,
-            transactions: status.transactions,
-            servers: status.servers,
-            replicas: replicas(host),
-            groups_with_excess: (host.replicas().copies_aside().into_iter())
-                .filter_map(|copy| copy.excess.and(Some(copy.group)))
-                .collect(),
-        }
+        ensure!(self.errands.len() < ORDERS_MAX, "too many orders wait for its disk");
+        Chore::start(self.now, work).map(Some)
     }
 
     fn act(&mut self, action: Option<Action>, parts: &mut Parts) -> Result<Option<String>> {
@@ -216,13 +266,15 @@ impl Steward {
         match action {
             None | Some(Action::ListLinks(_) | Action::Excuse(_) | Action::Backup(_)) => {}
             Some(Action::CheckCandidate(it)) => {
-                host.check_candidate(&it.server, it.is_first).map_err(Error::msg)?
+                host.check_candidate(now, &it).map_err(Error::msg)?
             }
             Some(Action::TakeService(it)) => {
                 host.take_service(now, &it.name).map_err(Error::msg)?
             }
             Some(Action::AcceptLosses(_)) => _ = host.accept_losses(now),
-            Some(Action::Renew(renew)) => self.renew(&renew, parts.links)?,
+            Some(Action::Renew(_) | Action::ReadConfig(_) | Action::LookUp(_)) => {
+                unreachable!("it is an errand")
+            }
             Some(Action::MoveGuardian(it)) => {
                 let begun = match it.from {
                     Some(from) => host.move_guardian(now, it.group, from, Some(it.to)),
@@ -242,7 +294,6 @@ impl Steward {
                 }
             }
             Some(Action::Refounded(it)) => host.assure_refounded(now, it.group, it.epoch),
-            Some(Action::ReadConfig(_)) => return Ok(Some(fs::read_to_string(&self.config.path)?)),
             Some(Action::SoundOut(it)) => ensure_no_majority(host, now, it.group)?,
             Some(Action::Refound(it)) => {
                 let state = host.replicas().state(it.group);
@@ -257,20 +308,37 @@ impl Steward {
         Ok(None)
     }
 
-    fn renew(&mut self, Renew { chain, key }: &Renew, links: &mut Links) -> Result<()> {
+    /// Checks a new certificate, and returns the work of storing it.
+    fn renewal(
+        &self,
+        Renew { chain, key }: Renew,
+        links: &Links,
+    ) -> Result<impl FnOnce() -> Result<Done> + use<>> {
+        let is_renewal = |order: &Order| matches!(order.action, Some(Action::Renew(_)));
+        ensure!(
+            !self.errands.iter().any(|it| is_renewal(&it.1)),
+            "it is still storing another certificate"
+        );
         let authorities = links.credentials.authorities.clone();
-        let new = Credentials::parse(chain, key, authorities, Arc::new(DefaultTimeProvider))?;
+        let new = Credentials::parse(&chain, &key, authorities, Arc::new(DefaultTimeProvider))?;
         let HostConfig { host, tls, .. } = &self.config;
         ensure!(new.verify_own()?.facts.holder == Holder::Host(*host), "it is not for this host");
         // Or another operator, who rotates at the same time, would void it.
         ensure!(new.facts.serial >= links.credentials.facts.serial, "it has a later certificate");
-        // Wherever a crash falls, the certificate on the disk has its key there.
-        durably::write(&tls.key, &(fs::read_to_string(&tls.key)? + key), SECRET)?;
-        durably::write(&tls.certificate, chain, PUBLIC)?;
-        durably::write(&tls.key, key, SECRET)?;
-        tracing::info!(days = new.facts.days_left(), "took a new certificate");
-        links.renew(new);
-        Ok(())
+        let (key_file, certificate_file) = (tls.key.clone(), tls.certificate.clone());
+        Ok(move || {
+            // Wherever a crash falls, the certificate on the disk has its key there.
+            durably::write(&key_file, &(fs::read_to_string(&key_file)? + &key), SECRET)?;
+            durably::write(&certificate_file, &chain, PUBLIC)?;
+            durably::write(&key_file, &key, SECRET)?;
+            Ok(Done::Renewed(Box::new(new)))
+        })
+    }
+}
+
+impl Drop for Steward {
+    fn drop(&mut self) {
+        self.map_file.close(self.now, &self.config.cluster);
     }
 }
 
@@ -283,34 +351,6 @@ fn ensure_no_majority(host: &mut Host, now: Time, group: HostId) -> Result<()> {
     Ok(())
 }
 
-fn troubles(host: &Host, status: &Status) -> Vec<String> {
-    let awaited = status.awaited_groups.iter();
-    let awaited = awaited.map(|it| format!("its stores wait for the log of host {it}"));
-    let full = host.replicas().is_short_of_space().then(|| "its disk is full".into());
-    // The ward may have passed its gate, and then does not say why its guardians wait.
-    let replicas = host.replicas();
-    let groups = replicas.reports().into_iter().map(|report| report.roster.group);
-    let stalls = groups.filter(|_| replicas.awaits_operator()).filter_map(|group| {
-        Some(format!("as a replica of the log of host {group}, {}", replicas.stall(group)?))
-    });
-    awaited.chain(full).chain(stalls).collect()
-}
-
-fn replicas(host: &Host) -> Vec<Replica> {
-    let reports = host.replicas().reports().into_iter().filter(|report| !report.is_apprentice);
-    let replica = |report: amalgam_core::replica::Report| Replica {
-        state: host.replicas().state(report.roster.group),
-        may_have_outside_state: host.replicas().may_have_outside_state(report.roster.group),
-        group: report.roster.group,
-        epoch: report.roster.epoch,
-        members: report.roster.members,
-        caught_up: report.caught_up,
-        leads: report.leads,
-        term: report.last.term,
-        index: report.last.index,
-        unanswered: report.unanswered,
-        incomplete_servers: report.incomplete_servers.into_iter().take(SERVERS_NAMED_MAX).collect(),
-        records_lacking: Some(report.records_lacking),
-    };
-    reports.map(replica).collect()
+fn refuse(links: &mut Links, id: ConnectionId, why: Error) {
+    links.answer(id, &Answer { refusal: Some(format!("{why:#}")), ..Answer::default() });
 }

@@ -1,0 +1,43 @@
+//! `amalgam fleet rotate --authority`: no key that is needed gets lost, and the old one is of no use.
+
+use std::{fs, thread};
+
+use amalgam_lab::faults::Fault;
+
+use crate::{bad_input::is_turned_away, fixture::*, fleet::*};
+
+#[test]
+fn two_new_authorities_at_once_leave_the_directory_with_the_right_key() {
+    let cluster = Fixture::plain(4);
+    for _ in 0..8 {
+        thread::scope(|scope| {
+            (0..3).for_each(|_| {
+                _ = scope.spawn(|| try_fleet(cluster.directory(), "rotate --authority"))
+            });
+        });
+        fleet(cluster.directory(), "rotate");
+    }
+}
+
+#[test]
+fn the_old_key_makes_no_good_certificate_while_a_host_is_down() {
+    let cluster = Fixture::plain(4);
+    let forged = copy(&cluster.layout().host(0), &["host.pem", "host.key"]);
+    let stolen = fs::read_to_string(cluster.directory().join("authority.key")).unwrap();
+    let mut name = rcgen::CertificateParams::default();
+    name.distinguished_name.push(rcgen::DnType::CommonName, "Amalgam authority 0");
+    let issuer = rcgen::Issuer::new(name, rcgen::KeyPair::from_pem(&stolen).unwrap());
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let mut params = rcgen::CertificateParams::new(["host-0.amalgam".into()]).unwrap();
+    params.serial_number = Some(1000.into());
+    fs::write(forged.path().join("host.pem"), params.signed_by(&key, &issuer).unwrap().pem())
+        .unwrap();
+    fs::write(forged.path().join("host.key"), key.serialize_pem()).unwrap();
+
+    cluster.during(Fault::Kill, &[0], || {
+        refused(another_operator(&cluster).path(), "rotate --authority", "does not know their");
+        refused(cluster.directory(), "rotate --authority", "Missed: 0");
+        assert!(is_turned_away(&cluster, forged.path()));
+    });
+    cluster.deposit(0, &[0, 1]);
+}

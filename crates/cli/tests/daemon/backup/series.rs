@@ -1,0 +1,100 @@
+//! A series of cuts goes on through whatever the cluster survives.
+
+use std::fs;
+
+use amalgam_lab::faults::Fault;
+
+use super::{commands::*, refused, run};
+use crate::{
+    fixture::*,
+    fleet::{add, fleet},
+};
+
+fn last_cut(cluster: &Fixture) -> u32 {
+    let names = files_in(cluster.directory().join("vault/cuts")).into_iter();
+    names.filter_map(|it| it.file_name()?.to_str()?[..8].parse().ok()).max().unwrap_or(0)
+}
+
+fn await_more_cuts(cluster: &Fixture) {
+    let before = last_cut(cluster);
+    wait_until(|| last_cut(cluster) > before + 1);
+}
+
+#[test]
+fn a_series_goes_on_after_a_new_authority() {
+    let cluster = Fixture::plain(4);
+    let _series = Running::start(cluster.directory(), &format!("{BACK_UP} --every 3s --timeout 1"));
+    wait_until(|| last_cut(&cluster) > 0);
+    fleet(cluster.directory(), "rotate --authority");
+    await_more_cuts(&cluster);
+}
+
+#[test]
+fn a_series_goes_on_after_a_cut_has_failed() {
+    let cluster = Fixture::plain(4);
+    let _series =
+        Running::start(cluster.directory(), &format!("{BACK_UP} --every 10ms --timeout 0"));
+    await_more_cuts(&cluster);
+    cluster.during(Fault::Kill, &[1, 2], || {
+        // It takes longer to fail than a cut of the series.
+        refused(cluster.directory(), "backup --dir . --to other --timeout 1", "no cut was taken")
+    });
+    await_more_cuts(&cluster);
+}
+
+#[test]
+fn a_backup_waits_for_another_however_long_that_takes() {
+    let cluster = file_cluster();
+    upload(&cluster, 0..40);
+    let _slow = Running::start(cluster.directory(), "backup --dir . --to offsite --rate 1");
+    wait_until(|| cluster.directory().join("offsite/latest/0").exists());
+    run(cluster.directory(), &format!("{BACK_UP} --timeout 1"));
+}
+
+#[test]
+fn old_cuts_are_deleted_beside_one_that_is_damaged_and_dated_in_the_future() {
+    let cluster = Fixture::plain(4);
+    let cuts = cluster.directory().join("vault/cuts");
+    run(cluster.directory(), BACK_UP);
+    fs::write(cuts.join("00000002-9000000000000"), "damaged").unwrap();
+    let _series = Running::start(cluster.directory(), &format!("{BACK_UP} --every 10ms --keep 0s"));
+    wait_until(|| last_cut(&cluster) > 6 && files_in(cuts.clone()).len() <= 3);
+}
+
+#[test]
+fn a_host_that_was_added_and_never_started_holds_up_no_backup() {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[1]);
+    add(cluster.directory());
+    run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
+    let restored = super::restore(cluster.directory(), 1);
+    restored.deposit(4, &[1, 4]);
+    assert_eq!([1, 4].map(|host| restored.balance(host)), [2, 1]);
+}
+
+#[test]
+fn pruning_waits_for_a_reader_that_has_locked_only_a_file() {
+    let cluster = Fixture::plain(1);
+    run(cluster.directory(), BACK_UP);
+    let label = fs::File::open(cluster.directory().join("vault/backup.toml")).unwrap();
+    label.lock_shared().unwrap();
+    run(cluster.directory(), &format!("{BACK_UP} --keep 0s"));
+    run(cluster.directory(), "backup verify vault --at 1");
+}
+
+// Known issue: journal/bugs/one-full-disk-stops-all-backups.md
+#[test]
+#[should_panic(expected = "and its disk is full. With its daemon stopped")]
+fn a_backup_is_taken_beside_a_full_disk() {
+    let cluster = Fixture::start(4, |mut spec| {
+        spec.settings.segment_bytes = Some(2 << 20);
+        super::with_files(amalgam_lab::cluster::Spec { rigged: true, ..spec })
+    });
+    fleet(cluster.directory(), "show --wait");
+    let _full = cluster.apply(Fault::FullDisk, &[3]).unwrap();
+    // The first cuts still fit into the log's reserve.
+    for round in 0..100 {
+        upload(&cluster, 20 * round..20 * (round + 1));
+        run(cluster.directory(), &format!("{BACK_UP} --timeout 5"));
+    }
+}

@@ -1,0 +1,321 @@
+//! `amalgam service`, `retire` and `fleet remove` around a service's data, and what they say of standbys.
+
+use amalgam::store::Durability;
+use amalgam_lab::{
+    cluster::{Hosts, Spec},
+    faults::Fault,
+};
+use amalgam_wire::{
+    HostId, Style,
+    local::{Attach, Notice, Ready},
+};
+use anyhow::ensure;
+
+use crate::{
+    backup::{Running, refused, run, start_store, start_store_as, wait_until},
+    fixture::*,
+    fleet::{fleet, gives_up, members},
+    rescue::rescue_without_waiting,
+};
+
+/// One committed call, born on host 0.
+pub fn ask(cluster: &Fixture, host: HostId, server: &str, request: &str) -> String {
+    eventually(|| {
+        let mut txn = cluster.begin(0)?;
+        let reply = txn.call(host, server, request)?;
+        txn.commit().map(|_| reply)
+    })
+}
+
+fn await_server(cluster: &Fixture, host: HostId, server: &str, runs: bool) {
+    wait_until(|| cluster.status(host).is_ok_and(|it| it.servers.contains(&server.into()) == runs));
+}
+
+fn eventually_fails(cluster: &Fixture, command: &str, why: &str) {
+    eventually(|| {
+        let (succeeded, said) = amalgam(cluster.directory(), &Vec::from_iter(command.split(' ')));
+        ensure!(!succeeded && said.contains(why), "{said}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_standby_whose_own_server_has_just_committed_is_refused() {
+    let cluster = Fixture::plain(4);
+    for (name, durability) in [("cache", Durability::Volatile), ("shelf", Durability::Recoverable)]
+    {
+        let _stores = [1, 2].map(|host| start_store_as(&cluster, host, name, durability));
+        ask(&cluster, 1, name, "tea=100");
+        ask(&cluster, 2, name, "rum=7");
+        let add = format!("service add {name} --is {name}@1 --standby 2 --dir .");
+        refused(cluster.directory(), &add, "its own server");
+        assert_eq!(ask(&cluster, 2, name, "rum"), "7");
+    }
+}
+
+#[test]
+fn retire_is_refused_on_a_host_that_has_just_become_a_standby() {
+    let cluster = Fixture::plain(4);
+    let (_serving, stray) = (start_store(&cluster, 1, "shelf"), start_store(&cluster, 2, "shelf"));
+    ask(&cluster, 1, "shelf", "tea=100");
+    await_server(&cluster, 2, "shelf", true);
+    drop(stray);
+    await_server(&cluster, 2, "shelf", false);
+    run(cluster.directory(), "service add stock --is shelf@1 --dir .");
+    run(cluster.directory(), "service add stock --is shelf@1 --standby 2 --dir .");
+    refused(
+        cluster.directory(),
+        "retire shelf --delete-its-data --dir host-2",
+        "belongs to a service",
+    );
+}
+
+#[test]
+fn a_list_keeps_the_host_with_the_newest_copy_while_no_process_runs() {
+    let cluster = Fixture::plain(4);
+    let first = start_store(&cluster, 1, "shelf");
+    ask(&cluster, 1, "shelf", "tea=100");
+    run(cluster.directory(), "service add stock --is shelf@1 --standby 2 --dir .");
+    let second = start_store(&cluster, 2, "shelf");
+    run(cluster.directory(), "service move stock --to 2 --dir .");
+    drop((first, second));
+    await_server(&cluster, 2, "shelf", false);
+    refused(
+        cluster.directory(),
+        "service add stock --is shelf@1 --dir . --timeout 2",
+        "keep that host",
+    );
+}
+
+#[test]
+fn a_service_with_one_replica_outlives_the_loss_of_another_host_on_its_list() {
+    let hosts = Hosts::New { count: 3, replicas: Some(1) };
+    let cluster = Fixture::start(3, |spec| Spec { hosts, ..spec });
+    let directory = cluster.directory();
+    cluster.deposit(0, &[2]);
+    refused(
+        directory,
+        "service add money --is billing@2 --standby 1 --dir .",
+        "3 replicas or more",
+    );
+    run(directory, "service add money --is billing@2 --dir .");
+    run(directory, "service move money --to 1 --dir . --timeout 60");
+    let _lost = cluster.apply(Fault::Kill, &[2]).unwrap();
+    cluster.heal(cluster.apply(Fault::Kill, &[1]).unwrap()).unwrap();
+    eventually(|| cluster.begin(1));
+    fleet(directory, "remove 2 --dead --yes --accept-data-loss");
+    assert_eq!(cluster.balance(1), 1);
+}
+
+#[test]
+fn a_removal_asks_for_settling_if_a_two_phase_server_has_written_no_record() {
+    let cluster = Fixture::plain(5);
+    let (mut server, style) = (cluster.probe(3), Style::TwoPhase.into());
+    let attach = Attach { tag: 1, name: "ledger".into(), style, ..Attach::default() };
+    assert!(matches!(server.ask(attach).unwrap(), Notice::Attached(_)));
+    server.send(Ready::default()).unwrap();
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    assert_eq!(fleet(cluster.directory(), "remove 3 --dead --yes")["hosts"][3]["unsettled"], true);
+}
+
+#[test]
+fn a_removal_warns_of_the_data_of_servers_that_are_down() {
+    let cluster = Fixture::plain(5);
+    let store = start_store(&cluster, 3, "shelf");
+    ask(&cluster, 3, "shelf", "tea=100");
+    drop(store);
+    await_server(&cluster, 3, "shelf", false);
+    refused(cluster.directory(), "fleet remove 3 --dir .", "(billing, shelf)");
+    fleet(cluster.directory(), "show --wait");
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(cluster.directory(), "fleet remove 3 --dead --dir .", "(billing, shelf)");
+}
+
+#[test]
+fn a_move_to_a_host_that_was_no_standby_returns() {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[1]);
+    run(cluster.directory(), "service add money --is billing@1 --dir .");
+    let moved = run(cluster.directory(), "service move money --to 3 --dir . --timeout 30");
+    assert_eq!((&moved["services"][0]["host"], cluster.balance(3)), (&3.into(), 1));
+}
+
+#[test]
+fn a_host_without_a_majority_is_no_standby_and_serves_nothing() {
+    let cluster = Fixture::plain(8);
+    let far = members(&fleet(cluster.directory(), "show --wait"), 7);
+    run(cluster.directory(), &format!("service add far --is billing@{} --dir .", far[1]));
+    let _dead = cluster.apply(Fault::Kill, &far[2..]).unwrap();
+    refused(cluster.directory(), "service list --dir .", "no host runs the service far");
+    let add = "service add money --is billing@0 --standby 7 --dir . --timeout 2";
+    refused(cluster.directory(), add, "is not open");
+    cluster.deposit(0, &[0]);
+}
+
+#[test]
+fn a_service_runs_on_if_a_stranded_transaction_keeps_it_from_moving() {
+    let cluster = Fixture::plain(8);
+    let far = members(&fleet(cluster.directory(), "show --wait"), 7);
+    run(cluster.directory(), "service add money --is billing@1 --standby 2 --dir .");
+    let _reader = eventually(|| {
+        let mut txn = cluster.begin(7)?;
+        txn.call(1, "billing", "balance other").map(|_| txn)
+    });
+    let _dead = cluster.apply(Fault::Kill, &far[2..]).unwrap();
+    wait_until(|| !cluster.status(7).unwrap().open);
+    let command = "service move money --to 2 --dir . --timeout 8";
+    refused(cluster.directory(), command, "until the log of host 7 answers");
+    cluster.deposit(0, &[1]);
+}
+
+#[test]
+fn a_move_to_a_new_host_is_refused_while_all_hosts_of_the_service_are_dead() {
+    let hosts = Hosts::New { count: 6, replicas: Some(6) };
+    let cluster = Fixture::start(6, |spec| Spec { hosts, ..spec });
+    run(cluster.directory(), "service add money --is billing@1 --standby 2 --dir .");
+    let _dead = cluster.apply(Fault::Kill, &[1, 2]).unwrap();
+    refused(cluster.directory(), "service move money --to 3 --dir . --timeout 2", "cannot change");
+}
+
+#[test]
+fn a_stopped_service_does_not_pin_a_host_that_has_left_its_list() {
+    let cluster = Fixture::plain(5);
+    let store = start_store(&cluster, 1, "shelf");
+    ask(&cluster, 1, "shelf", "tea=100");
+    run(cluster.directory(), "service add stock --is shelf@1 --standby 2 --dir .");
+    run(cluster.directory(), "service add stock --is shelf@1 --dir .");
+    drop(store);
+    await_server(&cluster, 1, "shelf", false);
+    cluster.during(Fault::Kill, &[1], || ());
+    fleet(cluster.directory(), "remove 2 --yes");
+}
+
+#[test]
+fn show_and_status_report_a_removal_that_is_unfinished() {
+    let cluster = Fixture::plain(5);
+    fleet(cluster.directory(), "drain 4");
+    let _endless = eventually(|| {
+        let mut txn = cluster.begin(0)?;
+        txn.call(4, "billing", "deposit acme 1").map(|_| txn)
+    });
+    gives_up(cluster.directory(), "remove 4 --yes", "transactions are still under way");
+    refused(cluster.directory(), "fleet show --dir .", "its removal is unfinished");
+    eventually_fails(&cluster, "status --dir .", "takes no calls");
+}
+
+#[test]
+fn a_service_whose_newest_copy_is_lost_begins_empty_after_a_rescue() {
+    let old = Fixture::plain(8);
+    let left = members(&fleet(old.directory(), "show --wait"), 0);
+    old.deposit(0, &[0]);
+    run(old.directory(), "service add money --is billing@0 --standby 7 --dir .");
+    run(old.directory(), "service move money --to 7 --dir .");
+    wait_until(|| run(old.directory(), "log pins --host 0 --dir .")[0]["bytes"] == 0);
+    fleet(old.directory(), "show --wait");
+    let _lost = old.apply(Fault::Kill, &old.hosts()).unwrap();
+    let new = rescue_without_waiting(&old, &left, "").0;
+    new.deposit(0, &[0]);
+    assert_eq!(new.balance(0), 1);
+}
+
+#[test]
+fn a_host_that_is_being_removed_is_put_on_no_list() {
+    let cluster = Fixture::plain(5);
+    let _other = start_store(&cluster, 1, "shelf");
+    run(cluster.directory(), "service add money --is billing@1 --standby 2 --dir .");
+    fleet(cluster.directory(), "drain 1");
+    let _endless = eventually(|| {
+        let mut txn = cluster.begin(0)?;
+        txn.call(1, "shelf", "tea=1").map(|_| txn)
+    });
+    let _removal = Running::start(cluster.directory(), "fleet remove 1 --yes --dir .");
+    eventually_fails(&cluster, "fleet show --dir .", "closed");
+    refused(
+        cluster.directory(),
+        "service add money --is billing@1 --standby 2 --dir .",
+        "is drained",
+    );
+}
+
+#[test]
+fn a_rescue_names_a_service_whose_copy_may_be_outdated_and_a_store_whose_caller_is_lost() {
+    let old = Fixture::busy(8);
+    let left = members(&fleet(old.directory(), "show --wait"), 0);
+    run(old.directory(), "service add money --is billing@1 --standby 7 --dir .");
+    (0..5).for_each(|_| _ = old.deposit(7, &[0]));
+    let said = rescue_without_waiting(&old, &left, "").1;
+    assert_says(said.lines().find(|it| it.starts_with("The log of host 0 ")).unwrap(), "MAY LACK");
+    assert_says(said, "its copy on host 1, which MAY BE OUTDATED");
+}
+
+#[test]
+fn a_standby_takes_over_from_a_restored_host_that_has_never_started() {
+    let hosts = Hosts::New { count: 6, replicas: Some(6) };
+    let old = Fixture::start(6, |spec| Spec { hosts, ..spec });
+    old.deposit(0, &[5]);
+    run(old.directory(), "service add money --is billing@5 --standby 2 --dir .");
+    run(old.directory(), "backup --dir . --to vault");
+    run(old.directory(), "restore vault --dir new");
+    let new = old.directory().join("new");
+    let _daemons =
+        [0, 1, 2, 3, 4].map(|it| Running::start(&new, &format!("daemon host-{it}/amalgam.toml")));
+    eventually(|| Txn::begin(&new.join("host-2/socket")));
+    let _standby = Running::start(&new, "freight billing --socket host-2/socket");
+    let balance = || Txn::begin(&new.join("host-0/socket"))?.call(5, "billing", "balance acme");
+    assert_eq!(eventually(balance), "1");
+}
+
+#[test]
+fn a_service_whose_newest_copy_is_lost_opens_empty_at_the_operators_word() {
+    let hosts = Hosts::New { count: 3, replicas: Some(1) };
+    let cluster = Fixture::start(3, |spec| Spec { hosts, ..spec });
+    let directory = cluster.directory();
+    cluster.deposit(0, &[1]);
+    run(directory, "service add money --is billing@1 --dir .");
+    run(directory, "service move money --to 2 --accept-data-loss --dir .");
+    assert_eq!(ask(&cluster, 1, "billing", "balance acme"), "1");
+    wait_until(|| run(directory, "log pins --host 1 --dir .")[0]["bytes"] == 0);
+    let _lost = cluster.apply(Fault::Kill, &[2]).unwrap();
+    let command = "service move money --to 1 --accept-data-loss --dir .";
+    refused(directory, command, "may have the newest copy");
+    fleet(directory, "remove 2 --dead --yes --accept-data-loss");
+    eventually_fails(&cluster, "service list --dir .", "--accept-data-loss` opens it empty");
+    run(directory, command);
+    assert_eq!(cluster.balance(1), 0);
+}
+
+#[test]
+fn a_standby_whose_own_log_has_a_gap_leaves_the_service_to_the_next() {
+    let cluster = Fixture::busy(12);
+    cluster.deposit(0, &[1]);
+    run(cluster.directory(), "service add money --is billing@1 --standby 4,2 --dir .");
+    let _other = start_store(&cluster, 4, "shelf");
+    for _ in 0..20 {
+        eventually(|| {
+            let mut txn = cluster.begin(8)?;
+            txn.call(4, "shelf", "rum=7").and_then(|_| txn.commit())
+        });
+    }
+    let _stalled = cluster.apply(Fault::Kill, &[8, 9, 10, 11]).unwrap();
+    cluster.heal(cluster.apply(Fault::Kill, &[4, 5, 6, 7]).unwrap()).unwrap();
+    wait_until(|| {
+        let listed = run(cluster.directory(), "service list --dir .");
+        listed["message"].to_string().contains("waits for other hosts' logs")
+    });
+    let _stopped = cluster.terminate(1).unwrap();
+    assert_eq!(ask(&cluster, 1, "billing", "balance acme"), "1");
+}
+
+#[test]
+fn a_standby_with_a_full_disk_is_not_ready() {
+    let cluster = Fixture::start(8, |mut spec| {
+        spec.settings.segment_bytes = Some(2 << 20);
+        Spec { rigged: true, ..spec }
+    });
+    let _stores = [0, 7].map(|host| start_store(&cluster, host, "shelf"));
+    (0..12)
+        .for_each(|key| _ = ask(&cluster, 0, "shelf", &format!("{key}={}", "x".repeat(500_000))));
+    let _full = cluster.apply(Fault::FullDisk, &[7]).unwrap();
+    run(cluster.directory(), "service add stock --is shelf@0 --standby 7 --dir .");
+    refused(cluster.directory(), "service move stock --to 7 --dir . --timeout 20", "no room");
+}

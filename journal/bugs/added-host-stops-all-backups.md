@@ -1,0 +1,18 @@
+# No backup could be taken between `fleet add` and the first start
+
+Found by an independent check. Fixed.
+
+## How it showed
+The command gave up.
+
+## The cause
+The new log had no leader.
+
+## The fix
+A log of which no guardian has an entry, after all hosts are armed, counts as empty.
+
+## What it costs
+Nothing.
+
+## Tests
+`a_host_that_was_added_and_never_started_holds_up_no_backup`.

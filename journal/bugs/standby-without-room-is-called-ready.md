@@ -1,0 +1,18 @@
+# A standby without room for the service was called ready
+
+Found by an independent check. Fixed.
+
+## How it showed
+`service move` waited out its timeout with "standing by".
+
+## The cause
+The host knew, but did not say.
+
+## The fix
+Each outline is measured against the room in the log. The host reports the obstacle, and a move fails after 10 s of that.
+
+## What it costs
+Nothing.
+
+## Tests
+`a_standby_with_a_full_disk_is_not_ready`.

@@ -1,0 +1,18 @@
+# Two removals at once took both hosts of a service
+
+Found by an independent check. Fixed.
+
+## How it showed
+Both commands succeeded, and the service was gone.
+
+## The cause
+Each worked from the lists that it had read at its start, and never checked again.
+
+## The fix
+The change now takes [a slot](../agreeing-on-changes.md), so it is checked against every change before it. A removal first marks its host as draining, and no list gains such a host. Its last decree needs the host to be on no list.
+
+## What it costs
+Two more rounds to all hosts for each change, and a majority must answer. A removal that fails halfway leaves its host drained.
+
+## Tests
+`both_hosts_of_a_service_are_not_removed_at_once`, and `random_pairs_of_commands_leave_every_service_served_with_every_commit`.
