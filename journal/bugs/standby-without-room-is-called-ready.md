@@ -15,4 +15,4 @@ Each outline is measured against the room in the log. The host reports the obsta
 Nothing.
 
 ## Tests
-`a_standby_with_a_full_disk_is_not_ready`.
+`a_standby_with_a_small_disk_is_not_ready`.

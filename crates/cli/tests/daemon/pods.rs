@@ -280,3 +280,27 @@ fn a_backup_whose_disk_is_full_deletes_its_expired_cuts_and_goes_on() {
         );
     });
 }
+
+#[test]
+fn a_standby_with_a_small_disk_is_not_ready() {
+    in_a_site(|site| {
+        let cluster = Fixture::start(8, |mut spec| {
+            spec.settings.segment_bytes = Some(2 << 20);
+            spec
+        });
+        let log = cluster.layout().log(7).display().to_string();
+        let shrink =
+            format!("cp -a {log} kept; mount -t tmpfs -o size=24m log {log}; cp -a kept/. {log}");
+        cluster.during(amalgam_lab::faults::Fault::Kill, &[7], || site.must(&shrink));
+        let _stores = [0, 7].map(|host| crate::backup::start_store(&cluster, host, "shelf"));
+        for key in 0..40 {
+            crate::standbys::ask(&cluster, 0, "shelf", &format!("{key}={}", "x".repeat(500_000)));
+        }
+        crate::backup::run(
+            cluster.directory(),
+            "service add stock --is shelf@0 --standby 7 --dir .",
+        );
+        let command = "service move stock --to 7 --dir . --timeout 20";
+        crate::backup::refused(cluster.directory(), command, "no room");
+    });
+}

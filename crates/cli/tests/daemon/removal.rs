@@ -451,7 +451,7 @@ fn two_hosts_that_never_ran_do_not_block_each_others_removal() {
     let cluster = Fixture::plain(4);
     let added = [(); 2].map(|()| add(cluster.directory()));
     cluster.heal(cluster.apply(Fault::Kill, &[0, 1, 2, 3]).unwrap()).unwrap();
-    (0..4).for_each(|host| _ = cluster.deposit(host, &[0, 1, 2, 3]));
+    (0..4).for_each(|host| _ = cluster.balance(host));
     added
         .iter()
         .for_each(|host| _ = fleet(cluster.directory(), &format!("remove {host} --dead --yes")));

@@ -305,17 +305,3 @@ fn a_standby_whose_own_log_has_a_gap_leaves_the_service_to_the_next() {
     let _stopped = cluster.terminate(1).unwrap();
     assert_eq!(ask(&cluster, 1, "billing", "balance acme"), "1");
 }
-
-#[test]
-fn a_standby_with_a_full_disk_is_not_ready() {
-    let cluster = Fixture::start(8, |mut spec| {
-        spec.settings.segment_bytes = Some(2 << 20);
-        Spec { rigged: true, ..spec }
-    });
-    let _stores = [0, 7].map(|host| start_store(&cluster, host, "shelf"));
-    (0..12)
-        .for_each(|key| _ = ask(&cluster, 0, "shelf", &format!("{key}={}", "x".repeat(500_000))));
-    let _full = cluster.apply(Fault::FullDisk, &[7]).unwrap();
-    run(cluster.directory(), "service add stock --is shelf@0 --standby 7 --dir .");
-    refused(cluster.directory(), "service move stock --to 7 --dir . --timeout 20", "no room");
-}

@@ -46,7 +46,8 @@ impl Fleet {
                 Instant::now() < until,
                 "gave up waiting: other commands keep changing the fleet"
             );
-            let Some(decree) = propose(self)? else { break };
+            let proposal = if ours.is_empty() { propose(self) } else { self.outwait(&mut propose) };
+            let Some(decree) = proposal? else { break };
             let slot = self.cluster.next_slot();
             let frame = DecreeFrame { decree: Some(decree), slot: Some(slot) }.encode_to_vec();
             ours.push(certificate::fingerprint(&frame));

@@ -59,6 +59,7 @@ use crate::{
 };
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
+const ELECTION_TIME: Duration = Duration::from_secs(10);
 
 /// A cluster, as its operator sees it.
 pub struct Fleet {
@@ -261,6 +262,18 @@ impl Fleet {
             self.save_map(&lock)?;
         }
         self.ensure_answers().context("the change may have reached no host; run this command again")
+    }
+
+    /// Repeats a check for a moment while it fails. A change of guardians closes hosts for an election.
+    fn outwait<T>(&mut self, mut check: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+        let until = Instant::now() + ELECTION_TIME;
+        loop {
+            match check(self) {
+                Err(_) if Instant::now() < until => thread::sleep(POLL_PAUSE),
+                checked => return checked,
+            }
+            self.canvass()?;
+        }
     }
 
     fn wait(&mut self, mut obstacle: impl FnMut(&Self) -> Option<String>) -> Result<()> {

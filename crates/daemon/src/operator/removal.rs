@@ -97,17 +97,9 @@ impl Fleet {
         };
         let mut last = None;
         if self.state(host)? != State::Removed {
-            if !is_dead {
-                // From now on no service gains the host.
-                self.change(|fleet| {
-                    fleet.check_removal(removal)?;
-                    let is_active = fleet.state(host)? == State::Active;
-                    is_active.then(|| fleet.restatement(host, State::Draining)).transpose()
-                })?;
-            }
             self.empty(removal)?;
             if !is_dead {
-                self.close(host)?;
+                self.close(removal)?;
                 self.wait(need)?;
                 last = self.await_only_guardian(host)?;
             }
@@ -145,6 +137,7 @@ impl Fleet {
             true => Ok(()),
             false => fleet.ensure_quorum(is_dead.then_some(host)),
         };
+        self.outwait(|fleet| fleet.check_removal(removal))?;
         self.change_among(quorum, |fleet| {
             let state = fleet.state(host)?;
             if state == State::Removed {
@@ -198,8 +191,12 @@ impl Fleet {
     }
 
     /// Returns once the host takes no call, and has no part in any transaction.
-    fn close(&mut self, host: HostId) -> Result<()> {
+    fn close(&mut self, removal: Removal) -> Result<()> {
+        let host = removal.host;
         self.drain(host)?;
+        // Only from now on can no list gain the host.
+        self.outwait(|fleet| fleet.check_emptying(removal))?;
+        self.empty(removal)?;
         self.change(|fleet| {
             let state = fleet.state(host)?;
             ensure!(

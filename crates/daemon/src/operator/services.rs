@@ -149,8 +149,8 @@ impl Fleet {
     pub(super) fn empty(&mut self, removal: Removal) -> Result<()> {
         let host = removal.host;
         for Service { name, .. } in self.services_of(removal) {
+            let to = self.outwait(|fleet| fleet.place_besides(&fleet.service(&name)?, host))?;
             let service = self.service(&name)?;
-            let to = self.place_besides(&service, host)?;
             if self.holder(&service).is_none_or(|(holder, _)| holder != to) {
                 self.move_service(&name, to)?;
             }
