@@ -1,6 +1,6 @@
 # After a rescue, a service that is said to begin empty answers from an outdated copy
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer, with rare faults.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** a service that has only ever been on host 7 begins empty.
 
 **Cause:** `Remains::fill` (`crates/daemon/src/setup/rescue.rs`) keeps all earlier namings, and the other ledgers keep their copies. The blank host's claim (`ask` and `choose` in `crates/core/src/failover/claim.rs`) asks every host that was ever listed, and imports the highest number that is left. `rescue` looks only at logs, and says nothing of named services. If that copy had been discarded, the service would never open, which is a known case.
+
+**The fix:** `rescue` names each service whose copy may be outdated, and its host. It keeps that copy, since it is the last of that data.
+
+**What it costs:** nothing.
+
+**Test:** `a_rescue_names_a_service_whose_copy_may_be_outdated_and_a_store_whose_caller_is_lost`.

@@ -1,6 +1,6 @@
 # The manual's restore drill does not start if the cluster has its own service named `billing`
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other: a broken promise, in plain use.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** under another name, the drill starts and the store has its data.
 
 **Cause:** `spec` (`dev/commands/local/up.rs`) always starts the freight example's `inventory`, `billing`, `files`, `names` and `cranes` on every host, also in a cluster that `up` did not make. They take those names, and their records.
+
+**The fix:** in a restored or rescued cluster, `up` starts the examples only if its first host has the records of all five.
+
+**What it costs:** `up` reads that host's log once more.
+
+**Test:** `a_drill_starts_no_examples_in_a_cluster_that_had_services_of_its_own`.

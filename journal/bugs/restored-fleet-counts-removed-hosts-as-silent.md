@@ -1,6 +1,6 @@
 # A restored cluster counts every host that was ever removed as silent
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other: a broken promise, with an ordinary fault.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** the original cluster adds a host beside the same dead one.
 
 **Cause:** `Remains::removals` (`crates/daemon/src/setup/rescue.rs`) signs each removal again, but no seal. So `Cluster::gone_since_seal` names them all, and `ensure_majority` counts them as missing. `rescue` shares the code.
+
+**The fix:** the founding signs a seal after the removals.
+
+**What it costs:** nothing.
+
+**Test:** `a_restored_fleet_does_not_count_a_removed_host_as_silent`.

@@ -13,7 +13,7 @@ use std::{
 };
 
 use amalgam_cli::{DEFAULT_DIRECTORY, count, explain_replicas};
-use amalgam_daemon::{Cluster, setup::Layout};
+use amalgam_daemon::{Cluster, Finding, HostConfig, setup::Layout};
 use amalgam_lab::cluster::{Hosts, LocalCluster, Spec, amalgam_binary};
 use anyhow::{Context, Result, ensure};
 use nix::{
@@ -87,12 +87,17 @@ fn detach() -> Result<ExitCode> {
 fn own_cluster(args: Up) -> Result<ExitCode> {
     // Only the end of this process releases the lock, so `down` returns when nothing is left.
     std::mem::forget(claim(&args.dir)?);
-    let cluster = LocalCluster::start(spec(&args)?)?;
+    let spec = spec(&args)?;
+    let services = match spec.services.is_empty() {
+        true => "no services, so start your own".into(),
+        false => freight::SERVICES.join(", "),
+    };
+    let cluster = LocalCluster::start(spec)?;
     let stop = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     stop.thread_block()?;
 
     let hosts = count(cluster.hosts().len() as u32, "host");
-    println!("Up in {}: {hosts} with {}.", args.dir.display(), freight::SERVICES.join(", "));
+    println!("Up in {}: {hosts} with {services}.", args.dir.display());
     println!("{}", explain_replicas(cluster.status(cluster.hosts()[0])?.replicas));
     println!("Next: `amalgam shell`, `amalgam status` or `amalgam down`.\n");
     stop.wait()?;
@@ -134,7 +139,18 @@ fn spec(args: &Up) -> Result<Spec> {
             args.dir.display(),
             count(hosts, "host")
         );
+        let config = Layout(args.dir.clone()).config(present[0]);
         spec.hosts = Hosts::Existing(present);
+        // The services of a restored cluster may have the examples' names.
+        if cluster.placement().descent().is_some() && !has_run_the_examples(&config)? {
+            return Ok(spec);
+        }
     }
     Ok(freight::SERVICES.iter().fold(spec, |spec, name| spec.service(name, ["freight", name])))
+}
+
+fn has_run_the_examples(config: &Path) -> Result<bool> {
+    let Finding::Sound(groups) = HostConfig::load(config)?.verify_log()? else { return Ok(false) };
+    let has = |name: &&str| groups.iter().flat_map(|it| &it.streams).any(|it| it.server == *name);
+    Ok(freight::SERVICES.iter().all(has))
 }

@@ -238,3 +238,13 @@ fn guardians_supply_the_records_of_a_host_whose_disk_hangs() {
     run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
     assert_eq!(restore(cluster.directory(), 1).balance(1), 3);
 }
+
+#[test]
+fn a_drill_starts_no_examples_in_a_cluster_that_had_services_of_its_own() {
+    let old = Fixture::plain(1);
+    run(old.directory(), BACK_UP);
+    run(old.directory(), "restore vault --dir drill");
+    let said = amalgam(old.directory(), &["up", "--dir", "drill"]).1;
+    amalgam(old.directory(), &["down", "--dir", "drill"]);
+    assert_says(said, "with no services");
+}
