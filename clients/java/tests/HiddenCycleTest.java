@@ -1,4 +1,5 @@
 import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
 
 import amalgam.Amalgam;
 import java.sql.Connection;
@@ -112,6 +113,24 @@ public class HiddenCycleTest extends PostgresFixture {
   public void cycleThroughChangedRowIsBrokenBesideMonitor() throws Exception {
     Callable<?> write = () -> Biller.sql(pool, "UPDATE cells SET n = n + 1 WHERE name = ?", cell);
     assertEquals(BROKEN, besideMonitor(write));
+  }
+
+  /** Open: journal/bugs/java-waits-that-mariadb-hides.md. */
+  @Test
+  public void expectedToFailCycleThroughReadLockIsBrokenBesideMonitor() throws Exception {
+    var lock = "SELECT n FROM cells WHERE name = ? FOR UPDATE";
+    assertStillLasts(besideMonitor(() -> Biller.sql(pool, lock, cell)));
+  }
+
+  /** Open: journal/bugs/java-waits-that-mariadb-hides.md. A user lock is a metadata lock. */
+  @Test
+  public void expectedToFailCycleThroughMetadataLockIsBroken() throws Exception {
+    Callable<?> lock = () -> Biller.sql(pool, "SELECT GET_LOCK(?, 600)", cell);
+    assertStillLasts(cycle(lock, () -> store("add")));
+  }
+
+  private static void assertStillLasts(String endings) {
+    assertSays("TIMEOUT", assertThrows(AssertionError.class, () -> assertEquals(BROKEN, endings)));
   }
 
   private String besideMonitor(Callable<?> lock) throws Exception {

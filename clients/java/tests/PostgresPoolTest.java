@@ -3,12 +3,14 @@ import static org.junit.Assert.assertThrows;
 
 import amalgam.Amalgam;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.XADataSource;
 import javax.transaction.HeuristicMixedException;
 import org.junit.Test;
+import org.mariadb.jdbc.MariaDbDataSource;
 
 /** Roles, session state and the classes of errors, in a pool for PostgreSQL. */
 public class PostgresPoolTest extends PostgresFixture {
@@ -99,5 +101,33 @@ public class PostgresPoolTest extends PostgresFixture {
     assertThrows(HeuristicMixedException.class, manager::commit);
     Rig.eventually(() -> result(once(10, own::getConnection)).equals("FAILURE"));
     assertSays("lacks the commit " + id, assertThrows(SQLException.class, own::getConnection));
+  }
+
+  @Test
+  public void usualOptionsOfTheDriversWork() throws Exception {
+    var sources = new ArrayList<XADataSource>();
+    for (var option : List.of("autosave=always", "preferQueryMode=simple", "prepareThreshold=1")) {
+      sources.add(postgres(url + "&" + option));
+    }
+    for (var option :
+        List.of(
+            "useServerPrepStmts=true",
+            "rewriteBatchedStatements=true",
+            "useResetConnection=true",
+            "sessionVariables=sql_safe_updates=1,sql_mode='ANSI,ONLY_FULL_GROUP_BY'")) {
+      sources.add(new MariaDbDataSource(Rig.url() + "&" + option));
+    }
+    Rig.sql("CREATE TABLE " + cell + " (n INT)");
+    for (var source : sources) {
+      var own = amalgam.dataSource(Rig.newCell(), source);
+      int before = Integer.parseInt(count(own));
+      var session = source instanceof MariaDbDataSource ? "CONNECTION_ID()" : "pg_backend_pid()";
+      Callable<?> number = () -> amalgam.transact(txn -> Biller.sql(own, "SELECT " + session));
+      Rig.eventually(() -> number.call().equals(number.call()));
+      var id = amalgam.transact(txn -> List.of(order(own), txn.id())).get(1);
+      assertEquals("" + (before + 1), count(own));
+      var receipt = "SELECT 1 FROM amalgam_branches WHERE txn = ?";
+      Rig.eventually(() -> Biller.sql(own, receipt, id).isEmpty());
+    }
   }
 }

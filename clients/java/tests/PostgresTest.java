@@ -79,6 +79,14 @@ public class PostgresTest extends PostgresFixture {
   }
 
   @Test
+  public void commitOnUnwrappedConnectionCommitsNothing() throws Exception {
+    var unwrapped = (Connection) books.getConnection().unwrap(PGConnection.class);
+    assertThrows(SQLException.class, unwrapped::commit);
+    var insert = "INSERT INTO bills VALUES ('" + cell + "'); COMMIT";
+    assertVetoed(() -> unwrapped.createStatement().execute(insert));
+  }
+
+  @Test
   public void savepointsAndQuotedWordsAreAllowed() throws Exception {
     Biller.sql(books, "SAVEPOINT s; SELECT '; rollback', $x$; abort$x$, E'\\'; abort'");
     assertThrows(SQLException.class, () -> Biller.sql(books, "SELECT 1 / 0"));

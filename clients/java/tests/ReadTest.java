@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import javax.sql.DataSource;
 import javax.sql.XADataSource;
 import org.junit.Test;
 import org.mariadb.jdbc.MariaDbDataSource;
@@ -71,13 +72,41 @@ public class ReadTest extends PostgresFixture {
 
   @Test
   public void outerTransactionIsNotShownHalfOfItsInnerOne() throws Exception {
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    for (var inner : List.of(books, weak)) {
+      for (var read : List.of("SELECT * FROM ", "DELETE FROM ")) {
+        Callable<?> rows = () -> Biller.sql(books, read + cell);
+        assertVetoedAround(inner, rows, () -> store("count"));
+        assertVetoedAround(inner, () -> Biller.sql(books, "SELECT 1"), rows);
+      }
+    }
+  }
+
+  private void assertVetoedAround(DataSource inner, Callable<?> before, Callable<?> after)
+      throws Exception {
     manager.begin();
-    count(books);
+    before.call();
     var outer = manager.suspend();
-    amalgam.transact(txn -> order(books));
+    amalgam.transact(txn -> order(inner));
     manager.resume(outer);
-    assertEquals(Reason.VETOED, reason(assertThrows(Exception.class, () -> store("count"))));
+    assertEquals(Reason.VETOED, reason(assertThrows(Exception.class, after::call)));
     manager.rollback();
+  }
+
+  @Test
+  public void innerTransactionsMayChangeOtherRowsOfTheOuterOnesTable() throws Exception {
+    outside("CREATE TABLE tills (id INT PRIMARY KEY, n INT)");
+    outside("INSERT INTO tills VALUES (1, 0), (2, 0)");
+    var update = "UPDATE tills SET n = n + 1 WHERE id = ? RETURNING n";
+    manager.begin();
+    for (int round = 0; round < 3; round++) {
+      Biller.sql(books, update, 1);
+      var outer = manager.suspend();
+      amalgam.transact(txn -> Biller.sql(books, update, 2));
+      manager.resume(outer);
+    }
+    manager.commit();
+    assertEquals(List.of("3", "3"), outside("SELECT n FROM tills"));
   }
 
   @Test

@@ -168,9 +168,7 @@ public final class AmalgamTransaction implements Transaction {
 
   @Override
   public synchronized void setRollbackOnly() {
-    if (hasAskedToCommit()) {
-      throw new IllegalStateException(id + " has ended");
-    }
+    checkNotEnded();
     doom(AbortedException.of(Reason.REQUESTED, "its owner asked for a rollback", null));
   }
 
@@ -340,9 +338,7 @@ public final class AmalgamTransaction implements Transaction {
 
   /** Throws if it has lost a lock through no fault of its work, even if it cannot commit anyway. */
   void confirmAnswer() {
-    if (hasAskedToCommit()) {
-      throw new IllegalStateException(id + " has ended");
-    }
+    checkNotEnded();
     if (mishap.get() == null && status == Status.STATUS_ACTIVE && !isReleased) {
       noteAbort(this::confirmServers);
       if (isInterrupted && !isAbortedByDaemon) {
@@ -376,10 +372,14 @@ public final class AmalgamTransaction implements Transaction {
     return now != Status.STATUS_ACTIVE && now != Status.STATUS_ROLLEDBACK;
   }
 
-  private void checkActive() {
+  void checkNotEnded() {
     if (hasAskedToCommit()) {
       throw new IllegalStateException(id + " has ended");
     }
+  }
+
+  private void checkActive() {
+    checkNotEnded();
     if (doom.get() != null) {
       throw doom.get();
     }

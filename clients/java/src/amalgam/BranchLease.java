@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A lease for a transaction. Its branch starts with the first call that needs it. */
 final class BranchLease extends Lease {
@@ -17,6 +18,9 @@ final class BranchLease extends Lease {
 
   final BranchId id;
   final Label label;
+  /** Those whose end the program has not yet heard of. */
+  private final AtomicInteger statements = new AtomicInteger();
+
   private volatile int isolation;
   private volatile boolean isReadOnly;
   private volatile boolean isStarted;
@@ -42,7 +46,11 @@ final class BranchLease extends Lease {
     gate.lock.lock();
     try {
       if (session() == null) {
-        perform(() -> adopt(pool.borrow()));
+        perform(
+            () -> {
+              adopt(pool.borrow());
+              isReadOnly = session().connection.isReadOnly();
+            });
       }
     } catch (Exception error) {
       throw fail(Reason.FAILURE, error);
@@ -53,6 +61,8 @@ final class BranchLease extends Lease {
 
   @Override
   Object call(Effect effect, String sql, Callable<Object> call) throws Exception {
+    int count = effect == Effect.STATEMENT ? 1 : 0;
+    statements.addAndGet(count);
     try {
       Object result;
       try {
@@ -70,7 +80,13 @@ final class BranchLease extends Lease {
       return result;
     } catch (AbortedException abort) {
       throw rolledBack(abort);
+    } finally {
+      statements.addAndGet(-count);
     }
+  }
+
+  boolean isBusy() {
+    return statements.get() > 0;
   }
 
   int isolation() {
@@ -114,6 +130,7 @@ final class BranchLease extends Lease {
         gate.await(callable(() -> session().confirm(pool.observer)));
       }
     } catch (Exception error) {
+      transaction.checkNotEnded();
       throw fail(Reason.FAILURE, error);
     }
   }
@@ -132,6 +149,8 @@ final class BranchLease extends Lease {
   Reason judge(SQLException error) {
     try {
       return gate.await(() -> session().judge(error));
+    } catch (AbortedException abort) {
+      return transaction.doom(abort).reason();
     } catch (Exception unreachable) {
       return Reason.FAILURE;
     }

@@ -17,7 +17,8 @@ final class FullText {
   /** SQL that runs when a statement has this name in it. */
   private record Definition(Pattern name, String sql) {}
 
-  private static final Pattern SEARCH = word("against");
+  private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
+  private static final Pattern DEFINES = Pattern.compile("(?i)\\b(create|alter|rename)\\b");
   private static final String DEFINITIONS =
       "SELECT table_name, view_definition FROM information_schema.VIEWS"
           + " WHERE table_schema = DATABASE()"
@@ -36,12 +37,28 @@ final class FullText {
 
   private long nextReading = System.nanoTime();
 
+  /** A view that the program has just made counts at once. */
+  void noteStatement(String sql, Chores reader) {
+    if (DEFINES.matcher(sql).find() && SEARCH.matcher(expand(sql, searchers)).find()) {
+      try {
+        reader.run(this::read);
+      } catch (SQLException expected) {
+        // The program's statement has worked all the same, and the next reading will show it.
+      }
+    }
+  }
+
   /** The longer this takes, the less often it is done, but at least once a minute. */
   synchronized void readCatalog(Session session) throws SQLException {
     if (!(session instanceof MariaDbSession) || !Workers.hasCome(nextReading)) {
       return;
     }
     final long began = System.nanoTime();
+    read(session);
+    nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
+  }
+
+  private synchronized List<Definition> read(Session session) throws SQLException {
     List<String[]> rest = session.rows(DEFINITIONS);
     List<Definition> found = new ArrayList<>();
     for (int known = -1; known < found.size(); ) {
@@ -55,7 +72,7 @@ final class FullText {
       }
     }
     searchers = found;
-    nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
+    return found;
   }
 
   /** Their names are quoted. */

@@ -28,6 +28,10 @@ final class MariaDbSession extends Session {
   private static final Pattern READ = Pattern.compile("(?i)\\b(select|call|execute|handler)\\b");
   private static final Pattern QUERY =
       Pattern.compile("(?is)(?:[\\s(]++|/\\*.*?\\*/)*+(select|with)\\b[^;]*+[;\\s]*+");
+  /** These lock whatever they read. */
+  private static final Pattern WRITE =
+      Pattern.compile("(?i)\\s*+(insert|update|delete|replace)\\b[^;]*+[;\\s]*+");
+
   private static final Pattern ABOUT_LAST_STATEMENT =
       Pattern.compile("(?i)\\s*select\\s+(found_rows|row_count)\\s*\\(\\s*\\)[\\s\\w;]*");
   /** What a reset leaves as it is, and a variable that shows whether there was one. */
@@ -147,7 +151,9 @@ final class MariaDbSession extends Session {
 
   @Override
   boolean mayReadUnlocked(String sql) {
-    return READ.matcher(sql).find() && !ABOUT_LAST_STATEMENT.matcher(sql).matches();
+    return READ.matcher(sql).find()
+        && !WRITE.matcher(sql).matches()
+        && !ABOUT_LAST_STATEMENT.matcher(sql).matches();
   }
 
   /** At SERIALIZABLE, InnoDB locks what it reads unless the statement commits by itself. */

@@ -27,8 +27,15 @@ final class PlainLease extends Lease {
       if (!isOpen()) {
         throw new SQLException("the connection is closed", "08003");
       }
-      boolean mustBeFresh = pool.isolation == Connection.TRANSACTION_SERIALIZABLE && !sql.isEmpty();
-      return (mustBeFresh && session().mayReadUnlocked(sql) ? fresh(sql, call) : call).call();
+      boolean mustWait =
+          pool.isolation == Connection.TRANSACTION_SERIALIZABLE
+              && !sql.isEmpty()
+              && session().mayReadUnlocked(sql);
+      Object result = (mustWait ? fresh(sql, call) : call).call();
+      if (!sql.isEmpty() && session() instanceof MariaDbSession) {
+        pool.searches.noteStatement(sql, pool.observer);
+      }
+      return result;
     } finally {
       gate.lock.unlock();
     }

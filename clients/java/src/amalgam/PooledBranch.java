@@ -46,7 +46,7 @@ final class PooledBranch extends Branch {
   @Override
   void seal() {
     lease.retire();
-    if (lease.gate.execution() != 0) {
+    if (lease.isBusy()) {
       throw lease.fail(Reason.FAILURE, new SQLException("a statement still ran at the commit"));
     }
     List<Session> kin = lease.transaction.kinOf(lease);
@@ -92,16 +92,22 @@ final class PooledBranch extends Branch {
     return Workers.run(
         () -> {
           if (lease.isStarted()) {
-            apply(committed);
-          }
-          if (lease.isStarted() && stage != Stage.FINISHED) {
-            lease.destroy();
-          }
-          if (lease.isStarted() && committed && lease.pool.receipts != null) {
-            lease.pool.receipts.noteCommit(lease.label.txn());
+            finishStarted(committed);
           }
           lease.giveBack();
         });
+  }
+
+  private void finishStarted(boolean committed) {
+    apply(committed);
+    if (stage == Stage.FINISHED) {
+      lease.session().noteFinished();
+    } else {
+      lease.destroy();
+    }
+    if (committed && lease.pool.receipts != null) {
+      lease.pool.receipts.noteCommit(lease.label.txn());
+    }
   }
 
   /** Its owner leaves the rest, if there is any, to recovery. */

@@ -18,55 +18,40 @@ import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
 /**
- * A session of PostgreSQL, to which a branch is an ordinary transaction, and whose reads take no
- * locks. Advisory locks make up for that, and name a session's branch to the others.
+ * A session of PostgreSQL, to which a branch is an ordinary transaction that any SQL may end.
+ * Advisory locks name a session's branch to the others.
  */
 final class PostgresSession extends Session {
   /** The first key of our advisory locks: "AMLG" in ASCII. Those after it spell a label. */
-  private static final int KEY = 0x414d4c47;
-
-  /** SERIALIZABLE branches hold this, one at a time. It outlasts the prepare, and a crash. */
-  private static final String TURN = "(" + KEY + ", 0)";
-  /**
-   * Those that share another's {@link Turn} hold this, in case that one ends first.
-   */
-  private static final String GUESTS = "(" + KEY + ", 1)";
+  static final int KEY = 0x414d4c47;
 
   /** COMMIT must evaluate this cursor, and so fails. */
   private static final String GUARD =
       "DECLARE amalgam_guard CURSOR WITH HOLD FOR SELECT"
           + " ('COMMIT is not allowed in a JTA transaction, in session ' || pg_backend_pid())::int";
-  /** Only the role that prepares a branch may finish it. */
-  private static final String UNGUARD =
-      "CLOSE amalgam_guard; RESET SESSION AUTHORIZATION; RESET ROLE";
 
   private static final Pattern COMMENT_OR_QUOTE =
       Pattern.compile(
           "(?s)--[^\n]*+|/\\*.*?\\*/|(?<!\\w)[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
               + "|(?<![\\w$])(\\$(?:[^\\W\\d]\\w*+)?\\$).*?\\1");
-  /** What drops the guard, so that later statements could commit. */
+  /** These drop the guard, so that later statements could commit. COMMIT does after an error. */
   private static final Pattern ESCAPE =
       Pattern.compile(
-          "(?i)(?:^|;)\\s*+(abort|close\\s++all|rollback(?!\\s++(?:\\w++\\s++)?to\\b))\\b");
+          "(?i)(?:^|;)\\s*+"
+              + "(commit|end|abort|close\\s++all|rollback(?!\\s++(?:\\w++\\s++)?to\\b))\\b");
 
-  private static final String LOCKS =
+  private static final Pattern ROUTINE_BODY =
+      Pattern.compile("(?is)\\bbegin\\s++atomic\\b.*?;\\s*+end\\b");
+
+  static final String LOCKS =
       " FROM pg_locks"
           + " WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())";
-  private static final String OUR_LOCKS =
+  static final String OUR_LOCKS =
       LOCKS + " AND locktype = 'advisory' AND objsubid = 2 AND granted AND pid IS NOT NULL";
-  private static final String HAS_TURN =
-      "SELECT 1" + OUR_LOCKS + " AND pid = ? AND classid = " + KEY;
   private static final String LABELS =
       "SELECT pid, encode(string_agg(int4send(objid::int), '' ORDER BY classid), 'escape')"
           + (OUR_LOCKS + " AND classid BETWEEN " + (KEY + 1) + " AND " + (KEY + 32))
           + " GROUP BY pid";
-  private static final String TABLES =
-      "SELECT relnamespace::regnamespace || '.' || relname FROM pg_class"
-          + " WHERE relkind IN ('r', 'p', 'm')"
-          + " AND relnamespace <> 'pg_catalog'::regnamespace AND relname <> 'amalgam_branches'"
-          + (" AND oid IN (SELECT relation" + LOCKS + " AND pid = ? AND mode ~ ?)");
-  private static final String READ = "^(Access|Row)Share";
-  private static final String WRITTEN = "Exclusive";
   private static final String EDGES =
       "SELECT pid, unnest(pg_blocking_pids(pid)), CASE WHEN classid = " + KEY
           + " THEN 'its turn in ' || current_database()"
@@ -77,12 +62,21 @@ final class PostgresSession extends Session {
           + " FROM (SELECT name FROM pg_settings WHERE source = 'session'"
           + " AND name NOT LIKE 'transaction%' UNION ALL SELECT 'role') names";
 
+  private static final String IDENTITY =
+      "SELECT pg_backend_pid(), format('set_config(''role'', %L, false)', current_setting('role')),"
+          + " relnamespace::regnamespace || '.' || relname"
+          + " FROM pg_class WHERE oid = 'amalgam_branches'::regclass";
+
+  final TurnTaker turns = new TurnTaker(this);
+  /** SQL that goes back to the role that it had when new. */
+  String ownRole;
+  /** The full name of the table. */
+  String receipts;
+
+  volatile Label label;
   private long pid;
   private String restore;
-  private volatile Label label;
   private volatile String xid;
-  /** Null for a branch that has asked for weaker reads. */
-  private volatile Turn turn;
 
   PostgresSession(XAConnection physical, Connection connection) throws SQLException {
     super(physical, connection);
@@ -90,7 +84,10 @@ final class PostgresSession extends Session {
 
   @Override
   void remember() throws SQLException {
-    pid = Long.parseLong(value("SELECT pg_backend_pid()"));
+    String[] identity = rows(IDENTITY).get(0);
+    pid = Long.parseLong(identity[0]);
+    ownRole = identity[1];
+    receipts = identity[2];
     restore = value(SETTINGS);
   }
 
@@ -102,7 +99,7 @@ final class PostgresSession extends Session {
   /** DISCARD ALL fails inside a transaction, and keeps the seed of random(). */
   @Override
   boolean reset() throws SQLException {
-    leaveTurn();
+    connection.setAutoCommit(true);
     run("DISCARD ALL");
     run("SELECT setseed(" + ThreadLocalRandom.current().nextDouble(-1, 1) + ")" + restore);
     return true;
@@ -113,58 +110,21 @@ final class PostgresSession extends Session {
       throws SQLException, XAException {
     this.label = label;
     run("SET default_transaction_read_only = on; " + spell(label));
-    String keepTurn = "";
-    // The turn must come before the snapshot. So the session takes it, and hands it to the branch.
-    if (isolation == Connection.TRANSACTION_SERIALIZABLE) {
-      keepTurn = takeTurn(kin);
-    }
-    xa.start(id, XAResource.TMNOFLAGS);
-    run("SET TRANSACTION READ WRITE; " + GUARD + ";" + keepTurn);
-    xid = value("SELECT txid_current() % 4294967296");
+    String keepTurn = isolation == Connection.TRANSACTION_SERIALIZABLE ? turns.take(kin) : "";
+    run("BEGIN READ WRITE; " + GUARD + ";" + keepTurn);
+    super.start(id, label, isolation, kin);
   }
 
-  /** Returns the SQL that passes the lock from the session to its transaction. */
-  private String takeTurn(List<Session> kin) throws SQLException {
-    String lock = "_shared" + GUESTS;
-    Turn taken = turnOf(kin);
-    if (taken == null) {
-      lock = TURN;
-      taken = new Turn();
-      String take = "SELECT pg_advisory_lock%s; SELECT pg_advisory_lock%s, pg_advisory_unlock%<s";
-      run(take.formatted(TURN, GUESTS));
-    } else {
-      run("SELECT pg_advisory_lock" + lock);
-      if (turnOf(kin) != taken) {
-        throw AbortedException.of(Reason.CONFLICT, "the turn that it was to share is over", null);
-      }
-    }
-    taken.join(label);
-    turn = taken;
-    return "SELECT pg_advisory_xact_lock" + lock + ", pg_advisory_unlock" + lock;
+  @Override
+  void insertReceipt(String sql, Object... values) throws SQLException {
+    String[] row = rows(sql + " RETURNING ctid, txid_current() % 4294967296", values).get(0);
+    turns.noteReceipt(row[0]);
+    xid = row[1];
   }
 
-  /** The turn that one of these has in this very database, or null. */
-  private Turn turnOf(List<Session> kin) throws SQLException {
-    for (Session session : kin) {
-      if (session instanceof PostgresSession other) {
-        Turn theirs = other.turn;
-        if (theirs != null
-            && other.label.equals(branches().get(other.pid))
-            && value(HAS_TURN, other.pid) != null
-            && theirs == other.turn) {
-          return theirs;
-        }
-      }
-    }
-    return null;
-  }
-
-  private void leaveTurn() {
-    Turn left = turn;
-    turn = null;
-    if (left != null) {
-      left.leave(label);
-    }
+  @Override
+  void noteFinished() {
+    turns.leave();
   }
 
   /** Four letters to a lock. */
@@ -184,71 +144,66 @@ final class PostgresSession extends Session {
 
   @Override
   void admit(String sql, FullText searches) {
-    var escape = ESCAPE.matcher(COMMENT_OR_QUOTE.matcher(sql).replaceAll(" "));
+    String bare = COMMENT_OR_QUOTE.matcher(sql).replaceAll(" ");
+    var escape = ESCAPE.matcher(ROUTINE_BODY.matcher(bare).replaceAll(" "));
     if (escape.find()) {
       String why = " is not allowed in a JTA transaction. Name a savepoint, or a cursor";
       throw AbortedException.of(Reason.VETOED, escape.group(1) + why, null);
     }
   }
 
-  /** A branch with weaker reads takes its turn only now, and only if it has written. */
+  /** Only the role that prepares a branch may finish it. */
   @Override
   void seal(List<Session> kin, Chores observer) throws SQLException {
-    run("SET CONSTRAINTS ALL IMMEDIATE; " + UNGUARD);
-    Set<String> written = tables(this, WRITTEN);
-    if (turn != null) {
-      turn.publish(label, written);
-      checkReads(observer);
-    } else if (!written.isEmpty()) {
-      run(takeTurn(kin));
-      turn.publish(label, written);
+    String unguard = "CLOSE amalgam_guard; RESET SESSION AUTHORIZATION; SELECT " + ownRole;
+    try {
+      run("SET CONSTRAINTS ALL IMMEDIATE; " + unguard);
+      turns.seal(kin, observer);
+    } catch (SQLException error) {
+      checkNotOvertaken(error);
+      throw error;
     }
   }
 
-  private Set<String> tables(Session reader, String modes) throws SQLException {
-    Set<String> tables = new HashSet<>();
-    reader.rows(TABLES, pid, modes).forEach(row -> tables.add(row[0]));
-    return tables;
-  }
-
-  private Set<String> outdated() {
-    Turn shared = turn;
-    return shared == null ? Set.of() : shared.outdatedFor(label);
-  }
-
-  /** This is a veto, since another try would repeat the inner transaction and end in this way. */
-  private void checkReads(Chores observer) throws SQLException {
-    if (!sharesLocks()) {
-      return;
-    }
-    Set<String> stale = observer.run(other -> tables(other, READ));
-    stale.retainAll(outdated());
-    if (!stale.isEmpty()) {
-      String why =
-          "it reads %s, which another transaction of its thread has changed meanwhile."
-              + " Read that in a transaction of its own, or choose READ COMMITTED";
-      throw AbortedException.of(Reason.VETOED, why.formatted(String.join(" and ", stale)), null);
-    }
-  }
-
+  /** A COMMIT that has failed leaves no transaction, and any other error a failed one. */
   @Override
   Reason judge(SQLException error) throws SQLException {
+    checkNotOvertaken(error);
     String state = String.valueOf(error.getSQLState());
-    if (state.matches("57P..|25P0[34]")) {
-      return Reason.FAILURE;
+    Reason reason = state.equals("40P01") ? Reason.DEADLOCK : super.judge(error);
+    if (reason != null) {
+      return reason;
     }
-    return state.equals("40P01") ? Reason.DEADLOCK : super.judge(error);
+    try {
+      String guard = value("SELECT name FROM pg_cursors WHERE name = 'amalgam_guard'");
+      return guard == null ? Reason.VETOED : null;
+    } catch (SQLException next) {
+      return "25P02".equals(next.getSQLState()) ? null : Reason.FAILURE;
+    }
+  }
+
+  private void checkNotOvertaken(SQLException error) {
+    if ("40001".equals(error.getSQLState()) && turns.isOvertaken()) {
+      throw TurnTaker.staleRead(error);
+    }
   }
 
   @Override
   boolean sharesLocks() {
-    return !outdated().isEmpty();
+    return turns.isOvertaken();
+  }
+
+  @Override
+  void commitDurably() throws SQLException {
+    String setting = "'synchronous_commit'";
+    run("SELECT set_config(%s, 'on', true) WHERE current_setting(%<s) = 'off'".formatted(setting));
+    super.commitDurably();
   }
 
   /** A backend gives up its transaction's number before its locks. */
   @Override
   void confirm(Chores observer) throws SQLException {
-    checkReads(observer);
+    turns.checkReads(observer);
     String current = "SELECT backend_xid FROM pg_stat_get_activity(" + pid + ")";
     if (!xid.equals(observer.run(other -> other.value(current)))) {
       super.confirm(observer);

@@ -48,7 +48,7 @@ final class Receipts {
   }
 
   static void write(Label label, Session branch) throws SQLException {
-    branch.rows(INSERT, label.resource(), label.txn(), label.cluster(), branch.number());
+    branch.insertReceipt(INSERT, label.resource(), label.txn(), label.cluster(), branch.number());
   }
 
   /** The number of the session that wrote the receipt, or null if the reader sees none. */
@@ -156,7 +156,7 @@ final class Receipts {
       session.rows(step, ++counter, claim.resource(), COUNTER);
       rows.keySet().stream().limit(EXCHANGED_MAX).forEach(answer::add);
     }
-    session.connection.commit();
+    session.commitDurably();
     session.connection.setAutoCommit(true);
     answer.add(0, Long.toString(counter));
     return answer.toArray(String[]::new);

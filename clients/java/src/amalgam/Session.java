@@ -81,6 +81,7 @@ class Session implements AutoCloseable {
     }
     try {
       session.limitSilence(CHORE_TIMEOUT_MILLIS);
+      session.connection.setReadOnly(false);
     } catch (SQLException error) {
       session.close();
       throw error;
@@ -149,6 +150,11 @@ class Session implements AutoCloseable {
     }
   }
 
+  /** Commits a transaction of our own, as safely as the database prepares a branch. */
+  void commitDurably() throws SQLException {
+    connection.commit();
+  }
+
   // The life of a pooled session.
 
   /**
@@ -177,6 +183,10 @@ class Session implements AutoCloseable {
     xa.start(id, XAResource.TMNOFLAGS);
   }
 
+  void insertReceipt(String sql, Object... values) throws SQLException {
+    rows(sql, values);
+  }
+
   /** Makes the started branch read-only, as far as the driver would have. */
   void forbidWrites() throws SQLException {
     connection.setReadOnly(true);
@@ -192,6 +202,9 @@ class Session implements AutoCloseable {
 
   /** Does all that the prepare would otherwise wait for. */
   void seal(List<Session> kin, Chores observer) throws SQLException {}
+
+  /** Its branch is committed or rolled back. */
+  void noteFinished() {}
 
   /** Why the branch cannot go on after this error, or null if the error is the program's own. */
   Reason judge(SQLException error) throws SQLException {

@@ -64,8 +64,8 @@ final class Setup {
     }
     try {
       session.run("INSERT INTO amalgam_branches SELECT * FROM amalgam_branches WHERE 1 = 0");
-      session.run("UPDATE amalgam_branches SET number = 0 WHERE 1 = 0");
-      session.run("DELETE FROM amalgam_branches WHERE 1 = 0");
+      session.run("UPDATE amalgam_branches SET number = 0 WHERE resource_id = '' AND txn = ''");
+      session.run("DELETE FROM amalgam_branches WHERE resource_id = '' AND txn = ''");
     } catch (SQLException error) {
       throw refusal == null ? error : refusal;
     }

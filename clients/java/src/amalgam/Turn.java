@@ -1,44 +1,63 @@
 package amalgam;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The branches that have a PostgreSQL database to themselves. That is one, unless it would wait
  * for ever for another: for an inner transaction of its thread, or for its own under another name.
- * No lock keeps those apart, so each must not read a table that another commits to meanwhile.
+ * No lock keeps those apart, so each must not read what another commits meanwhile.
  */
 final class Turn {
-  private record Member(Set<String> written, Set<String> outdated) {}
+  /** One of the branches. */
+  final class Member {
+    final Label label;
+    /** The full name of the table that has its receipt. */
+    final String receipts;
+    /** The place of its receipt there, once it has one. */
+    volatile String ctid;
+    /** The tables of which it may miss a commit, unknown to PostgreSQL. */
+    final Set<String> outdated = ConcurrentHashMap.newKeySet();
+    /** Whether another transaction of the turn has gone on to commit. */
+    volatile boolean isOvertaken;
 
-  private final Map<Label, Member> members = new HashMap<>();
+    private Set<String> written = Set.of();
 
-  synchronized void join(Label branch) {
-    members.put(branch, new Member(new HashSet<>(), new HashSet<>()));
-    members.forEach((other, member) -> publish(other, member.written()));
+    private Member(Label label, String receipts) {
+      this.label = label;
+      this.receipts = receipts;
+    }
+
+    Turn turn() {
+      return Turn.this;
+    }
   }
 
-  /** The branch is about to commit changes to these tables. */
-  synchronized void publish(Label branch, Set<String> tables) {
-    members.forEach(
-        (other, member) -> {
-          if (other.equals(branch)) {
-            member.written().addAll(Set.copyOf(tables));
-          } else if (!other.txn().equals(branch.txn())) {
-            member.outdated().addAll(tables);
-          }
-        });
+  private final List<Member> members = new ArrayList<>();
+
+  synchronized Member join(Label label, String receipts) {
+    Member joined = new Member(label, receipts);
+    rivalsOf(joined).forEach(rival -> joined.outdated.addAll(rival.written));
+    joined.isOvertaken = !joined.outdated.isEmpty();
+    members.add(joined);
+    return joined;
   }
 
-  /** The tables of which the branch's snapshot may miss a commit. */
-  synchronized Set<String> outdatedFor(Label branch) {
-    Member member = members.get(branch);
-    return member == null ? Set.of() : Set.copyOf(member.outdated());
+  /** The member is about to commit changes to these tables. Returns those that it overtakes. */
+  synchronized List<Member> publish(Member member, Set<String> tables) {
+    member.written = tables;
+    List<Member> rivals = rivalsOf(member);
+    rivals.forEach(rival -> rival.isOvertaken = true);
+    return rivals;
   }
 
-  synchronized void leave(Label branch) {
-    members.remove(branch);
+  synchronized void leave(Member member) {
+    members.remove(member);
+  }
+
+  private List<Member> rivalsOf(Member member) {
+    return members.stream().filter(it -> !it.label.txn().equals(member.label.txn())).toList();
   }
 }
