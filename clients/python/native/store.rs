@@ -28,6 +28,8 @@ use crate::{
     raise, records, txn_of,
 };
 
+/// A transaction, and the number of its call.
+type Call = (Id, u64);
 type PyData<'py> = Bound<'py, PyBytes>;
 
 #[pyclass]
@@ -49,7 +51,8 @@ impl Store {
         let options =
             if coordinator_log { durability.into() } else { durability.with_two_phase_commit() };
         let (incoming, unanswered, has_voted_volatile) = Default::default();
-        let (machine, outbox) = (Machine::new(name, options), Outbox::new());
+        let (machine, outbox) =
+            (Machine::new(name, options).with_random_event_ids(), Outbox::new());
         Self { machine, incoming, outbox, unanswered, has_voted_volatile }
     }
 
@@ -95,66 +98,66 @@ impl Store {
         self.outbox.take(py, cleared, self.machine.wake_at())
     }
 
-    fn answer<'py>(&mut self, txn: Id, request: &PyData<'py>) -> PyResult<PyData<'py>> {
-        let reply = self.attempt(txn, |it| it.answer(SystemTime::now(), request.as_bytes()))?;
+    fn answer<'py>(&mut self, call: Call, request: &PyData<'py>) -> PyResult<PyData<'py>> {
+        let reply = self.attempt(call, |it| it.answer(SystemTime::now(), request.as_bytes()))?;
         Ok(PyBytes::new(request.py(), &reply))
     }
 
     fn get<'py>(
         &mut self,
-        txn: Id,
+        call: Call,
         key: &Bound<'py, PyAny>,
         exclusive: bool,
     ) -> PyResult<Option<PyData<'py>>> {
         let (py, key) = (key.py(), bytes_of(key)?);
-        let value = self.attempt(txn, |it| it.get(&key, mode_of(exclusive)))?;
+        let value = self.attempt(call, |it| it.get(&key, mode_of(exclusive)))?;
         Ok(value.map(|value| PyBytes::new(py, &value)))
     }
 
     fn get_slice<'py>(
         &mut self,
-        txn: Id,
+        call: Call,
         key: &Bound<'py, PyAny>,
         offset: usize,
         length: usize,
     ) -> PyResult<Option<PyData<'py>>> {
         let (py, key) = (key.py(), bytes_of(key)?);
-        let value = self.attempt(txn, |it| it.get_slice(&key, offset, length))?;
+        let value = self.attempt(call, |it| it.get_slice(&key, offset, length))?;
         Ok(value.map(|value| PyBytes::new(py, &value)))
     }
 
-    fn size(&mut self, txn: Id, key: &Bound<PyAny>) -> PyResult<Option<usize>> {
+    fn size(&mut self, call: Call, key: &Bound<PyAny>) -> PyResult<Option<usize>> {
         let key = bytes_of(key)?;
-        self.attempt(txn, |it| it.size(&key))
+        self.attempt(call, |it| it.size(&key))
     }
 
-    fn put(&mut self, txn: Id, key: &Bound<PyAny>, value: &Bound<PyAny>) -> PyResult<bool> {
+    fn put(&mut self, call: Call, key: &Bound<PyAny>, value: &Bound<PyAny>) -> PyResult<bool> {
         let (key, value) = (bytes_of(key)?, bytes_of(value)?);
-        self.write(txn, |it| it.put(&key, Some(&value)))
+        self.write(call, |it| it.put(&key, Some(&value)))
     }
 
-    fn delete(&mut self, txn: Id, key: &Bound<PyAny>) -> PyResult<bool> {
+    fn delete(&mut self, call: Call, key: &Bound<PyAny>) -> PyResult<bool> {
         let key = bytes_of(key)?;
-        self.write(txn, |it| it.put(&key, None))
+        self.write(call, |it| it.put(&key, None))
     }
 
-    fn append(&mut self, txn: Id, key: &Bound<PyAny>, data: &Bound<PyAny>) -> PyResult<bool> {
+    fn append(&mut self, call: Call, key: &Bound<PyAny>, data: &Bound<PyAny>) -> PyResult<bool> {
         let (key, data) = (bytes_of(key)?, bytes_of(data)?);
-        self.write(txn, |it| it.append(&key, &data))
+        self.write(call, |it| it.append(&key, &data))
     }
 
-    fn publish(&mut self, txn: Id, topic: &str, event: &Bound<PyAny>) -> PyResult<bool> {
+    fn publish(&mut self, call: Call, topic: &str, event: &Bound<PyAny>) -> PyResult<bool> {
         let event = bytes_of(event)?;
-        self.write(txn, |it| it.publish(topic, &event))
+        self.write(call, |it| it.publish(topic, &event))
     }
 
-    fn keep_pace(&mut self, txn: Id) -> PyResult<()> {
-        self.attempt(txn, |it| it.keep_pace())
+    fn keep_pace(&mut self, call: Call) -> PyResult<()> {
+        self.attempt(call, |it| it.keep_pace())
     }
 
     fn add(
         &mut self,
-        txn: Id,
+        call: Call,
         key: &Bound<PyAny>,
         delta: i64,
         floor: Option<i64>,
@@ -162,20 +165,20 @@ impl Store {
     ) -> PyResult<bool> {
         let key = bytes_of(key)?;
         let bounds = (floor.map_or(Unbounded, Included), ceiling.map_or(Unbounded, Included));
-        self.attempt(txn, |it| it.add(&key, delta, bounds))
+        self.attempt(call, |it| it.add(&key, delta, bounds))
     }
 
-    fn count(&mut self, txn: Id, key: &Bound<PyAny>) -> PyResult<i64> {
+    fn count(&mut self, call: Call, key: &Bound<PyAny>) -> PyResult<i64> {
         let key = bytes_of(key)?;
-        self.attempt(txn, |it| it.count(&key))
+        self.attempt(call, |it| it.count(&key))
     }
 
     fn scan<'py>(
         &mut self,
-        txn: Id,
+        call: Call,
         mut cursor: PyRefMut<'py, Cursor>,
     ) -> PyResult<Vec<(PyData<'py>, PyData<'py>)>> {
-        let (py, page) = (cursor.py(), self.attempt(txn, |it| it.scan(&mut cursor.0))?);
+        let (py, page) = (cursor.py(), self.attempt(call, |it| it.scan(&mut cursor.0))?);
         Ok(page.map(|(key, value)| (PyBytes::new(py, &key), PyBytes::new(py, &value))).collect())
     }
 }
@@ -183,19 +186,19 @@ impl Store {
 impl Store {
     fn attempt<T>(
         &mut self,
-        txn: Id,
+        call: Call,
         step: impl FnOnce(&mut Attempt) -> Result<T, Stop>,
     ) -> PyResult<T> {
-        step(&mut self.machine.attempt(self.outbox.now(), txn_of(txn))).map_err(raise)
+        step(&mut self.machine.attempt(self.outbox.now(), txn_of(call.0), call.1)).map_err(raise)
     }
 
     /// Returns whether the log has kept pace.
     fn write(
         &mut self,
-        txn: Id,
+        call: Call,
         step: impl FnOnce(&mut Attempt) -> Result<(), Stop>,
     ) -> PyResult<bool> {
-        self.attempt(txn, |it| step(it).map(|()| it.keep_pace().is_ok()))
+        self.attempt(call, |it| step(it).map(|()| it.keep_pace().is_ok()))
     }
 
     fn take(&mut self, mut notice: Notice, events: &Bound<PyList>) -> PyResult<()> {
@@ -231,7 +234,16 @@ impl Store {
             Notice::Invoke(it) => {
                 let payload = PyBytes::new(events.py(), &it.payload);
                 let (txn, parent) = (id_of(it.txn), it.traceparent.as_deref());
-                events.append((txn, it.age, it.call, it.late, it.marks(), payload, parent))
+                events.append((
+                    txn,
+                    it.age,
+                    it.call,
+                    it.late,
+                    it.marks(),
+                    it.timeout_ms(),
+                    payload,
+                    parent,
+                ))
             }
             Notice::End(End { txn, .. }) | Notice::Interrupt(Interrupt { txn })
                 if self.unanswered.contains_key(&txn) =>

@@ -83,6 +83,8 @@ class Mirror:
     welcome = local.Welcome(host=0, hosts=1)
 
     def __init__(self) -> None:
+        self.has_room = asyncio.Event()
+        self.has_room.set()
         self.queues: dict[int, dict[int, deadlock.Claim]] = {}
         self.claims_ever: dict[int, deadlock.Claim] = {}
         self.stands = False

@@ -1,3 +1,4 @@
+# mypy: allow-untyped-defs, allow-untyped-calls, allow-incomplete-defs, no-check-untyped-defs
 import subprocess
 import sys
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -10,9 +11,7 @@ import amalgam
 from amalgam import Host, Transaction
 
 
-def test_a_checkpoint_keeps_its_work_and_its_locks_and_is_never_rerun(
-    cluster: Cluster, host: Host
-) -> None:
+def test_a_checkpoint_keeps_its_work_and_its_locks(cluster: Cluster, host: Host) -> None:
     cluster.serve(1, "bank")
     cluster.serve(2, "bank")
 
@@ -28,8 +27,8 @@ def test_a_checkpoint_keeps_its_work_and_its_locks_and_is_never_rerun(
         tx.call(1, "bank", "raise Overload")
 
     others: list[Future[str]] = []
-    with ThreadPoolExecutor() as threads, pytest.raises(amalgam.Overload):
-        host.transact(work)
+    with ThreadPoolExecutor() as threads, pytest.raises(amalgam.Overload), host.transaction() as tx:
+        work(tx)
     assert [other.result() for other in others] == ["1", "1"]
     with host.transaction() as tx:
         for _ in range(3):
@@ -57,3 +56,25 @@ with amalgam.Host({str(cluster.socket(0))!r}).transaction() as tx:
         with pytest.raises(amalgam.Refused), host.take_over(token):
             pass
     assert once(host, 1, "inventory", "count tea") == "2"
+
+
+def test_work_that_may_be_retried_cannot_checkpoint(host):
+    def work(tx):
+        tx.call(1, "inventory", "add tea 1")
+        tx.checkpoint()
+
+    with pytest.raises(amalgam.Refused):
+        host.transact(work)
+    assert once(host, 1, "inventory", "count tea") == "0"
+
+
+def test_a_checkpoint_that_has_committed_returns_although_its_answer_is_lost(host):
+    steps = []
+    with pytest.raises(amalgam.Failure), host.transaction() as tx:
+        tx.call(1, "inventory", "add tea 1")
+        link = tx._caller._link
+        link.on_data = lambda _: link.close()
+        tx.checkpoint()
+        steps.append("checkpoint")
+        tx.call(1, "inventory", "add tea 1")
+    assert (steps, once(host, 1, "inventory", "count tea")) == (["checkpoint"], "1")

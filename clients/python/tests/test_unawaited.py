@@ -1,3 +1,4 @@
+# mypy: allow-untyped-defs, allow-untyped-calls, allow-incomplete-defs, no-check-untyped-defs
 """A transaction does not commit without an operation that lacks its `await`."""
 
 import asyncio
@@ -8,7 +9,7 @@ import pytest
 from cluster import Cluster
 from helpers import once_async, storing
 
-from amalgam import AsyncHost, Vetoed, store
+from amalgam import AsyncHost, Rejected, Vetoed, store
 
 pytestmark = [pytest.mark.anyio, pytest.mark.filterwarnings("ignore:coroutine .* never awaited")]
 
@@ -60,3 +61,41 @@ async def test_an_owner_that_forgets_an_await_does_not_commit(cluster: Cluster) 
                 await tx.call(1, "inventory", "add tea 1")
                 _ = tx.call(2, "inventory", "add tea 1")
         assert await once_async(host, 1, "inventory", "count tea") == "0"
+
+
+async def test_a_checkpoint_does_not_commit_without_an_unawaited_call(cluster):
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(Vetoed):
+            async with host.transaction() as tx:
+                await tx.call(1, "inventory", "add tea 1")
+                _ = tx.call(2, "inventory", "add tea 1")
+                await tx.checkpoint()
+        assert await once_async(host, 1, "inventory", "count tea") == "0"
+
+
+@pytest.mark.parametrize("start", [asyncio.create_task, asyncio.gather, asyncio.shield])
+async def test_a_rejection_that_nobody_has_seen_vetoes_the_commit(cluster, start):
+    async def work(tx):
+        await tx.call(2, "inventory", "add tea 1")
+        debit = start(tx.call(1, "inventory", "take tea 1"))
+        await (asyncio.wait([debit]) if state == "failed" else asyncio.sleep(0))
+        if state == "cancelled":
+            debit.cancel()
+            await asyncio.sleep(0)
+
+    async with AsyncHost(cluster.socket(0)) as host:
+        for state in ("running", "failed", "cancelled"):
+            with pytest.raises(Vetoed):
+                await host.transact(work)
+            assert await once_async(host, 2, "inventory", "count tea") == "0", state
+
+
+async def test_a_rejection_that_was_seen_lets_the_transaction_go_on(cluster):
+    async with AsyncHost(cluster.socket(0)) as host:
+        async with host.transaction() as tx:
+            calls = [tx.call(1, "inventory", "take tea 1"), tx.call(2, "inventory", "add tea 1")]
+            await asyncio.gather(*calls, return_exceptions=True)
+            for start in (asyncio.create_task, asyncio.gather, asyncio.shield):
+                with pytest.raises(Rejected):
+                    await asyncio.wait_for(start(tx.call(1, "inventory", "take tea 1")), 60)
+        assert await once_async(host, 2, "inventory", "count tea") == "1"

@@ -1,12 +1,17 @@
 //! Calls, as owners and servers alike make them.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    pin::pin,
+    sync::{Arc, Mutex},
+    task::{Poll, Waker},
+};
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, TxnId,
-    local::{Call, Confirm, Invoke, Notice, Prepare, Quit, Request, Returned},
+    Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, Reason, TxnId,
+    local::{Call, Confirm, Invoke, Notice, Prepare, Quit, Recall, Request, Returned},
 };
 use bytes::Bytes;
+use futures::future::{poll_fn, select};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
@@ -46,6 +51,14 @@ struct Progress {
     /// It, or a server that it has called, may have changed something.
     has_changed: bool,
     doom: Option<Abort>,
+    /// Wakes a commit that waits for calls, when it is doomed.
+    committer: Option<Waker>,
+    /// Its work has ended, so what a call returns from now on changes nobody's mind.
+    is_settling: bool,
+    /// The calls that did nothing, less those of which its work has heard so.
+    unheard_rejections: usize,
+    /// For the requests that were given up, while their recalls are put off.
+    abandoned: Option<Vec<Recall>>,
     /// Of the response that a token's bearer sends.
     digest: Option<Bytes>,
 }
@@ -65,6 +78,9 @@ impl Outstanding {
         // Before the permit is given back, since a commit or a reply may be waiting for that.
         if let Some(Err(abort)) = self.received.as_ref().map(|it| it.compare(answer)) {
             lock(&self.progress).doom.get_or_insert(abort);
+        }
+        if self.may_change && self.received.is_none() && did_nothing(answer) {
+            lock(&self.progress).unheard_rejections += 1;
         }
         if let Notice::Returned(Returned { result, .. }) = answer
             && matches!(result.answer, Some(Answer::Reply(_)))
@@ -145,6 +161,7 @@ impl Caller {
         let is_in_time = !self.outstanding.is_closed();
         if is_in_time {
             progress.doom.get_or_insert(abort);
+            progress.committer.take().into_iter().for_each(Waker::wake);
         }
         is_in_time
     }
@@ -162,7 +179,8 @@ impl Caller {
     }
 
     /// Calls a server, which thereby joins the transaction. Calls may run in parallel. Dropping
-    /// the future does not recall the call: what it does is still part of the transaction.
+    /// the future does not recall the call: what it does is still part of the transaction. If it is
+    /// then rejected, the transaction is vetoed, since nobody knows that a part is missing.
     pub async fn call(
         &self,
         host: HostId,
@@ -220,9 +238,16 @@ impl Caller {
         may_change: bool,
     ) -> Result<Bytes> {
         let returned = async {
-            let outstanding = Outstanding { may_change, ..self.permit().await? };
+            let outstanding = self.permit_for(may_change).await?;
             let asked = self.link.ask_holding(Some(outstanding), request);
-            Self::result_of(asked.await.map_err(Error::before_commit)?)
+            let result = asked.await.map_err(Error::before_commit).and_then(Self::result_of);
+            if may_change && matches!(result, Err(Error::Rejected(_) | Error::Refused(_))) {
+                let mut progress = lock(&self.progress);
+                if !progress.is_settling {
+                    progress.unheard_rejections = progress.unheard_rejections.saturating_sub(1);
+                }
+            }
+            result
         };
         self.within_deadline(returned).await
     }
@@ -231,25 +256,52 @@ impl Caller {
     /// transaction ends.
     pub async fn within_deadline<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         match self.deadline {
-            Some(deadline) => deadline.bound(work).await,
+            Some(deadline) => deadline.bound_in(self, work).await,
             None => work.await,
         }
     }
 
     /// To be held for as long as a call is outstanding.
     pub(crate) async fn permit(&self) -> Result<Outstanding> {
+        self.permit_for(true).await
+    }
+
+    async fn permit_for(&self, may_change: bool) -> Result<Outstanding> {
         self.ensure_not_sending()?;
+        if may_change || self.outstanding.available_permits() == 0 {
+            self.recall_abandoned();
+        }
         let permit = self.outstanding.clone().acquire_owned().await;
         let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         match &lock(&self.progress).doom {
             Some(abort) => Err(abort.clone().into()),
             None => Ok(Outstanding {
                 progress: self.progress.clone(),
-                may_change: true,
+                may_change,
                 received: None,
                 _permit,
             }),
         }
+    }
+
+    /// To recall a request that was given up may abort the transaction as a failure. If the work gave it up
+    /// because of an error of its own, that would hide the error. So recalls wait for the next call or the commit.
+    pub(crate) fn put_off_recalls(&self) {
+        lock(&self.progress).abandoned = Some(Vec::new());
+    }
+
+    pub(crate) fn abandon(&self, recall: Recall) {
+        let mut progress = lock(&self.progress);
+        if let Progress { abandoned: Some(recalls), is_settling: false, .. } = &mut *progress {
+            return recalls.push(recall);
+        }
+        drop(progress);
+        self.link.send(recall);
+    }
+
+    fn recall_abandoned(&self) {
+        let recalls = lock(&self.progress).abandoned.as_mut().map(std::mem::take);
+        recalls.into_iter().flatten().for_each(|recall| self.link.send(recall));
     }
 
     pub(crate) fn result_of(notice: Notice) -> Result<Bytes> {
@@ -267,10 +319,40 @@ impl Caller {
     /// Waits for every call to return, also those whose futures were dropped, and allows no more.
     /// The daemon takes no commit, reply or vote before that. The error is its [doom](Self::doom).
     pub(crate) async fn settle(&self) -> Result<()> {
+        lock(&self.progress).is_settling = true;
+        self.recall_abandoned();
         let _all = self.outstanding.acquire_many(CALLS_MAX).await;
         let progress = lock(&self.progress);
         self.outstanding.close();
         progress.doom.clone().map_or(Ok(()), |abort| Err(abort.into()))
+    }
+
+    /// Like [`Self::settle`], for work that has succeeded. An owner that is doomed need not wait.
+    pub(crate) async fn settle_as_owner(&self) -> Result<()> {
+        let doomed = poll_fn(|context| {
+            let mut progress = lock(&self.progress);
+            progress.committer = Some(context.waker().clone());
+            progress.doom.clone().map_or(Poll::Pending, |abort| Poll::Ready(Err(abort.into())))
+        });
+        select(pin!(self.settle()), doomed).await.factor_first().0?;
+        self.ensure_all_heard()
+    }
+
+    /// Work must not succeed in the belief that a call has, which was rejected.
+    pub(crate) fn ensure_all_heard(&self) -> Result<()> {
+        let why = "a call was rejected, and nobody had waited for its result";
+        match lock(&self.progress).unheard_rejections {
+            0 => Ok(()),
+            _ => Err(Abort::new(Reason::Vetoed, why).into()),
+        }
+    }
+
+    pub(crate) fn doom_so_far(&self) -> Option<Abort> {
+        lock(&self.progress).doom.clone()
+    }
+
+    pub(crate) fn has_outstanding_calls(&self) -> bool {
+        self.outstanding.available_permits() < CALLS_MAX as usize
     }
 
     pub(crate) fn set_digest(&self, digest: Bytes) {
@@ -297,6 +379,13 @@ impl Caller {
 impl AsRef<Self> for Caller {
     fn as_ref(&self) -> &Self {
         self
+    }
+}
+
+fn did_nothing(answer: &Notice) -> bool {
+    match answer {
+        Notice::Returned(returned) => matches!(returned.result.answer, Some(Answer::Rejected(_))),
+        other => matches!(other, Notice::Refused(_)),
     }
 }
 

@@ -55,6 +55,11 @@ impl Error {
         matches!(self.reason(), Some(Conflict | Deadlock | Failure | Overload | Timeout))
     }
 
+    /// Whether the daemon has refused a sound request, because its connection or user is at a limit.
+    pub fn is_over_limit(&self) -> bool {
+        matches!(self, Self::Refused(why) if why.contains("(limits."))
+    }
+
     /// A connection that is lost before commit takes its transactions with it.
     pub(crate) fn before_commit(self) -> Self {
         match self {

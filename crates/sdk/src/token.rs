@@ -88,7 +88,7 @@ impl Caller {
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
             let issued = self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within });
-            let mut recalling = Recalling { issuer: self, recall };
+            let mut recalling = Recalling { issuer: self, recall, is_under_way: false };
             let token = match issued.await {
                 Ok(Notice::Issued(issued)) => issued.token,
                 Ok(other) => return Err(unexpected(other)),
@@ -96,7 +96,11 @@ impl Caller {
                 Err(error) => return Self::result_of(returned.await?).and(Err(error)),
             };
             let sending = SENDING.scope(txn, async { send(token.clone()).await });
-            let (response, returned) = match select(returned, pin!(sending)).await {
+            recalling.is_under_way = true;
+            let sending = pin!(sending);
+            let first = select(returned, sending).await;
+            recalling.is_under_way = false;
+            let (response, returned) = match first {
                 Either::Left((returned, _)) => {
                     return Self::result_of(returned?).and(Err(Error::veto("it returned early")));
                 }
@@ -164,11 +168,16 @@ impl ReceivedDigest {
 struct Recalling<'a> {
     issuer: &'a Caller,
     recall: Recall,
+    is_under_way: bool,
 }
 
 impl Drop for Recalling<'_> {
     fn drop(&mut self) {
-        self.issuer.link.send(std::mem::take(&mut self.recall));
+        let recall = std::mem::take(&mut self.recall);
+        match self.is_under_way {
+            true => self.issuer.abandon(recall),
+            false => self.issuer.link.send(recall),
+        }
     }
 }
 

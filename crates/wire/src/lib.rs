@@ -89,6 +89,8 @@ generated!(
     /// Between the replicas of one host's log.
     pub replica: group_message::Body, frame::Content, reopening_order::Step
 );
+/// A call whose payload begins so is one of the requests in [`store`].
+pub const STORE_REQUEST_PREFIX: &[u8] = b"\xffamalgam\xff?";
 generated!(
     /// Requests that a store answers itself.
     pub store

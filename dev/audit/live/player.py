@@ -99,6 +99,8 @@ class Player:
                             attempt["commit_us"], before = self.now(), tx.checkpoints
                             try:
                                 await tx.checkpoint()
+                                if str(tx.id) == attempt["txn"]:  # It has no heir, and this says why.
+                                    await tx.confirm()
                             finally:
                                 if tx.checkpoints > before:  # Then an abort is the heir's.
                                     attempt.update(outcome="committed", end_us=self.now())

@@ -39,6 +39,10 @@ impl Server for Cranes {
         Ok(reply.to_string().into())
     }
 
+    async fn may_reject(&self, _txn: TxnId) -> bool {
+        true
+    }
+
     async fn end(&self, txn: TxnId, _committed: bool) {
         for user in self.0.lock().await.iter_mut() {
             user.take_if(|user| *user == txn);

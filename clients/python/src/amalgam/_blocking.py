@@ -1,24 +1,29 @@
 """The blocking face. It has no logic of its own: an event loop in a thread does the work."""
 
+import asyncio
+import contextvars
 import copy
 import functools
 import sys
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
 from ._bodies import complete
 from ._bridge import Bridge, background
-from ._callbacks import finished, require_plain
+from ._callbacks import finished, hide_first_parameter, require_plain
 from ._caller import AsyncCaller
 from ._id import TxnId
 from ._link import Path
 from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
-from ._token import Response, digest_of, receipt_of, with_token
+from ._responses import Received, receive
+from ._token import Response, Token, with_token
 from ._transaction import AsyncTransaction
 from ._wire import local_pb2 as local
+from ._workers import spare_worker
 
 P = ParamSpec("P")
 R = TypeVar("R", bound=Response)
@@ -49,7 +54,7 @@ class Caller:
 
     def call(self, *args: Any, **kwargs: Any) -> bytes:
         """See `AsyncCaller.call`."""
-        reply: bytes = self._bridge.wait(self._caller.call(*args, **kwargs))
+        reply: bytes = self._wait(self._caller.call(*args, **kwargs))
         return reply
 
     def confirm(self) -> None:
@@ -57,11 +62,14 @@ class Caller:
         self._bridge.wait(self._caller.confirm())
 
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
-        """See `AsyncCaller.request`."""
+        """See `AsyncCaller.request`. `send` runs in a thread, so that an abort ends the wait."""
         positional, named = complete(args, kwargs)
-        return self.carry(
-            lambda it: send(*positional, **with_token(named, it)), receipt_of, digest_of
-        )
+
+        def exchange(token: Token) -> Received:
+            sending = functools.partial(send, *positional, **with_token(named, token.text))
+            return self._until_abort(token, lambda: receive(sending))
+
+        return cast(R, self._carry(exchange, Received.receipt, Received.digest).unwrap())
 
     def carry(
         self,
@@ -70,14 +78,54 @@ class Caller:
         digest: Callable[[T], str | None] | None = None,
     ) -> T:
         """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""
+        return self._carry(lambda token: finished("send", send(token.text)), receipt, digest)
+
+    def _carry(
+        self,
+        send: Callable[[Token], T],
+        receipt: Callable[[T], str | None],
+        digest: Callable[[T], str | None] | None,
+    ) -> T:
         token = self._bridge.wait(self._caller._issue())
         try:
             with self._caller._sending():
-                response = finished("send", send(token.text))
+                response = send(token)
             token.note(response, receipt, digest)
             return response
         finally:
             self._bridge.wait(self._caller._close(token))
+
+    def _until_abort(self, token: Token, work: Callable[[], T]) -> T:
+        results: list[T] = []
+        errors: list[BaseException] = []
+        done = self._bridge.loop.create_future()
+
+        def run() -> None:
+            try:
+                results.append(work())
+            except BaseException as error:
+                errors.append(error)
+            self._bridge.post(lambda: done.set_result(None))
+
+        async def await_either() -> None:
+            async with self._caller._in_time():
+                await asyncio.wait([done, token.returned], return_when="FIRST_COMPLETED")
+            if not done.done():
+                await self._caller._result(token.returned)
+
+        try:
+            threading.Thread(target=contextvars.copy_context().run, args=[run], daemon=True).start()
+        except RuntimeError:  # An `atexit` function can start no thread.
+            return work()
+        self._wait(await_either())
+        if errors:
+            raise errors[0]
+        return results[0]
+
+    def _wait(self, work: Coroutine[Any, Any, T]) -> T:
+        """For work that may have to wait for a lock."""
+        is_handler = self._caller._within is not None
+        return self._bridge.wait(work, spare_worker if is_handler else None)
 
 
 class Transaction(Caller):
@@ -132,7 +180,7 @@ class Host:
         while True:
             try:
                 with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
-                    retries.tx = tx._caller
+                    retries.note(tx._caller)
                     try:
                         if once and (found := tx._bridge.wait(once.find(tx._caller))):
                             return cast(T, found[0])
@@ -145,6 +193,8 @@ class Host:
                         raise
             except Exception as error:
                 time.sleep(retries.pause_after(error))
+                if once:
+                    background().wait(self._host._make_room(once, error))
 
     def transactional(self, work: Callable[Concatenate[Transaction, P], T]) -> Callable[P, T]:
         """`transact` as a decorator, which supplies the function's first argument."""
@@ -154,9 +204,10 @@ class Host:
         def run(*args: P.args, **kwargs: P.kwargs) -> T:
             return self.transact(lambda tx: work(tx, *args, **kwargs))
 
+        hide_first_parameter(run, work)
         return run
 
-    def resolve(self, txn: TxnId) -> bool:
+    def resolve(self, txn: TxnId | str) -> bool:
         """See `AsyncHost.resolve`."""
         return background().wait(self._host.resolve(txn))
 

@@ -1,6 +1,5 @@
 """Reads the streamed body of an HTTP request to its end, before the request gets its token."""
 
-import io
 from collections.abc import AsyncIterable, Iterable, Sized
 from typing import Any
 
@@ -43,7 +42,7 @@ async def complete_async(
 
 
 def _read(body: object) -> object:
-    is_file = isinstance(body, io.IOBase) and body.seekable()
+    is_file = hasattr(body, "read") and hasattr(body, "seekable") and body.seekable()
     if is_file or isinstance(body, Sized) or not isinstance(body, Iterable):
         return body
     held = Held()

@@ -26,14 +26,23 @@ class Bridge(NamedTuple):
     loop: asyncio.AbstractEventLoop
     process: object
 
-    def wait(self, work: Coroutine[Any, Any, T]) -> T:
-        """Runs `work` on the loop, and cancels it if the wait is interrupted."""
+    def wait(
+        self,
+        work: Coroutine[Any, Any, T],
+        beside: Callable[[asyncio.Task[T]], Coroutine[Any, Any, Any]] | None = None,
+    ) -> T:
+        """Runs `work` on the loop, and cancels it if the wait is interrupted.
+
+        `beside` runs there too, and is given the task of `work`.
+        """
         tasks: list[asyncio.Task[T]] = []
         wake, await_waking = _new_signal()
 
         def start() -> None:
             tasks.append(self.loop.create_task(work))
             tasks[0].add_done_callback(lambda _: wake())
+            if beside:
+                tasks.append(self.loop.create_task(beside(tasks[0])))
 
         try:
             self._ensure_running()

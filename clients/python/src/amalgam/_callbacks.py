@@ -5,8 +5,8 @@ would commit without that work.
 """
 
 import inspect
-from collections.abc import Awaitable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
 
 T = TypeVar("T")
 
@@ -33,3 +33,11 @@ def require_plain(name: str, function: object, advice: str = "") -> None:
     """Refuses the wrong kind of function before it is first called."""
     if inspect.iscoroutinefunction(function) or inspect.isasyncgenfunction(function):
         raise TypeError(f"`{name}` must be a plain `def` function, not `async def`{advice}")
+
+
+def hide_first_parameter(wrapper: Any, function: Callable[..., Any]) -> None:
+    """A framework that reads the wrapper's signature must not try to supply that argument."""
+    signature = inspect.signature(function)
+    parameters = list(signature.parameters.values())
+    if parameters and parameters[0].kind is not inspect.Parameter.VAR_POSITIONAL:
+        wrapper.__signature__ = signature.replace(parameters=parameters[1:])

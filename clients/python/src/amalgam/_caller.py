@@ -5,7 +5,7 @@ import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
-from typing import Any, NoReturn, ParamSpec, TypeVar, overload
+from typing import Any, NoReturn, ParamSpec, TypeVar, cast, overload
 
 from ._bodies import complete_async
 from ._callbacks import awaited
@@ -18,12 +18,14 @@ from ._errors import (
     Timeout,
     Vetoed,
     abort_from_wire,
+    is_transient,
 )
 from ._id import TxnId, id_to_wire
 from ._link import Link, answer, as_bytes, within_limit
+from ._responses import Received, receive_async
 from ._runtime import ensure_own, running_loop
-from ._token import Response, Token, digest_of, receipt_of, with_token
-from ._unawaited import Operations, must_start
+from ._token import Response, Token, with_token
+from ._unawaited import Operations, must_finish, must_start
 from ._wire import local_pb2 as local
 
 P = ParamSpec("P")
@@ -33,6 +35,10 @@ T = TypeVar("T")
 #: A store answers a request that begins so without its handler.
 BUILT_IN_PREFIX = b"\xffamalgam\xff?"
 _SENDING_GRACE_S = 1.0
+#: How long the daemon has to say why a transaction has ended, after its deadline.
+_REASON_WAIT_S = 1.0
+#: So many turns of the event loop let a task that was just cancelled give up its operation.
+_CANCELLING_TURNS = 4
 _NAME_BYTES_MAX = 128
 
 #: The caller whose `send` is running.
@@ -43,9 +49,11 @@ _sender: ContextVar["AsyncCaller | None"] = ContextVar("amalgam_sender", default
 async def before_commit(deadline: float | None) -> AsyncIterator[None]:
     """Until commit is asked for, a daemon that is lost or silent means an abort."""
     try:
-        async with asyncio.timeout_at(deadline):
+        async with asyncio.timeout_at(deadline) as limit:
             yield
     except TimeoutError:
+        if not limit.expired():  # It is that of the application's own code.
+            raise
         raise Timeout("its deadline passed") from None
     except Disconnected as error:
         raise Failure(str(error)) from None
@@ -91,6 +99,8 @@ class AsyncCaller:
         self._is_over = False
         #: It, or a server that it has called, may have changed something.
         self._has_changed = False
+        #: The calls that were given up before they returned.
+        self._abandoned: list[asyncio.Future[Any]] = []
         #: What its commit, reply or vote has to turn into.
         self._abort: Aborted | None = None
 
@@ -103,7 +113,7 @@ class AsyncCaller:
     @overload
     async def call(self, host: int, service: str, request: bytes | str) -> bytes: ...
 
-    @must_start
+    @must_finish
     async def call(
         self, host: int | str, service: bytes | str, request: bytes | str | None = None
     ) -> bytes:
@@ -112,6 +122,7 @@ class AsyncCaller:
         `call(1, "inventory", request)` names a host and its server. `call("stock", request)` uses
         a name from `amalgam service add`, and the daemon finds the host that runs it now.
         Cancelling this does not recall the call: what it does is still part of the transaction.
+        If it is then rejected, the transaction is vetoed, since nobody knows what is missing.
         """
         if isinstance(host, str) and request is None:
             return await self._call(None, host, as_bytes(service), is_built_in=False)
@@ -134,7 +145,13 @@ class AsyncCaller:
             within=self._within,
         )
         self._ensure_open()
-        return await self._result(self._track(self._link.ask(call)))
+        self._recall_abandoned()
+        returned = self._track(self._link.ask(call))
+        try:
+            return await self._result(returned)
+        except asyncio.CancelledError:
+            self._abandoned.append(returned)
+            raise
 
     @must_start
     async def confirm(self) -> None:
@@ -150,7 +167,7 @@ class AsyncCaller:
         returned.add_done_callback(self._outstanding.discard)
         await self._result(returned)
 
-    @must_start
+    @must_finish
     async def request(
         self, send: Callable[P, Awaitable[R]], /, *args: P.args, **kwargs: P.kwargs
     ) -> R:
@@ -158,15 +175,18 @@ class AsyncCaller:
 
         `send` is a method of any client that takes `headers`, as httpx and aiohttp do. See `carry`.
         A response that is not the handler's aborts the transaction, unless it is an error.
-        A streamed body is read to its end first, up to 16 MiB.
+        A streamed body is read to its end first, up to 16 MiB, and so is the response's.
         """
-        async with before_commit(self._deadline):
+        async with self._in_time():
             positional, named = await complete_async(args, kwargs)
-        return await self.carry(
-            lambda it: send(*positional, **with_token(named, it)), receipt_of, digest_of
+        received = await self.carry(
+            lambda it: receive_async(lambda: send(*positional, **with_token(named, it))),
+            Received.receipt,
+            Received.digest,
         )
+        return cast(R, received.unwrap())
 
-    @must_start
+    @must_finish
     async def carry(
         self,
         send: Callable[[str], Awaitable[T]],
@@ -194,16 +214,39 @@ class AsyncCaller:
             with self._sending():
                 sending = asyncio.ensure_future(awaited("send", send(token.text)))
             try:
-                async with before_commit(self._deadline):
+                async with self._in_time():
                     await asyncio.wait([sending, token.returned], return_when="FIRST_COMPLETED")
                 if sending.done() and not sending.cancelled() and not sending.exception():
                     token.note(sending.result(), receipt, digest)
             finally:
                 _give_up(sending)
-        finally:
+        except asyncio.CancelledError:
+            self._abandon(token)
+            raise
+        except BaseException:
             token.recall()
+            raise
         await self._close(token)
         return sending.result()
+
+    @asynccontextmanager
+    async def _in_time(self) -> AsyncIterator[None]:
+        await self._ensure_in_time()
+        async with before_commit(self._deadline):
+            yield
+
+    async def _ensure_in_time(self) -> None:
+        """The daemon tells of a veto only when asked. It must not pass for a timeout."""
+        if self._deadline is None or self._link.loop.time() < self._deadline:
+            return
+        asked = self._link.ask(local.Confirm(txn=id_to_wire(self.id)))
+        await asyncio.wait([asked], timeout=_REASON_WAIT_S)
+        notice = asked.result() if asked.done() else None
+        if isinstance(notice, local.Returned) and notice.result.HasField("aborted"):
+            abort = abort_from_wire(notice.result.aborted)
+            if not is_transient(abort):
+                raise abort
+        raise Timeout("its deadline passed")
 
     @contextmanager
     def _sending(self) -> Iterator[None]:
@@ -215,13 +258,14 @@ class AsyncCaller:
 
     async def _issue(self) -> Token:
         self._ensure_open()
+        self._recall_abandoned()
         txn, secret = id_to_wire(self.id), secrets.token_bytes(16)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
         returned.add_done_callback(lambda _: self._judge(token))
         issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
         try:
-            async with before_commit(self._deadline):
+            async with self._in_time():
                 token.text = (await answer(self._link.ask(issue))).token
         except Refused:
             # Its return says whether that has aborted the transaction.
@@ -231,6 +275,12 @@ class AsyncCaller:
             token.recall()
             raise
         return token
+
+    def _abandon(self, token: Token) -> None:
+        token.recall()
+
+    def _recall_abandoned(self) -> None:
+        """An owner may have put that off."""
 
     async def _close(self, token: Token) -> None:
         token.recall()
@@ -255,10 +305,20 @@ class AsyncCaller:
         self._abort = self._abort or abort
         return abort
 
-    def _veto_unawaited(self) -> None:
+    async def _veto_unawaited(self) -> None:
         """Its work has returned. It must not commit without an operation that it asked for."""
-        if veto := self._operations.veto():
+        for _ in range(_CANCELLING_TURNS if self._operations.veto() else 0):
+            await asyncio.sleep(0)
+        if veto := self._operations.veto() or self._operations.veto_of_failed_task():
             self._doom(veto)
+
+    def _veto_unheard(self) -> None:
+        """Its calls have returned. It must not commit in the belief that a rejected one worked."""
+        while self._abandoned:
+            notice = self._abandoned.pop().result()
+            is_returned = isinstance(notice, local.Returned)
+            if notice.result.HasField("rejected") if is_returned else isinstance(notice, Refused):
+                self._doom(Vetoed("a call was rejected, and nobody had waited for its result"))
 
     def _track(self, returned: asyncio.Future[Any]) -> asyncio.Future[Any]:
         self._outstanding.add(returned)
@@ -272,7 +332,7 @@ class AsyncCaller:
             self._has_changed |= result.HasField("reply") and not result.changed_nothing
 
     async def _result(self, returned: asyncio.Future[Any]) -> bytes:
-        async with before_commit(self._deadline):
+        async with self._in_time():
             result = (await answer(returned)).result
         match result.WhichOneof("answer"):
             case "reply":
@@ -280,7 +340,7 @@ class AsyncCaller:
             case "rejected":
                 raise Rejected(result.rejected)
             case "aborted":
-                raise abort_from_wire(result.aborted)
+                raise self._abort or abort_from_wire(result.aborted)
         raise Vetoed("a server's answer was empty")
 
     def _ensure_at_home(self) -> None:
@@ -298,6 +358,7 @@ class AsyncCaller:
             raise Refused(f"the time for work in {self.id} is over")
         if self._abort:
             raise self._abort
+        self._operations.watch(asyncio.current_task())
         if _sender.get() is self:
             raise Refused(
                 "a request must be complete before it gets its token: "

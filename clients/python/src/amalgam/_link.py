@@ -26,6 +26,10 @@ from ._wire import txn_pb2
 VERSION = 1
 PAYLOAD_BYTES_MAX = 1 << 20
 _FRAME_BYTES_MAX = 8 << 20
+#: A server's handlers pause while this much waits to be written.
+_UNSENT_BYTES_MAX = 8 << 20
+#: So much is written without waiting for the end of the event loop's turn.
+LARGE_BYTES = 16 << 10
 
 Path = str | os.PathLike[str]
 
@@ -69,7 +73,7 @@ os.register_at_fork(
 
 
 def socket_path(given: Path | None) -> str:
-    return os.fspath(given or os.environ.get("AMALGAM_SOCKET", "amalgam.sock"))
+    return os.fspath(given or os.environ.get("AMALGAM_SOCKET", "/run/amalgam/socket"))
 
 
 def as_bytes(data: bytes | str) -> bytes:
@@ -115,6 +119,9 @@ class Link(asyncio.Protocol):
         self.server_name = ""
         #: Whether its server has kept committed changes in memory only, or was about to.
         self.has_voted_volatile = False
+        #: Clear while too much waits to be written.
+        self.has_room = asyncio.Event()
+        self.has_room.set()
         #: Why it closed.
         self.closed: asyncio.Future[Exception] = self.loop.create_future()
 
@@ -153,6 +160,8 @@ class Link(asyncio.Protocol):
         if not self._outgoing:
             self.loop.call_soon(self._flush)
         self._outgoing += (len(frame).to_bytes(4, "little"), frame)
+        if len(frame) >= LARGE_BYTES:
+            self._flush()
 
     def send_frames(self, frames: bytes) -> None:
         """Writes encoded requests at once, after all that has been sent before."""
@@ -196,6 +205,13 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(_UNSENT_BYTES_MAX)
+
+    def pause_writing(self) -> None:
+        self.has_room.clear()
+
+    def resume_writing(self) -> None:
+        self.has_room.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()

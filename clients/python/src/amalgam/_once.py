@@ -2,11 +2,13 @@
 
 import ast
 import hashlib
+import io
+import pickle
 from contextlib import suppress
 from typing import Any, TypedDict
 
 from ._caller import BUILT_IN_PREFIX
-from ._errors import Vetoed
+from ._errors import Rejected, Vetoed
 from ._link import as_bytes
 from ._transaction import AsyncTransaction
 from ._wire import store_pb2
@@ -43,18 +45,28 @@ class Once:
         self._request = store_pb2.FindResult(key=as_bytes(key), fingerprint=fingerprint)
         self._host, self._store = at
         self._keep_ms = round(min(keep * 1000, _KEEP_MS_MAX))
+        #: Whether the store has expired results, which may be what fills it.
+        self.has_expired = False
+        self._keeps_encodings = False
 
     async def find(self, tx: AsyncTransaction) -> tuple[Any] | None:
         """Locks the key, and returns its result if it has one."""
         tx._is_indivisible = True
         reply = await self._ask(tx, store_pb2.StoreRequest(find_result=self._request))
-        return (ast.literal_eval(reply.result.decode()),) if reply.HasField("result") else None
+        self.has_expired, self._keeps_encodings = reply.has_expired, reply.HasField("encoding")
+        return (_decode(reply),) if reply.HasField("result") else None
 
     async def keep(self, tx: AsyncTransaction, result: object) -> None:
-        keep = store_pb2.KeepResult(
-            request=self._request, result=_literal(result), keep_ms=self._keep_ms
-        )
+        keep = store_pb2.KeepResult(request=self._request, keep_ms=self._keep_ms)
+        if self._keeps_encodings:
+            keep.encoding, keep.result = _encode(_plain(result))
+        else:
+            keep.result = repr(_plain(result)).encode()
         await self._ask(tx, store_pb2.StoreRequest(keep_result=keep))
+
+    async def delete_expired(self, tx: AsyncTransaction) -> None:
+        request = store_pb2.StoreRequest(delete_expired=store_pb2.DeleteExpired())
+        self.has_expired = (await self._ask(tx, request)).has_expired
 
     async def _ask(
         self, tx: AsyncTransaction, request: store_pb2.StoreRequest
@@ -68,11 +80,42 @@ class Once:
         return store_pb2.StoreReply.FromString(reply.removeprefix(_REPLY_PREFIX))
 
 
-def _literal(result: object) -> bytes:
-    """Unlike JSON this keeps bytes and tuples, and unlike a pickle it runs no code when read."""
+class _PlainUnpickler(pickle.Unpickler):
+    """Makes only plain values, and so runs no code."""
+
+    def find_class(self, module: str, name: str) -> type[complex]:
+        if (module, name) != ("builtins", "complex"):
+            raise pickle.UnpicklingError(f"{module}.{name} is not a plain value")
+        return complex
+
+
+def _encode(result: object) -> tuple[store_pb2.Encoding, bytes]:
+    """Bytes and text are saved as they are, so that an owner in any language can read them."""
+    if isinstance(result, bytes):
+        return store_pb2.ENCODING_BYTES, result
+    if isinstance(result, str):
+        return store_pb2.ENCODING_TEXT, result.encode(errors="surrogatepass")
+    return store_pb2.ENCODING_PICKLE, pickle.dumps(result, protocol=4)
+
+
+def _decode(reply: store_pb2.StoreReply) -> Any:
+    try:
+        if not reply.HasField("encoding"):  # An earlier release has saved it.
+            return ast.literal_eval(reply.result.decode())
+        if reply.encoding == store_pb2.ENCODING_PICKLE:
+            return _PlainUnpickler(io.BytesIO(reply.result)).load()
+        if reply.encoding == store_pb2.ENCODING_TEXT:
+            return reply.result.decode(errors="surrogatepass")
+    except (ValueError, SyntaxError, pickle.UnpicklingError) as error:
+        raise Rejected("the idempotency key has a result that Python cannot read") from error
+    return reply.result
+
+
+def _plain(result: object) -> object:
+    """The same value, made only of the built-in types."""
     with suppress(ValueError, SyntaxError):
-        if ast.literal_eval(text := repr(result)) == result:
-            return text.encode()
+        if (plain := ast.literal_eval(repr(result))) == result:
+            return plain
     raise TypeError(
         "work with an idempotency key must return bytes, text, a number or None, "
         f"or a tuple, list, set or dict of those, but it returned {result!r:.100}"

@@ -8,9 +8,17 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack, cast
 
-from ._callbacks import awaited
+from ._callbacks import awaited, hide_first_parameter
 from ._caller import before_commit
-from ._errors import Disconnected, OutcomeUnknown, Refused, abort_from_wire, is_transient
+from ._errors import (
+    Disconnected,
+    Error,
+    OutcomeUnknown,
+    Overload,
+    Refused,
+    abort_from_wire,
+    is_transient,
+)
 from ._id import TxnId, id_to_wire
 from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
@@ -22,6 +30,9 @@ from ._wire import txn_pb2
 P = ParamSpec("P")
 T = TypeVar("T")
 Opening = local.Begin | local.TakeOver
+
+#: So many transactions delete expired results, between two tries of a request.
+_SWEEPS_MAX = 64
 
 
 class Retries:
@@ -44,6 +55,9 @@ class Retries:
     def can_yield(self) -> bool:
         """Whether there are tries to spare."""
         return time.monotonic() < self._yields_until
+
+    def note(self, tx: AsyncTransaction) -> None:
+        self.tx, tx._is_retried = tx, True
 
     def pause_after(self, error: Exception) -> float:
         """Raises `error` unless another try is safe, and worth it."""
@@ -143,7 +157,7 @@ class AsyncHost:
         while True:
             try:
                 async with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
-                    retries.tx = tx
+                    retries.note(tx)
                     try:
                         if once and (found := await once.find(tx)):
                             return cast(T, found[0])
@@ -156,6 +170,8 @@ class AsyncHost:
                         raise
             except Exception as error:
                 await asyncio.sleep(retries.pause_after(error))
+                if once:
+                    await self._make_room(once, error)
 
     def transactional(
         self, work: Callable[Concatenate[AsyncTransaction, P], Awaitable[T]]
@@ -166,15 +182,17 @@ class AsyncHost:
         async def run(*args: P.args, **kwargs: P.kwargs) -> T:
             return await self.transact(lambda tx: work(tx, *args, **kwargs))
 
+        hide_first_parameter(run, work)
         return run
 
-    async def resolve(self, txn: TxnId) -> bool:
+    async def resolve(self, txn: TxnId | str) -> bool:
         """Waits for the outcome of a transaction of any host, through restarts of the daemon.
 
         True if it committed, false if it aborted or changed nothing. Raises `OutcomeUnknown` if
         patience runs out, or the outcome is forgotten.
         """
         running_loop()
+        txn = TxnId.parse(txn) if isinstance(txn, str) else txn
         with suppress(TimeoutError, Refused):
             async with asyncio.timeout(self.patience):
                 for pause in pauses():
@@ -200,6 +218,14 @@ class AsyncHost:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _make_room(self, once: Once, error: Exception) -> None:
+        """A full store refuses a new result, and with it the deletes that would have made room."""
+        with suppress(Error):  # The next try then fails too, and says why.
+            for _ in range(_SWEEPS_MAX if isinstance(error, Overload) else 0):
+                if once.has_expired:
+                    async with self.transaction() as tx:
+                        await once.delete_expired(tx)
 
     def _twin(self) -> Self:
         twin = copy.copy(self)

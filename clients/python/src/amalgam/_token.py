@@ -24,10 +24,27 @@ class Response(Protocol):
 
 def with_token(arguments: dict[str, Any], token: str) -> dict[str, Any]:
     """An HTTP client's keyword arguments, with the token and a word to any cache on the way."""
-    given = dict(arguments.get("headers") or ())
-    headers = {name: value for name, value in given.items() if name.lower() not in _OURS}
+    given = arguments.get("headers") or {}
     ours = {TOKEN_HEADER: token, "cache-control": "no-cache, no-store"}
-    return {**arguments, "headers": headers | ours}
+    # A name may come several times, in pairs or in a mapping such as aiohttp's.
+    pairs = given.items() if hasattr(given, "items") else given
+    headers = [*(it for it in pairs if not _is_ours(it[0])), *ours.items()]
+    by_name = dict(headers)
+    return {
+        **arguments,
+        "headers": by_name if len(by_name) == len(headers) else _like(given, headers),
+    }
+
+
+def _is_ours(name: str | bytes) -> bool:
+    return (name.decode("latin-1") if isinstance(name, bytes) else name).lower() in _OURS
+
+
+def _like(given: Any, pairs: list[Any]) -> Any:
+    """Headers with a repeated name, of a type that the client is known to take."""
+    if not hasattr(given, "add") or not hasattr(given, "items"):
+        return pairs
+    return type(given)(pairs)
 
 
 def receipt_of(response: Response) -> str | None:
@@ -41,10 +58,14 @@ def digest_of(response: Response) -> str | None:
     return digest
 
 
+def status_of(response: object) -> int:
+    status = getattr(response, "status_code", None) or getattr(response, "status", 0)
+    return status if isinstance(status, int) else 0
+
+
 def _is_turned_away(response: Response) -> bool:
     """Whether it says only that the request got nowhere. A cache keeps 404 and 410 unasked."""
-    status = getattr(response, "status_code", None) or getattr(response, "status", 0)
-    return isinstance(status, int) and status >= 400 and status not in (404, 410)
+    return (status := status_of(response)) >= 400 and status not in (404, 410)
 
 
 class Token:

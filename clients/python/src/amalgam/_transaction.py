@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from typing import TYPE_CHECKING, Any
 
-from ._caller import AsyncCaller, before_commit
+from ._caller import AsyncCaller
 from ._errors import (
     Disconnected,
     Error,
@@ -13,7 +13,6 @@ from ._errors import (
     Overload,
     Refused,
     Requested,
-    Timeout,
     Transient,
     Vetoed,
     abort_from_wire,
@@ -22,6 +21,7 @@ from ._errors import (
 from ._id import id_from_wire, id_to_wire
 from ._link import Link, answer
 from ._runtime import running_loop
+from ._token import Token
 from ._unawaited import must_start
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
@@ -47,6 +47,9 @@ class AsyncTransaction(AsyncCaller):
         self._ending: Error | None = None
         self._is_handed_over = False
         self._can_rerun = True
+        #: It runs under `transact`, whose caller could not tell how much an abort has left.
+        self._is_retried = False
+        self._unrecalled: list[Token] = []
         #: It has an idempotency key, whose result must commit with all of the work.
         self._is_indivisible = False
 
@@ -54,15 +57,19 @@ class AsyncTransaction(AsyncCaller):
     async def checkpoint(self) -> None:
         """Commits the work so far, and goes on with all its locks, a new `id` and a new deadline.
 
-        An abort after this undoes only what came later, so `transact` does not retry it.
+        An abort after this undoes only what came later, so `transact` refuses it. If the work has
+        committed and its locks are lost, this returns, and the next operation raises `Failure`.
         """
+        if self._is_retried:
+            raise Refused("work under `transact` cannot checkpoint: use a `with` block")
         self._divide()
         timeout = self._owner.timeout
         heir = await self._commit(local.Checkpoint(timeout_ms=round(timeout * 1000)))
         self.checkpoints += 1
         if not isinstance(heir, local.Begun):
-            self._ending = Failure("the checkpoint committed, but its locks were lost")
-            raise self._ending
+            self._abort = self._ending = Failure("its locks were lost after its last checkpoint")
+            self._is_over = False
+            return
         self.id, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
         self._is_over, self._ending = False, None
 
@@ -73,13 +80,22 @@ class AsyncTransaction(AsyncCaller):
         The block then ends without a commit. If nobody takes it over, it aborts at its deadline.
         """
         self._divide()
-        self._veto_unawaited()
         issued = await self._give_up(local.HandOver(secret=secrets.token_bytes(16)))
         if not isinstance(issued, local.Issued):
             self._ending = Failure("the daemon gave no token for it")
             raise self._ending
         self._is_handed_over = True
         return issued.token
+
+    def _abandon(self, token: Token) -> None:
+        """A recall may abort as `Failure`, and hide the error for which a task group gave up."""
+        self._unrecalled.append(token)
+        if self._is_over or not self._is_retried:
+            self._recall_abandoned()
+
+    def _recall_abandoned(self) -> None:
+        while self._unrecalled:
+            self._unrecalled.pop().recall()
 
     def _divide(self) -> None:
         if self._is_indivisible:
@@ -103,7 +119,6 @@ class AsyncTransaction(AsyncCaller):
 
     async def _finish(self) -> None:
         if not self._is_handed_over:
-            self._veto_unawaited()
             await self._commit(local.Commit())
 
     async def _commit(self, request: local.Commit | local.Checkpoint) -> object:
@@ -120,8 +135,12 @@ class AsyncTransaction(AsyncCaller):
     async def _give_up(self, request: local.Commit | local.Checkpoint | local.HandOver) -> Any:
         """Makes the owner's last request. It raises a sure abort, and `None` is no answer."""
         self._ensure_at_home()
-        async with before_commit(self._deadline):
-            await self._settle()
+        await self._veto_unawaited()
+        self._recall_abandoned()
+        if not self._abort:
+            async with self._in_time():
+                await self._settle()
+            self._veto_unheard()
         if self._ending:
             raise self._ending
         if self._abort:
@@ -129,8 +148,7 @@ class AsyncTransaction(AsyncCaller):
         if self._link.closed.done():
             raise Failure(str(self._link.closed.result()))
         # Whoever was told of a timeout, and swallowed it, must not commit.
-        if self._deadline <= asyncio.get_running_loop().time():
-            raise Timeout("its deadline passed")
+        await self._ensure_in_time()
         request.txn.CopyFrom(id_to_wire(self.id))
         self._ending = OutcomeUnknown(self.id)
         try:

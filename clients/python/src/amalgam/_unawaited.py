@@ -1,8 +1,10 @@
 """Finds operations that nobody awaited, so that a transaction does not commit without them."""
 
+import asyncio
 import functools
 import inspect
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 from ._errors import Vetoed
@@ -15,11 +17,23 @@ _KEPT_MIN = 32
 class Operations:
     """The coroutines that were made for one owner or handler, and may not have finished."""
 
-    __slots__ = ("_kept_max", "_must_finish")
+    __slots__ = ("_futures", "_futures_max", "_kept_max", "_must_finish")
 
     def __init__(self) -> None:
         self._must_finish: dict[Any, bool] = {}
-        self._kept_max = _KEPT_MIN
+        self._kept_max = self._futures_max = _KEPT_MIN
+        #: The tasks that have run operations, and the futures to which those pass their errors.
+        self._futures: set[asyncio.Future[Any]] = set()
+
+    def watch(self, future: asyncio.Future[Any] | None) -> None:
+        if future is None or future in self._futures:
+            return
+        if len(self._futures) > self._futures_max:
+            self._futures = {it for it in self._futures if not it.done() or _has_unseen_error(it)}
+            self._futures_max = 2 * len(self._futures) + _KEPT_MIN
+        self._futures.add(future)
+        for follower in _followers(future):
+            self.watch(follower)
 
     def add(self, operation: Coroutine[Any, Any, Any], must_finish: bool) -> None:
         """Any thread may call this."""
@@ -39,14 +53,35 @@ class Operations:
                 return Vetoed(f"`{operation.__name__}` was not awaited: put `await` before it")
         return None
 
+    def veto_of_failed_task(self) -> Vetoed | None:
+        """The error for a task whose exception nobody has taken. This takes it."""
+        for future in filter(_has_unseen_error, self._futures):
+            return Vetoed(f"a task was not awaited, and has failed: {future.exception()!r}")
+        return None
+
+
+def _has_unseen_error(future: asyncio.Future[Any]) -> bool:
+    """This is the flag behind asyncio's "exception was never retrieved". It has no public form."""
+    return future._log_traceback
+
+
+def _followers(future: asyncio.Future[Any]) -> Iterator[asyncio.Future[Any]]:
+    """The task that awaits a future, or what `gather` or `shield` has returned for it."""
+    for callback, _ in future._callbacks or ():
+        held = [getattr(callback, "__self__", None)]
+        for cell in getattr(callback, "__closure__", None) or ():
+            with suppress(ValueError):  # It is empty.
+                held.append(cell.cell_contents)
+        yield from (it for it in held if isinstance(it, asyncio.Future))
+
 
 def must_start(method: F) -> F:
-    """Marks a method that is part of its transaction once it has started, as a call is."""
+    """Marks a method that may be left unfinished, as a read may."""
     return _tracked(method, must_finish=False)
 
 
 def must_finish(method: F) -> F:
-    """Marks a method that has no effect until it has finished, as a write may wait for a lock."""
+    """Marks a method without whose result the work is not complete, as a call or a write."""
     return _tracked(method, must_finish=True)
 
 

@@ -15,6 +15,7 @@ from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describ
 from ._innermost import misplacement, misplacement_of_sender
 from ._runtime import running_loop
 from ._token import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
+from ._workers import await_worker
 from .server import Call, Door
 
 __all__ = ["DIGEST_HEADER", "RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
@@ -27,13 +28,17 @@ _App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
 
 _SCOPE_KEY = "amalgam"
 _REOPENING_PAUSE_S = 0.5
+_ERROR_TURNS = 16
 _NO_RESPONSE = "a handler gave no response"
 
 
 def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
     """What `door` gives a request that has a token. Takes a scope, or Starlette's `Request`."""
-    given: T | None = request.get(_SCOPE_KEY, {}).get(door)
-    return given
+    doors: dict[Door[T], T] = request.get(_SCOPE_KEY, {})
+    if doors and door not in doors:
+        # `None` would say that there is no transaction, and the endpoint might commit by itself.
+        raise Refused("this request has joined by another door: use one `Join`, and `call` others")
+    return doors.get(door)
 
 
 class Join:
@@ -105,6 +110,7 @@ class _Visit:
         #: Known once the response is complete.
         self._status: asyncio.Future[int] = asyncio.Future()
         self._has_replied = asyncio.Event()
+        self._is_streamed = self._is_client_gone = False
 
     async def run(self, door: Door[Any]) -> None:
         try:
@@ -124,7 +130,7 @@ class _Visit:
 
     async def _work(self, door: Door[Any], call: Call, given: object) -> None:
         async def run_app() -> None:
-            await self._app(self._scope, self._receive, partial(self._hold, call))
+            await self._app(self._scope, self._listen, partial(self._hold, call))
 
         if not self._status.cancelled():
             self._scope[_SCOPE_KEY] = {door: given}
@@ -137,17 +143,27 @@ class _Visit:
                 raise
             finally:
                 # The server's `end` waits for this handler, and so for the application.
+                if self._status.cancelled() and call._threads is not None:
+                    await await_worker(self._task)
                 if self._status.cancelled() and self._task.cancel():
                     await asyncio.wait([self._task])
         if self._task is None or self._status.cancelled():
             raise Failure("a request was cut short")
         if not self._status.done():
             self._digest(call, describe(self._stand_in()[1]).encode())
+            if self._is_client_gone and self._stand_in()[0] == 500:
+                raise Failure("a request was cut short")
             self._task.result()
             # An application stops its body without an error when its client has gone.
             raise Failure("a response was cut short") if self._head else Vetoed(_NO_RESPONSE)
         if (status := self._status.result()) >= 400:
             raise (Vetoed if status >= 500 else Rejected)(f"a handler answered {status}")
+
+    async def _listen(self) -> _Message:
+        """The application's `receive`."""
+        message = await self._receive()
+        self._is_client_gone |= message["type"] == "http.disconnect"
+        return message
 
     async def _hold(self, call: Call, message: _Message) -> None:
         """The application's `send`. The last message waits until the call has ended."""
@@ -159,8 +175,12 @@ class _Visit:
             logging.getLogger("amalgam").error("a response is refused: %s", refusal)
             raise call._doom(Vetoed(str(refusal))) from None
         if is_last and (head := self._head):
+            # If another task has fed the stream and failed, its error takes some turns to get here.
+            for _ in range(_ERROR_TURNS if self._is_streamed else 0):
+                await asyncio.sleep(0)
             # A gateway may pass on the headers of another response, with that one's receipt.
             others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
+            others += self._missing_length(head)
             rest = [{**it, "body": len(it.get("body", b""))} for it in self._tail]
             bodies = [it.get("body", b"") for it in self._tail]
             self._digest(call, b"".join([repr((head["status"], others, rest)).encode(), *bodies]))
@@ -169,6 +189,14 @@ class _Visit:
             await self._send({**head, "headers": [*others, *self._ours.items()]})
             for held in self._tail:
                 await self._send(held)
+
+    def _missing_length(self, head: _Message) -> list[tuple[bytes, bytes]]:
+        """Without one, a body that is cut short in HTTP/1.0 would pass for whole."""
+        names = {name.lower() for name, _ in head.get("headers", ())}
+        body = self._tail[0].get("body")
+        if not body or head.get("trailers") or names & {b"content-length", b"transfer-encoding"}:
+            return []
+        return [(b"content-length", b"%d" % len(body))]
 
     def _digest(self, call: Call, response: bytes) -> None:
         self._ours[DIGEST_HEADER.encode()] = call.digest_response(response).encode()
@@ -184,6 +212,7 @@ class _Visit:
             case "http.response.body":
                 self._body.add(message.get("body", b""))
                 if message.get("more_body"):
+                    self._is_streamed = True
                     return False
                 self._tail.append({**message, "body": bytes(self._body)})
             case "http.response.pathsend":

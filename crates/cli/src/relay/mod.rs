@@ -1,19 +1,25 @@
 //! `amalgam relay`: delivers a store's events at least once.
 
+mod courier;
+mod nats;
 mod sinks;
 
 use std::{ffi::OsString, process::ExitCode, time::Duration};
 
 use amalgam::{Error, Host, HostId, store::Topic};
 use amalgam_daemon::SocketPath;
-use anyhow::{Context, Result};
-use tokio::time::{sleep, timeout};
+use anyhow::Result;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::{Instant, sleep, timeout},
+};
 
-use self::sinks::Sink;
+use self::{courier::Courier, nats::Nats, sinks::Sink};
 use crate::inspect::Daemons;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+const RENEWAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("sink").required(true).args(["nats", "command"])))]
@@ -30,6 +36,10 @@ pub struct Args {
     /// The NATS subject [default: the topic]
     #[arg(long, conflicts_with = "command")]
     subject: Option<String>,
+    /// How long NATS may take to sync a message to its disk. The store holds each event for so long.
+    /// Give 0 if NATS has `sync_interval: always`
+    #[arg(long, default_value_t = 150, conflicts_with = "command")]
+    nats_sync_s: u64,
     /// Exit with 0 when no event is left, or with 1 at the first failure
     #[arg(long)]
     drain: bool,
@@ -46,13 +56,6 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
-struct Relay {
-    host: Host,
-    topic: Topic,
-    sink: Sink,
-    timeout: Duration,
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let sockets = args.daemons.sockets()?;
@@ -60,19 +63,44 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let socket = SocketPath::new(&nearest.1)?;
     let host = Host::connect(socket.as_path()).await?;
     let sink = match args.nats {
-        Some(server) => Sink::nats(server, args.subject.unwrap_or(args.topic.clone())).await?,
+        Some(server) => {
+            let subject = args.subject.unwrap_or(args.topic.clone());
+            Sink::Nats(Nats::new(server, subject, Duration::from_secs(args.nats_sync_s))?.into())
+        }
         None => Sink::Command { words: args.command, topic: args.topic.clone() },
     };
     let topic = Topic { host: args.host, store: args.store, name: args.topic };
-    let relay = Relay { host, topic, sink, timeout: Duration::from_secs(args.timeout_s) };
+    let courier = Courier::new(&host, &topic, sink, Duration::from_secs(args.timeout_s));
+    let poll = (!args.drain).then_some(Duration::from_millis(args.poll_ms));
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // A drain that is stopped has not finished.
+    let stopped = if args.drain { ExitCode::FAILURE } else { ExitCode::SUCCESS };
+    let ending = tokio::select! {
+        ended = relay(courier, poll) => ended.map(|()| ExitCode::SUCCESS),
+        taken = keep_claim(&host, &topic) => Err(taken.into()),
+        _ = terminate.recv() => Ok(stopped),
+        _ = interrupt.recv() => Ok(stopped),
+    };
+    // Otherwise the next relay waits for the claim to lapse.
+    _ = timeout(RENEWAL, async { topic.release(&*host.begin().await?).await }).await;
+    ending
+}
+
+/// Without an interval at which to `poll`, it ends when no event is left, or at the first failure.
+async fn relay(mut courier: Courier<'_>, poll: Option<Duration>) -> Result<()> {
     let mut pause = FIRST_PAUSE;
     loop {
-        match relay.deliver_batch().await {
-            Ok(0) if args.drain => return Ok(ExitCode::SUCCESS),
-            Ok(0) => sleep(Duration::from_millis(args.poll_ms)).await,
-            Ok(_) => pause = FIRST_PAUSE,
-            Err(error) if args.drain || is_lasting(&error) => return Err(error),
-            Err(error) => {
+        match (courier.deliver_batch().await, poll) {
+            (Ok(0), None) => return Ok(()),
+            (Ok(0), Some(interval)) => sleep(interval).await,
+            (Ok(_), _) => pause = FIRST_PAUSE,
+            // `keep_claim` finds out whether the other relay lives.
+            (Err(error), _) if error.downcast_ref().is_some_and(Topic::is_taken) => {
+                sleep(FIRST_PAUSE).await
+            }
+            (Err(error), _) if poll.is_none() || is_lasting(&error) => return Err(error),
+            (Err(error), _) => {
                 eprintln!("{error:#}; trying again in {pause:?}");
                 sleep(pause).await;
                 pause = PAUSE_MAX.min(2 * pause);
@@ -81,32 +109,27 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
-/// A rejection is not: the store may only be restarting.
-fn is_lasting(error: &anyhow::Error) -> bool {
-    error.downcast_ref().and_then(Error::reason) == Some(amalgam::Reason::Vetoed)
+/// Renews the claim to the topic, also during a long delivery. Returns if another relay keeps renewing its own.
+async fn keep_claim(host: &Host, topic: &Topic) -> Error {
+    let mut taken_since = None;
+    loop {
+        sleep(RENEWAL).await;
+        match host.transact(|txn| async move { topic.acknowledge(&txn, &[]).await }).await {
+            Err(error) if Topic::is_taken(&error) => {
+                if taken_since.get_or_insert_with(Instant::now).elapsed() > Topic::CLAIM + RENEWAL {
+                    return error;
+                }
+            }
+            _ => taken_since = None,
+        }
+    }
 }
 
-impl Relay {
-    /// Returns how many events there were. They go one at a time, so that none passes one that fails.
-    async fn deliver_batch(&self) -> Result<usize> {
-        let events = self.host.transact(|txn| async move { self.topic.fetch(&txn).await }).await?;
-        let (mut count, mut outcome) = (0, Ok(()));
-        for event in &events {
-            let delivery = timeout(self.timeout, self.sink.deliver(event)).await;
-            outcome = delivery
-                .context("it took too long")
-                .flatten()
-                .with_context(|| format!("cannot deliver {}", event.id));
-            if outcome.is_err() {
-                break;
-            }
-            count += 1;
-        }
-        if let delivered @ [_, ..] = &events[..count] {
-            self.host
-                .transact(|txn| async move { self.topic.acknowledge(&txn, delivered).await })
-                .await?;
-        }
-        outcome.map(|()| count)
+/// A rejection is not: the store may only be restarting.
+fn is_lasting(error: &anyhow::Error) -> bool {
+    match error.downcast_ref::<Error>() {
+        Some(refusal @ Error::Refused(_)) => !refusal.is_over_limit(),
+        Some(other) => other.reason() == Some(amalgam::Reason::Vetoed),
+        None => nats::is_denial(error),
     }
 }

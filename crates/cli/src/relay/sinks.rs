@@ -2,47 +2,56 @@
 
 use std::{ffi::OsString, fs::File, os::unix::fs::FileExt};
 
-use amalgam::store::Event;
+use amalgam::{Bytes, store::Event};
 use anyhow::{Context, Result, ensure};
-use async_nats::{Client, ConnectOptions, HeaderMap, ServerAddr, header::NATS_MESSAGE_ID};
-use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::{
+    sys::{
+        memfd::{MFdFlags, memfd_create},
+        signal::{Signal, killpg},
+    },
+    unistd::Pid,
+};
 use tokio::process::Command;
+
+use super::nats::Nats;
 
 pub enum Sink {
     Command { words: Vec<OsString>, topic: String },
-    Nats { client: Client, subject: String },
+    Nats(Box<Nats>),
 }
 
 impl Sink {
-    pub async fn nats(server: ServerAddr, subject: String) -> Result<Self> {
-        let is_plain =
-            |word: &str| !["", "*", ">"].contains(&word) && !word.contains(char::is_whitespace);
-        ensure!(
-            subject.split('.').all(is_plain),
-            "{subject:?} is no NATS subject; name one with --subject"
-        );
-        let options = match (server.username(), server.password()) {
-            (Some(user), Some(password)) => {
-                ConnectOptions::with_user_and_password(decoded(user)?, decoded(password)?)
-            }
-            (Some(token), None) => ConnectOptions::with_token(decoded(token)?),
-            _ => ConnectOptions::new(),
-        };
-        let place = format!("cannot connect to NATS at {}:{}", server.host(), server.port());
-        Ok(Self::Nats { client: options.connect(server).await.context(place)?, subject })
-    }
-
-    /// Succeeds only once the receiver has taken responsibility for the event.
-    pub async fn deliver(&self, event: &Event) -> Result<()> {
+    /// Succeeds only once the receiver has taken the event. Returns a receipt if it could still lose it.
+    pub async fn deliver(&self, event: &Event) -> Result<Option<Bytes>> {
         match self {
-            Self::Command { words, topic } => run(words, topic, event).await,
-            Self::Nats { client, subject } => publish(client, subject, event).await,
+            Self::Command { words, topic } => run(words, topic, event).await.map(|()| None),
+            Self::Nats(nats) => nats.publish(event).await,
         }
     }
-}
 
-fn decoded(text: &str) -> Result<String> {
-    Ok(percent_encoding::percent_decode_str(text).decode_utf8()?.into())
+    /// Whether the receiver has restarted since this was last asked.
+    pub async fn has_restarted(&self) -> Result<bool> {
+        match self {
+            Self::Command { .. } => Ok(false),
+            Self::Nats(nats) => nats.has_restarted().await,
+        }
+    }
+
+    /// Whether a held event has had the time to reach the receiver's disk.
+    pub fn is_due(&self, event: &Event) -> bool {
+        match self {
+            Self::Command { .. } => true,
+            Self::Nats(nats) => nats.is_due(event),
+        }
+    }
+
+    /// Whether the receiver is known not to have lost a held event.
+    pub async fn has_kept(&self, event: &Event) -> Result<bool> {
+        match self {
+            Self::Command { .. } => Ok(false),
+            Self::Nats(nats) => nats.has_kept(event).await,
+        }
+    }
 }
 
 async fn run(words: &[OsString], topic: &str, event: &Event) -> Result<()> {
@@ -51,19 +60,22 @@ async fn run(words: &[OsString], topic: &str, event: &Event) -> Result<()> {
     // Through a pipe, the command would get half an event if the relay died.
     let input = File::from(memfd_create("event", MFdFlags::MFD_CLOEXEC)?);
     input.write_all_at(&event.data, 0)?;
-    let status = command.stdin(input).kill_on_drop(true).status().await;
-    let status = status.with_context(|| format!("cannot run {}", words[0].display()))?;
+    let child = command.stdin(input).process_group(0).spawn();
+    let mut child = child.with_context(|| format!("cannot run {}", words[0].display()))?;
+    let mut group = Group(child.id());
+    let status = child.wait().await?;
     ensure!(status.success(), "{} ended with {status}", words[0].display());
+    group.0 = None;
     Ok(())
 }
 
-/// Plain NATS drops what nobody listens for, so only a stream's acknowledgement counts.
-async fn publish(client: &Client, subject: &str, event: &Event) -> Result<()> {
-    let headers = HeaderMap::from_iter([(NATS_MESSAGE_ID, event.id.parse()?)]);
-    let reply = client.request_with_headers(subject.to_owned(), headers, event.data.clone()).await;
-    let failure = || format!("no JetStream stream has saved it under {subject}");
-    let reply: serde_json::Value =
-        serde_json::from_slice(&reply.with_context(failure)?.payload).with_context(failure)?;
-    ensure!(reply["error"].is_null() && reply["stream"].is_string(), "{}: {reply}", failure());
-    Ok(())
+/// Kills all that a failed delivery has started, which could otherwise land after later events.
+struct Group(Option<u32>);
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if let Some(leader) = self.0 {
+            _ = killpg(Pid::from_raw(leader as i32), Signal::SIGKILL);
+        }
+    }
 }

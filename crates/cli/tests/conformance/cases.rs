@@ -24,6 +24,8 @@ pub async fn run_all(suite: &mut Suite<'_>) {
         oversized_call_is_refused_and_the_transaction_goes_on,
         rejection_lets_the_transaction_go_on,
         half_a_call_never_commits,
+        overlapping_calls_lose_no_update,
+        calls_after_an_abort_take_no_effect,
         nested_calls_belong_to_the_transaction,
         store_operations_see_their_own_writes,
         reader_waits_for_the_writers_commit,
@@ -102,6 +104,21 @@ async fn half_a_call_never_commits(suite: &Suite<'_>, owner: &mut Owner) {
             assert_eq!(suite.get(host, "half").await, "none");
         }
     }
+}
+
+async fn overlapping_calls_lose_no_update(suite: &Suite<'_>, owner: &mut Owner) {
+    owner.begin().await;
+    let request = "get overlap; call 1 cells put overlap 1; put overlap 2";
+    assert_eq!(owner.call(1, request).await, "aborted vetoed");
+    assert_eq!(suite.get(1, "overlap").await, "none");
+}
+
+async fn calls_after_an_abort_take_no_effect(suite: &Suite<'_>, owner: &mut Owner) {
+    owner.begin().await;
+    for request in ["fail", "put afterwards 1"] {
+        assert_eq!(owner.call(1, request).await, "aborted vetoed");
+    }
+    assert_eq!(suite.get(1, "afterwards").await, "none");
 }
 
 async fn nested_calls_belong_to_the_transaction(suite: &Suite<'_>, owner: &mut Owner) {

@@ -1,6 +1,6 @@
 //! Events, and `amalgam relay` to a command and to NATS.
 
-use std::{fs, process::Stdio};
+use std::{fs, process::Stdio, time::Duration};
 
 use amalgam::{
     Bytes, Error, Result,
@@ -9,7 +9,10 @@ use amalgam::{
 use amalgam_lab::faults::Fault;
 use futures::StreamExt;
 use serde_json::{Value, json};
-use tokio::process::{Child, Command};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+};
 
 use crate::fleet::{ALL, Fleet, amalgam, eventually};
 
@@ -160,4 +163,117 @@ async fn an_event_has_one_id_by_whichever_candidate_it_is_fetched() {
         amalgam(&["service", "add", "press", "--is", "news@1", "--standby", "2", "--dir"]);
     assert!(add.arg(fleet.cluster.directory()).output().await.unwrap().status.success());
     assert_eq!([id_by(1).await, id_by(2).await], [&*before; 2]);
+}
+
+/// Starts NATS with an empty stream for the topic. Returns the server, its port and its URL.
+async fn empty_stream(fleet: &Fleet, port: &str) -> (Child, String, String) {
+    _ = fs::remove_dir_all(fleet.path("jetstream"));
+    let (server, port) = nats(fleet, port).await;
+    let url = format!("nats://relay:p%40ss@127.0.0.1:{port}");
+    ask_nats(&url, "CREATE.S", json!({"name": "S", "subjects": ["orders"]})).await;
+    (server, port, url)
+}
+
+async fn ask_nats(url: &str, question: &str, request: Value) -> Value {
+    let options = async_nats::ConnectOptions::with_user_and_password("relay".into(), "p@ss".into());
+    let client = options.connect(url).await.unwrap();
+    let reply = client.request(format!("$JS.API.STREAM.{question}"), request.to_string().into());
+    serde_json::from_slice(&reply.await.unwrap().payload).unwrap()
+}
+
+async fn saved_by(url: &str) -> Value {
+    ask_nats(url, "INFO.S", json!({})).await["state"]["messages"].take()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn events_that_nats_loses_before_its_sync_come_again_and_are_deleted_once_they_are_safe() {
+    let fleet = start().await;
+    let (mut server, port, url) = empty_stream(&fleet, "-1").await;
+    fleet.call(1, "news", "orders a b c").await;
+    drain(&fleet, &["--nats", &url]).await.unwrap();
+    server.kill().await.unwrap();
+    let _server = empty_stream(&fleet, &port).await;
+    drain(&fleet, &["--nats", &url]).await.unwrap();
+    assert_eq!(saved_by(&url).await, 3);
+
+    let _running = relay(&fleet, &["--nats", &url, "--nats-sync-s", "1"]).spawn().unwrap();
+    let topic = &store::Topic { host: 1, store: "news".into(), name: "orders".into() };
+    let held = |txn| async move { topic.fetch_held(&txn, None).await };
+    eventually(async || fleet.hosts[0].transact(held).await.unwrap().is_empty()).await;
+    assert_eq!(saved_by(&url).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_waits_for_nats_to_start() {
+    let fleet = start().await;
+    let (mut server, port, url) = empty_stream(&fleet, "-1").await;
+    server.kill().await.unwrap();
+    fleet.call(1, "news", "orders a").await;
+    let mut running = relay(&fleet, &["--nats", &url]).spawn().unwrap();
+    let mut complaints = BufReader::new(running.stderr.take().unwrap()).lines();
+    assert!(complaints.next_line().await.unwrap().unwrap().contains("trying again"));
+    let _server = nats(&fleet, &port).await;
+    eventually(async || saved_by(&url).await == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_gives_nats_all_of_its_timeout() {
+    let fleet = start().await;
+    let (_server, _, url) = empty_stream(&fleet, "-1").await;
+    let options = async_nats::ConnectOptions::with_user_and_password("relay".into(), "p@ss".into());
+    let client = options.connect(&url).await.unwrap();
+    let _never_answers = client.subscribe("slow").await.unwrap();
+    client.request("$JS.API.INFO", Bytes::new()).await.unwrap();
+    fleet.call(1, "news", "orders a").await;
+    let said = drain(&fleet, &["--nats", &url, "--subject", "slow", "--timeout-s", "12"]).await;
+    assert!(said.as_ref().unwrap_err().contains("it took too long"), "{said:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_events_of_two_clusters_have_different_ids() {
+    let first_id = async || {
+        let fleet = start().await;
+        fleet.call(1, "news", "orders a").await;
+        let id = drain(&fleet, &["--", "printenv", "AMALGAM_EVENT_ID"]).await.unwrap();
+        // The transaction's id may or may not be the same.
+        id.rsplit('/').next().unwrap().to_owned()
+    };
+    assert_ne!(first_id().await, first_id().await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_relay_on_a_topic_is_refused() {
+    let fleet = start().await;
+    fleet.call(1, "news", "orders a").await;
+    let slow = [
+        "--timeout-s",
+        "600",
+        "--",
+        "sh",
+        "-c",
+        "touch began; while [ -e began ]; do sleep 0.1; done",
+    ];
+    let _first = relay(&fleet, &slow).spawn().unwrap();
+    eventually(async || fleet.path("began").exists()).await;
+    assert!(drain(&fleet, &["--", "cat"]).await.unwrap_err().contains("another relay"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_delivery_that_takes_too_long_leaves_no_process_behind() {
+    let fleet = start().await;
+    fleet.call(1, "news", "orders a").await;
+    // The output ends only when all that share it have ended.
+    let slow = ["--drain", "--timeout-s", "1", "--", "sh", "-c", "(sleep 30; echo late); true"];
+    assert_eq!(relay(&fleet, &slow).output().await.unwrap().stdout, b"");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fetch_finds_an_event_whose_commit_has_yet_to_reach_the_store() {
+    let fleet = start().await;
+    fleet.add_store(3, "cells", Durability::Recoverable).await;
+    let txn = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
+    txn.call(3, "cells", "via 1 news orders a").await.unwrap();
+    let _paused = fleet.cluster.apply(Fault::Pause, &[3]).unwrap();
+    txn.commit().await.unwrap();
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "a");
 }

@@ -128,6 +128,10 @@ async fn the_waits_of_a_server_with_its_own_state_end_with_their_call_too() {
     struct Bridge(Waits, std::sync::OnceLock<TxnId>);
 
     impl Server for Bridge {
+        async fn may_reject(&self, _txn: TxnId) -> bool {
+            true
+        }
+
         async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
             if request == "idle" {
                 sleep(Duration::from_secs(5)).await;

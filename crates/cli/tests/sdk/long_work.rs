@@ -53,6 +53,10 @@ impl Server for Drawbridge {
         }
     }
 
+    async fn may_reject(&self, _txn: TxnId) -> bool {
+        true
+    }
+
     async fn vote(&self, txn: Caller) -> Vote {
         if !txn.keeps_locks() {
             self.end(txn.id(), false).await;

@@ -12,6 +12,7 @@ mod handlers;
 mod large;
 mod limits;
 mod long_work;
+mod loose_ends;
 mod once;
 mod oversize;
 mod owners;

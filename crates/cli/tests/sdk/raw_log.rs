@@ -70,9 +70,10 @@ async fn a_server_gets_its_own_records_back_even_from_an_empty_disk() {
     old.write(None, "from the old connection").unwrap();
     assert!(old.force().await.is_err());
     log.force().await.unwrap();
-    let all = [(1, "plain".into()), (2, "lost (aborted)".into()), (3, "kept".into())];
+    let all = [(1, "plain".into()), (3, "kept".into())];
     assert_eq!(collect(log.scan(0)).await, all);
-    assert_eq!(collect(log.scan_transaction(id)).await, all[2..]);
+    assert_eq!(collect(log.scan_transaction(id)).await, all[1..]);
+    assert!(log.read(2).await.unwrap().unwrap().aborted);
     assert_eq!(log.read(1).await.unwrap().unwrap().data, "plain");
     assert_eq!((log.read(0).await, log.read(4).await), (Ok(None), Ok(None)));
 }

@@ -33,8 +33,10 @@ pub struct Access {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(from = "String")]
 enum Who {
-    User(u32),
-    Group(u32),
+    /// With its name, if it was given by that.
+    User(u32, Option<String>),
+    /// With the names of its members, if it was given by name.
+    Group(u32, BTreeMap<u32, String>),
     /// Matches nobody. A user who was deleted must not keep the daemon from starting.
     Unknown(String),
 }
@@ -42,22 +44,32 @@ enum Who {
 impl From<String> for Who {
     fn from(text: String) -> Self {
         let found = match text.strip_prefix('@') {
-            Some(name) => (name.parse().ok())
-                .or_else(|| Some(Group::from_name(name).ok()??.gid.as_raw()))
-                .map(Self::Group),
-            None => (text.parse().ok())
-                .or_else(|| Some(User::from_name(&text).ok()??.uid.as_raw()))
-                .map(Self::User),
+            Some(name) => {
+                (name.parse().ok().map(|gid| Self::Group(gid, BTreeMap::new()))).or_else(|| {
+                    Group::from_name(name).ok()?.map(|it| Self::Group(it.gid.as_raw(), members(it)))
+                })
+            }
+            None => (text.parse().ok().map(|uid| Self::User(uid, None))).or_else(|| {
+                User::from_name(&text).ok()?.map(|it| Self::User(it.uid.as_raw(), Some(it.name)))
+            }),
         };
         found.unwrap_or(Self::Unknown(text))
     }
 }
 
+/// A user's own group does not list that user, and has the same name.
+fn members(group: Group) -> BTreeMap<u32, String> {
+    /// Each takes a look-up.
+    const MEMBERS_MAX: usize = 256;
+    let names = [group.name].into_iter().chain(group.mem).take(MEMBERS_MAX);
+    names.filter_map(|name| Some((User::from_name(&name).ok()??.uid.as_raw(), name))).collect()
+}
+
 impl Identity {
     fn is_among(&self, list: &[Who]) -> bool {
         list.iter().any(|who| match who {
-            Who::User(uid) => *uid == self.uid,
-            Who::Group(gid) => self.groups.contains(gid),
+            Who::User(uid, _) => *uid == self.uid,
+            Who::Group(gid, _) => self.groups.contains(gid),
             Who::Unknown(_) => false,
         })
     }
@@ -87,6 +99,18 @@ impl Access {
     /// A listed name is closed even to the trusted, so that a service run as root by mistake fails.
     pub fn may_hold(&self, identity: &Identity, name: &str) -> bool {
         self.services.get(name).map_or(identity.is_trusted, |holders| identity.is_among(holders))
+    }
+
+    /// What a user that may run transactions is called, if the policy shows that. The trusted count as one.
+    pub fn name_of(&self, identity: &Identity) -> Option<&str> {
+        if identity.is_trusted {
+            return Some("root");
+        }
+        self.services.values().flatten().chain(&self.clients).find_map(|who| match who {
+            Who::User(uid, name) if *uid == identity.uid => name.as_deref(),
+            Who::Group(_, members) => members.get(&identity.uid).map(String::as_str),
+            _ => None,
+        })
     }
 
     /// The users and groups that this machine does not have.

@@ -48,8 +48,8 @@ impl Guard {
                     format!("a server may keep {limit} bytes in the log (limits.log_mib)")
                 })
             }
-            Request::Call(_) => self
-                .check(client, Resource::Requests)
+            Request::Call(call) => (self.check_store_request(client, call))
+                .and_then(|()| self.check(client, Resource::Requests))
                 .and_then(|()| self.check(client, Resource::CallBytes)),
             Request::Issue(_) | Request::Confirm(_) | Request::AskOutcome(_) => {
                 self.check(client, Resource::Requests)

@@ -4,6 +4,7 @@
 //! comes next; these are lower, and hit whoever took too much. `docs/reference.md` lists them.
 
 mod account;
+mod built_in;
 #[cfg(test)]
 mod fuzz;
 mod judge;
@@ -26,6 +27,7 @@ pub use self::{judge::Ruling, shortage::Shortage};
 use crate::config::{Access, Amounts, Identity, Limits, Resource, Rights};
 
 pub struct Guard {
+    host: amalgam_wire::HostId,
     access: Access,
     limits: Limits,
     per_connection: Amounts,
@@ -73,16 +75,22 @@ impl Guard {
             users: FxHashMap::default(),
             processes: FxHashMap::default(),
             turn: 0,
+            host: 0,
             access,
             limits,
             transactions_max,
         }
     }
 
+    pub fn on_host(self, host: amalgam_wire::HostId) -> Self {
+        Self { host, ..self }
+    }
+
     /// Every client must be [reviewed](Self::review) next.
     pub fn reload(&mut self, access: Access, limits: Limits) {
         let old = std::mem::replace(self, Self::new(access, limits, self.transactions_max));
         (self.users, self.processes, self.turn) = (old.users, old.processes, old.turn);
+        self.host = old.host;
     }
 
     /// Applies a new policy to a client. Fails if it has lost a right that it may be using.

@@ -124,7 +124,8 @@ impl Sessions {
             open: FxHashMap::default(),
             open_max: SESSIONS_MAX.min(files_max / 2) as usize,
             accepted: 0,
-            guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max),
+            guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max)
+                .on_host(config.host),
             shares: FxHashMap::default(),
             reloader: Reloader::new(config.path.clone()),
             complaints: Complaints::default(),

@@ -33,6 +33,8 @@ use crate::{Error, Result, caller::Outstanding};
 
 /// Tags below this are left to the store's machine, which matches its own answers.
 const TAG_FIRST: u64 = 16;
+/// A server's handlers pause while this much waits to be written.
+const UNSENT_BYTES_MAX: usize = 8 << 20;
 
 /// The sending half. The connection closes when the last clone is dropped.
 #[derive(Clone)]
@@ -47,6 +49,8 @@ struct State {
     socket: Option<Waker>,
     /// Something changed during the turn, perhaps after the turn had looked at it.
     wants_turn: bool,
+    /// Handlers wait for `outgoing` to shrink.
+    is_congested: bool,
     /// The socket's own, for what cannot wait for a turn.
     writer: Weak<UnixStream>,
     questions: FxHashMap<u64, Question>,
@@ -73,7 +77,9 @@ impl State {
         if let Err(refusal) = request.bound()
             && let Some(question) = self.questions.remove(&refusal.tag)
         {
-            _ = question.answer.send(refusal.into());
+            let refusal = refusal.into();
+            question.permit.into_iter().for_each(|call| call.note_answer(&refusal));
+            _ = question.answer.send(refusal);
         } else if !self.closed {
             self.has_voted_volatile |= is_volatile_vote(&request);
             if let Err(error) = request.write(&mut self.outgoing) {
@@ -182,6 +188,13 @@ impl Link {
         let mut state = self.state();
         state.wants_turn = state.socket.is_none();
         state.wake_socket();
+    }
+
+    /// Whether too much waits to be written. If so, the socket takes a turn once that has changed.
+    pub fn is_congested(&self) -> bool {
+        let mut state = self.state();
+        state.is_congested = state.outgoing.len() >= UNSENT_BYTES_MAX;
+        state.is_congested
     }
 
     pub fn close(&self) {
@@ -313,6 +326,10 @@ impl Socket {
             state.wake_socket();
         }
         _ = self.stream.poll_write(context, &mut state.outgoing).map_err(lost)?;
+        if state.is_congested && state.outgoing.len() < UNSENT_BYTES_MAX {
+            state.is_congested = false;
+            state.wake_socket();
+        }
         Ok(())
     }
 }

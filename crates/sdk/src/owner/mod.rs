@@ -141,9 +141,22 @@ impl Host {
     /// of the same age. An unknown outcome is resolved first, so at most one run ever takes effect.
     /// When patience runs out, the last error is returned. Any other error of `work` is returned
     /// only once what it read is [confirmed](Transaction::confirm).
-    pub async fn transact<T, F>(&self, mut work: impl FnMut(Caller) -> F) -> Result<T>
+    pub async fn transact<T, F>(&self, work: impl FnMut(Caller) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
+    {
+        self.transact_or_make_room(work, || async {}).await
+    }
+
+    /// `make_room` runs after each try that has ended as overload.
+    async fn transact_or_make_room<T, F, R>(
+        &self,
+        mut work: impl FnMut(Caller) -> F,
+        make_room: impl Fn() -> R,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+        R: Future<Output = ()>,
     {
         let started = Instant::now();
         let mut backoff = Backoff::new();
@@ -155,6 +168,9 @@ impl Host {
             age = begun.as_ref().map(|txn| txn.age()).ok().or(age).or(Some(NEVER_BEGUN));
             match async { self.finish(begun?, &mut work).await }.await {
                 Err(error) if error.is_transient() && started.elapsed() < self.patience => {
+                    if error.reason() == Some(Reason::Overload) {
+                        make_room().await;
+                    }
                     // The daemon may not know of the error. Its own pause overlaps with this one.
                     backoff.pause().await;
                 }
@@ -167,6 +183,7 @@ impl Host {
     where
         F: Future<Output = Result<T>>,
     {
+        txn.put_off_recalls();
         let value = match work(Caller::clone(&txn)).await {
             Err(error) if !error.is_transient() => {
                 let doubt = match txn.confirm().await {

@@ -1,15 +1,21 @@
 //! Idempotent requests.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId,
-    store::{FindResult, KeepResult, store_request::Kind},
+    store::{DeleteExpired, Encoding, FindResult, KeepResult, store_request::Kind},
 };
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
-use crate::{Caller, Host, Result};
+use crate::{Caller, Error, Host, Result};
+
+/// So many transactions delete expired results, between two tries of a request.
+const SWEEPS_MAX: usize = 64;
 
 /// Names a request that must take effect once, however often it is sent. See [`Host::transact_once`].
 #[derive(Clone, Debug)]
@@ -36,7 +42,7 @@ impl Once {
         self
     }
 
-    /// Keeps the result for this long, by the clock of the store's machine, instead of 24 hours.
+    /// Keeps the result for at least this long, instead of 24 hours.
     pub fn with_keep(self, keep: Duration) -> Self {
         Self { keep, ..self }
     }
@@ -51,17 +57,47 @@ impl Host {
         F: Future<Output = Result<Bytes>>,
     {
         let (Once { host, store, request, keep }, work) = (once, &work);
-        self.transact(|txn| async move {
+        let has_expired = &AtomicBool::new(false);
+        let work_once = |txn: Caller| async move {
             let found = txn.ask_store(*host, store, Kind::FindResult(request.clone())).await?;
+            has_expired.store(found.has_expired(), Relaxed);
+            if found.encoding() == Encoding::Pickle {
+                return Err(Error::rejected(
+                    "the idempotency key has a result that only Python can read",
+                ));
+            }
             if let Some(result) = found.result {
                 return Ok(result);
             }
             let result = work(txn.clone()).await?;
-            let keep_ms = keep.as_millis().try_into().unwrap_or(u64::MAX);
-            let keep = KeepResult { request: request.clone(), result: result.clone(), keep_ms };
+            let keep = KeepResult {
+                request: request.clone(),
+                result: result.clone(),
+                keep_ms: keep.as_millis().try_into().unwrap_or(u64::MAX),
+                encoding: Some(Encoding::Bytes.into()),
+            };
             txn.ask_store(*host, store, Kind::KeepResult(keep)).await?;
             Ok(result)
-        })
-        .await
+        };
+        let make_room = || async move {
+            if has_expired.swap(false, Relaxed) {
+                // If this fails, so does the next try, and that says why.
+                _ = self.delete_expired(once).await;
+            }
+        };
+        self.transact_or_make_room(work_once, make_room).await
+    }
+
+    /// A full store refuses a new result, and with it the deletes that would have made room.
+    async fn delete_expired(&self, Once { host, store, .. }: &Once) -> Result<()> {
+        for _ in 0..SWEEPS_MAX {
+            let txn = self.begin().await?;
+            let reply = txn.ask_store(*host, store, Kind::DeleteExpired(DeleteExpired {})).await?;
+            txn.commit().await?;
+            if !reply.has_expired() {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -88,12 +88,12 @@ impl Transaction {
         &mut self,
         request: impl FnOnce(u64) -> R,
     ) -> Result<Option<Notice>> {
-        self.deadline.bound(self.settle()).await?;
+        self.within_deadline(self.settle_as_owner()).await?;
         if self.link.is_closed() {
             return Err(Error::Disconnected("the connection closed".into()).before_commit());
         }
         if self.deadline.has_passed() {
-            return Err(Deadline::error());
+            return Err(Deadline::error_of(self).await);
         }
         self.is_given_up = true;
         match self.deadline.bound(self.link.ask(request)).await {

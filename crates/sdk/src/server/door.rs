@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use super::{Afterword, Handlers, keep_connected};
 use crate::{
     Caller, Error, Result,
+    caller::call_is_over,
     link::{Link, Socket, lock, unexpected},
 };
 
@@ -102,7 +103,14 @@ impl<T> Door<T> {
         F: Future<Output = Result<R>> + Send + 'static,
     {
         let enter = |token: String| async move { self.enter(&token, work).await };
-        txn.carry(enter, |_, _| true).await?.map_err(Error::before_commit)
+        let result = txn.carry(enter, |_, _| true).await?.map_err(Error::before_commit);
+        // If the token was never redeemed, the daemon knows of no abort.
+        if let Err(Error::Aborted(abort)) = &result
+            && !txn.doom(abort.clone())
+        {
+            return Err(call_is_over());
+        }
+        result
     }
 
     /// The server is ready on a new connection.
@@ -118,7 +126,7 @@ impl Door<Caller> {
     /// Any number of processes on a host may do so.
     pub async fn serve(&self, socket: impl AsRef<Path>) -> Result<Infallible> {
         let session = |link: Link, mut socket: Socket, _| async move {
-            let (visitors, mut handlers) = (self.open(&link), Handlers::new(true));
+            let (visitors, mut handlers) = (self.open(&link), Handlers::new(link.clone(), true));
             let turns = socket.run(|context, notices| {
                 for notice in notices.drain(..) {
                     let Notice::Invoke(invoke) = notice else {
@@ -126,7 +134,14 @@ impl Door<Caller> {
                     };
                     let txn = Caller::for_handler(link.clone(), &invoke);
                     let reply = || visitors.admit(invoke.tag(), txn.clone());
-                    handlers.answer(invoke.call, txn.clone(), reply, || (), Afterword::default);
+                    handlers.answer(
+                        invoke.call,
+                        invoke.timeout_ms,
+                        txn.clone(),
+                        reply,
+                        || (),
+                        Afterword::default,
+                    );
                 }
                 handlers.poll(context);
                 Poll::Pending

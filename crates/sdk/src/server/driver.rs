@@ -31,7 +31,7 @@ impl<S: Server> Door<Visit<S>> {
     {
         let recover = &recover;
         let session = |link: Link, mut socket: Socket, welcome: Welcome| async move {
-            let handlers_change_nothing = style == Style::Stateless;
+            let is_stateless = style == Style::Stateless;
             let (name, style, can_bequeath) = (name.into(), style.into(), Some(S::CAN_BEQUEATH));
             let coordinator_log = Some(S::COORDINATOR_LOG);
             let attach = |tag| Attach {
@@ -54,25 +54,27 @@ impl<S: Server> Door<Visit<S>> {
             let waits = Waits::new(link.clone(), timer.clock());
             let log = Log::new(link.clone(), &attached);
             let in_doubt = attached.in_doubt;
-            let start = Start { host: welcome.host, log, in_doubt, waits: waits.clone() };
+            let start =
+                Start { host: welcome.host, log: log.clone(), in_doubt, waits: waits.clone() };
             let server = Arc::new(socket.run_until(recover(start)).await?);
             link.send(Ready {});
-            let handlers = Handlers::new(handlers_change_nothing);
-            run(&server, handlers, self.open(&link), link, socket, waits, timer).await
+            run(&server, is_stateless, self.open(&link), log, socket, waits, timer).await
         };
         keep_connected(socket.as_ref(), name, session).await
     }
 }
 
-async fn run<'a, S: Server>(
-    server: &'a Arc<S>,
-    mut handlers: Handlers<'a>,
+async fn run<S: Server>(
+    server: &Arc<S>,
+    is_stateless: bool,
     visitors: Visitors<Visit<S>>,
-    link: Link,
+    log: Log,
     mut socket: Socket,
     waits: Waits,
     mut timer: Timer,
 ) -> Result<Infallible> {
+    let link = log.link.clone();
+    let mut handlers = Handlers::new(link.clone(), is_stateless);
     let turns = socket.run(|context, notices| {
         for notice in notices.drain(..) {
             match notice {
@@ -92,13 +94,25 @@ async fn run<'a, S: Server>(
                             visitors.admit(tag, visit).right_future()
                         }
                     };
-                    let reply = || escalate(&**server, invoke.txn, reply());
+                    let reply = || escalate(&**server, is_stateless, invoke.txn, reply());
                     let offer = move || Afterword {
                         offer: server.offer(invoke.txn),
                         live_bytes: None,
                         wants_last_call: server.wants_last_call(invoke.txn),
                     };
-                    handlers.answer(invoke.call, txn.clone(), reply, waits.admit(&txn), offer);
+                    let (watch, withdraw) = (log.watch(invoke.call, &txn), waits.admit(&txn));
+                    let tidy = move || {
+                        drop(watch);
+                        withdraw()
+                    };
+                    handlers.answer(
+                        invoke.call,
+                        invoke.timeout_ms,
+                        txn.clone(),
+                        reply,
+                        tidy,
+                        offer,
+                    );
                 }
                 Notice::Prepare(prepare) => {
                     let txn = Caller::for_voter(link.clone(), &prepare);
@@ -124,7 +138,7 @@ async fn run<'a, S: Server>(
                 }
                 Notice::Deadlock(notice) => {
                     // An earlier notice may have ended a wait, and the answer must show that.
-                    handlers.poll(context);
+                    handlers.catch_up(context);
                     let waits = waits.clone();
                     handlers.run(async move {
                         server.refresh_waits().await;
@@ -144,11 +158,14 @@ async fn run<'a, S: Server>(
 /// Turns a rejection into a veto, if the server may have changed something first.
 async fn escalate(
     server: &impl Server,
+    is_stateless: bool,
     txn: TxnId,
     reply: impl Future<Output = Result<Bytes>>,
 ) -> Result<Bytes> {
     match reply.await {
-        Err(Error::Rejected(why)) if !server.may_reject(txn).await => Err(Error::veto(why)),
+        Err(Error::Rejected(why)) if !is_stateless && !server.may_reject(txn).await => {
+            Err(Error::veto(why))
+        }
         other => other,
     }
 }

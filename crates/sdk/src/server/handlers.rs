@@ -7,6 +7,7 @@ use std::{
     collections::BTreeMap,
     panic::{AssertUnwindSafe, catch_unwind},
     task::{Context, Poll},
+    time::{Duration, Instant},
 };
 
 use amalgam_wire::{
@@ -20,13 +21,16 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use super::Offer;
-use crate::{Caller, Error, Result, caller::within_limit};
+use super::{Offer, backlog::Backlog};
+use crate::{Caller, Error, Result, caller::within_limit, link::Link};
 
 const PANICKED: &str = "a handler panicked";
+/// After so long no more calls start until the socket has had a turn, which sends replies and reads aborts.
+const TURN: Duration = Duration::from_millis(10);
 
 /// A handler's transaction, and its number among all handlers.
 type Key = (TxnId, u64);
+type Task<'a> = BoxFuture<'a, Option<Key>>;
 
 /// What a server adds to a reply that does not abort.
 #[derive(Default)]
@@ -40,15 +44,17 @@ pub(crate) struct Afterword {
 pub(crate) struct Handlers<'a> {
     /// Whether the handlers change nothing without a [note](Caller::note_change).
     notes_changes: bool,
-    running: FuturesUnordered<BoxFuture<'a, Option<Key>>>,
+    link: Link,
+    backlog: Backlog<(Caller, Task<'a>)>,
+    running: FuturesUnordered<Task<'a>>,
     stoppers: BTreeMap<Key, (Caller, AbortHandle)>,
     started: u64,
 }
 
 impl<'a> Handlers<'a> {
-    pub fn new(notes_changes: bool) -> Self {
+    pub fn new(link: Link, notes_changes: bool) -> Self {
         let (running, stoppers) = Default::default();
-        Self { notes_changes, running, stoppers, started: 0 }
+        Self { notes_changes, link, backlog: Backlog::new(), running, stoppers, started: 0 }
     }
 
     /// Runs `handler`, and replies to `call` with what it returns, and with the `afterword`.
@@ -57,13 +63,14 @@ impl<'a> Handlers<'a> {
     pub fn answer<F: Future<Output = Result<Bytes>> + Send + 'a>(
         &mut self,
         call: u64,
+        timeout_ms: Option<u32>,
         caller: Caller,
         handler: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
         afterword: impl FnOnce() -> Afterword + Send + 'a,
     ) {
         let notes_changes = self.notes_changes;
-        self.start(caller, handler, tidy, move |caller, result| {
+        let task = self.task(caller.clone(), handler, tidy, move |caller, result| {
             let answer = match result {
                 // A rejection lets the transaction go on, and half a call must never commit.
                 Some(Err(Error::Rejected(why))) if caller.has_changed() => Error::veto(why).into(),
@@ -91,6 +98,7 @@ impl<'a> Handlers<'a> {
             let wants_last_call = wants_last_call.then_some(true);
             Some(Reply { live_bytes, wants_last_call, ..Offer::reply(call, result, offer) }.into())
         });
+        self.backlog.push(caller.id(), timeout_ms, (caller, task));
     }
 
     /// Runs `voter`, and casts its vote. `tidy` is as for [`Self::answer`].
@@ -100,7 +108,7 @@ impl<'a> Handlers<'a> {
         voter: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
     ) {
-        self.start(
+        let task = self.task(
             caller,
             || voter().map(Ok),
             tidy,
@@ -114,6 +122,7 @@ impl<'a> Handlers<'a> {
                 Some(Ballot { txn: caller.id(), vote: vote.into() }.into())
             },
         );
+        self.running.push(task);
     }
 
     /// Runs work that the end of no transaction stops.
@@ -130,39 +139,76 @@ impl<'a> Handlers<'a> {
         }
     }
 
-    /// Lets all that can go on do so.
+    /// Lets those go on that can, and starts further calls, for as long as the socket keeps up.
     pub fn poll(&mut self, context: &mut Context<'_>) {
-        while let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(context) {
-            if let Some(key) = finished {
-                self.stoppers.remove(&key);
+        let mut first_start = None;
+        while !self.link.is_congested() {
+            if self.finish_one(context) {
+                continue;
             }
+            if first_start.get_or_insert_with(Instant::now).elapsed() > TURN {
+                return context.waker().wake_by_ref();
+            }
+            let Some(((caller, task), is_late)) = self.backlog.pop() else { return };
+            if is_late {
+                caller.doom(Abort::new(
+                    Reason::Overload,
+                    "a server is too far behind with its calls",
+                ));
+            }
+            self.running.push(task);
         }
     }
 
+    /// Lets all go on that have started and can.
+    pub fn catch_up(&mut self, context: &mut Context<'_>) {
+        while self.finish_one(context) {}
+    }
+
+    fn finish_one(&mut self, context: &mut Context<'_>) -> bool {
+        let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(context) else {
+            return false;
+        };
+        if let Some(key) = finished {
+            self.stoppers.remove(&key);
+        }
+        true
+    }
+
     /// `conclude` gets `None` if the work was stopped. A panic costs only its own transaction.
-    fn start<T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
+    fn task<T: Send + 'a, F: Future<Output = Result<T>> + Send + 'a>(
         &mut self,
         caller: Caller,
         work: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
         conclude: impl FnOnce(&Caller, Option<Result<T>>) -> Option<Request> + Send + 'a,
-    ) {
+    ) -> Task<'a> {
         let key = (caller.id(), self.started);
         self.started += 1;
         let finishing = Finishing { caller: caller.clone(), tidy: Some(tidy) };
         let work = catch_unwind(AssertUnwindSafe(work));
         let (work, stopper) = abortable(async { AssertUnwindSafe(work?).catch_unwind().await });
         self.stoppers.insert(key, (caller.clone(), stopper));
-        self.running.push(Box::pin(async move {
-            let result = work.await.ok();
-            let result = result.map(|it| it.unwrap_or_else(|_| Err(Error::veto(PANICKED))));
+        Box::pin(async move {
+            let result = match caller.doom_so_far() {
+                Some(turned_away) => Some(Err(turned_away.into())),
+                None => work.await.ok().map(|it| it.unwrap_or_else(|_| Err(Error::veto(PANICKED)))),
+            };
             drop(finishing);
+            // The reply must wait for those calls, and they may wait for a lock.
+            if let Some(Err(Error::Aborted(abort))) = &result
+                && caller.has_outstanding_calls()
+            {
+                caller.quit(caller.doom_so_far().unwrap_or(abort.clone()));
+            }
             let settled = caller.settle().await;
-            if let Some(request) = conclude(&caller, result.map(|result| settled.and(result))) {
+            let heard = |value| caller.ensure_all_heard().map(|()| value);
+            let result = result.map(|result| settled.and(result).and_then(heard));
+            if let Some(request) = conclude(&caller, result) {
                 caller.link.send(request);
             }
             Some(key)
-        }));
+        })
     }
 }
 

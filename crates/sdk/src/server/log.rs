@@ -1,6 +1,7 @@
 //! A server's own part of its host's shared log.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, Mutex},
     vec,
 };
@@ -12,7 +13,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 use crate::{
-    Result,
+    Caller, Result,
     caller::within_limit,
     link::{Asked, Link, lock, unexpected},
 };
@@ -21,8 +22,21 @@ use crate::{
 /// nothing that it writes arrives.
 #[derive(Clone)]
 pub struct Log {
-    link: Link,
+    pub(super) link: Link,
     extent: Arc<Mutex<Extent>>,
+    handlers: Watchers,
+}
+
+/// The handlers that are running, by their transaction and call.
+type Watchers = Arc<Mutex<BTreeMap<(TxnId, u64), Caller>>>;
+
+/// While this lives, each record of a handler's transaction counts as a change by that handler.
+pub(super) struct Watch(Watchers, (TxnId, u64));
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        lock(&self.0).remove(&self.1);
+    }
 }
 
 struct Extent {
@@ -33,7 +47,12 @@ struct Extent {
 impl Log {
     pub(super) fn new(link: Link, attached: &Attached) -> Self {
         let extent = Extent { tail: attached.tail, next: attached.next };
-        Self { link, extent: Arc::new(Mutex::new(extent)) }
+        Self { link, extent: Arc::new(Mutex::new(extent)), handlers: Arc::default() }
+    }
+
+    pub(super) fn watch(&self, call: u64, handler: &Caller) -> Watch {
+        lock(&self.handlers).insert((handler.id(), call), handler.clone());
+        Watch(self.handlers.clone(), (handler.id(), call))
     }
 
     /// The first record that is kept.
@@ -50,6 +69,11 @@ impl Log {
     /// forces it. Outside of votes, wait for a [`Self::force`] at least once in every 4 MiB.
     pub fn write(&self, txn: Option<TxnId>, data: impl Into<Bytes>) -> Result<Lsn> {
         let data = within_limit(data.into())?;
+        if let Some(txn) = txn {
+            lock(&self.handlers)
+                .range((txn, 0)..=(txn, u64::MAX))
+                .for_each(|(_, it)| it.note_change());
+        }
         let mut extent = lock(&self.extent);
         let lsn = extent.next;
         extent.next += 1;
@@ -116,7 +140,7 @@ impl Scan {
         scan
     }
 
-    /// The next record. Those that are both aborted and empty are left out.
+    /// The next record. Those of aborted transactions are left out.
     pub async fn next(&mut self) -> Result<Option<LogRecord>> {
         while let (0, Some(asked)) = (self.page.len(), &mut self.next_page) {
             let answer = asked.await;
@@ -126,9 +150,10 @@ impl Scan {
                 other => return Err(unexpected(other)),
             };
             self.next_page = page.next.map(|from| self.ask(from));
-            // No server's decoder expects these. All but the marks only keep the numbers in order.
-            for record in page.records.extract_if(.., |it| it.aborted && it.data.is_empty()) {
-                if let Some(TxnId { birth, term: 0, .. }) = record.txn {
+            for record in page.records.extract_if(.., |it| it.aborted) {
+                if let Some(TxnId { birth, term: 0, .. }) = record.txn
+                    && record.data.is_empty()
+                {
                     self.last_mark = Some((record.lsn, birth));
                 }
             }

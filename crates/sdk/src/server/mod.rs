@@ -4,6 +4,7 @@
 //! [`serve`] a function that makes it. That function runs again for each new connection to the
 //! daemon, because the daemon takes a lost connection for the server's crash.
 
+mod backlog;
 mod door;
 mod driver;
 mod handlers;
@@ -76,10 +77,15 @@ pub trait Server: Send + Sync {
     /// for each transaction makes it here: a visit can be kept, and used after [`Self::end`].
     fn expect_visit(&self, _txn: &Caller) {}
 
-    /// Asked when a handler, or work behind a door, has rejected its call. If it may have changed
-    /// something first, say no: the transaction is then vetoed, so that half a call never commits.
+    /// Asked when a handler, or work behind a door, has rejected its call. Say yes only if it has changed
+    /// nothing. Otherwise the transaction is vetoed, so that half a call never commits, as it always is after
+    /// a write to the [`Log`] during the call. A stateless server is not asked.
+    ///
+    /// A yes lets the caller go on after a rejection, and gains no speed. The default is no, since the SDK
+    /// cannot see the server's memory. Say yes if your handlers check first and change afterwards. See
+    /// `journal/bugs/rejected-call-commits-its-record.md`.
     fn may_reject(&self, _txn: TxnId) -> impl Future<Output = bool> + Send {
-        async { true }
+        async { false }
     }
 
     /// Asked after each call. A two-phase server may not read or lock anything new as it votes. One that
@@ -182,7 +188,7 @@ impl Offer {
 pub struct Start {
     /// Where it runs.
     pub host: HostId,
-    /// Its records. One whose transaction is neither marked aborted nor in doubt is committed.
+    /// Its records. One whose transaction is not in doubt is committed.
     pub log: Log,
     /// The transactions that it voted recoverable for and that are still undecided. It must take
     /// their locks again now. [`Server::end`] follows for each.

@@ -18,6 +18,8 @@ use crate::{
 
 /// The name may still be held by this server's last process, whose death the daemon has yet to see.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(2);
+/// A daemon that restarts is back sooner. After so long, the path is more likely wrong.
+const SILENT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Runs `session` on a new connection whenever the daemon can be reached, until it fails for good.
 pub(crate) async fn keep_connected<F>(
@@ -31,16 +33,13 @@ where
     let mut backoff = Backoff::new();
     let mut first_refusal = None;
     loop {
-        let (link, socket, welcome) = match Link::open(path).await {
-            Err(Error::Disconnected(_)) => {
-                backoff.pause().await;
-                continue;
-            }
-            opened => opened?,
-        };
+        let (link, socket, welcome) = connect(path, name).await?;
         let Err(error) = session(link.clone(), socket, welcome).await;
         if link.has_voted_volatile() {
-            announce_loss(name, &error);
+            announce(
+                &format!("the server {name:?} has lost its volatile state with its connection"),
+                &error,
+            );
         }
         match &error {
             Error::Disconnected(_) => (backoff, first_refusal) = (Backoff::new(), None),
@@ -58,9 +57,23 @@ where
     }
 }
 
-/// Committed data is gone, so this must be seen even by a program that has set up no logging.
-fn announce_loss(name: &str, error: &Error) {
-    let news = format!("the server {name:?} has lost its volatile state with its connection");
+async fn connect(path: &Path, name: &str) -> Result<(Link, Socket, Welcome)> {
+    let (mut backoff, mut silent_since) = (Backoff::new(), Some(Instant::now()));
+    loop {
+        match Link::open(path).await {
+            Err(error @ Error::Disconnected(_)) => {
+                if silent_since.take_if(|since| since.elapsed() > SILENT_PATIENCE).is_some() {
+                    announce(&format!("the server {name:?} keeps trying to connect"), &error);
+                }
+                backoff.pause().await;
+            }
+            opened => return opened,
+        }
+    }
+}
+
+/// For what must be seen even by a program that has set up no logging.
+fn announce(news: &str, error: &Error) {
     if tracing::event_enabled!(tracing::Level::ERROR) {
         tracing::error!(%error, "{news}");
     } else {

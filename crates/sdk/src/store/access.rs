@@ -222,7 +222,7 @@ impl Access {
                     return Err(call_is_over());
                 }
                 let now = shared.clock.elapsed();
-                let mut attempt = shared.machine.attempt(now, self.id());
+                let mut attempt = shared.machine.attempt(now, self.id(), self.0.call);
                 let step = step(&mut attempt);
                 if attempt.has_changed() {
                     self.note_change();

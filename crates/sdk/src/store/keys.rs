@@ -17,10 +17,12 @@ pub(super) enum Space {
     Scan = b's',
     /// An idempotent request's result, by its key.
     Result = b'r',
-    /// The same keys in order of expiry, with empty values.
+    /// The same keys in order of expiry.
     Expiry = b'x',
     /// An event that has not been delivered.
     Event = b'e',
+    /// The receipt for an event that its receiver could still lose.
+    Receipt = b'h',
     /// A piece of a large value, or its size.
     Piece = b'p',
 }

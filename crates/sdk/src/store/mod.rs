@@ -120,8 +120,9 @@ impl Door<Access> {
         F: Future<Output = Result<Bytes>> + Send,
     {
         let options = options.into();
-        let session =
-            |link, socket, _| run(self, link, socket, Machine::new(name, options), &handler);
+        let session = |link, socket, _| {
+            run(self, link, socket, Machine::new(name, options).with_random_event_ids(), &handler)
+        };
         keep_connected(socket.as_ref(), name, session).await
     }
 }
@@ -138,8 +139,8 @@ where
 {
     let timer = Timer::new();
     let shared = Arc::new(Mutex::new(Shared::new(machine, timer.clock())));
-    let mut driver =
-        Driver { link, door, visitors: None, shared, handlers: Handlers::new(true), timer };
+    let handlers = Handlers::new(link.clone(), true);
+    let mut driver = Driver { link, door, visitors: None, shared, handlers, timer };
     let turn = socket.run(|context, notices| match driver.turn(context, notices, &handler) {
         Ok(()) => Poll::Pending,
         Err(error) => Poll::Ready(error),
@@ -207,6 +208,10 @@ impl<'a> Driver<'a> {
         };
         let (closer, voter) = (access.clone(), access.clone());
         let (close, afterword) = (move || closer.close(), move || voter.afterword());
-        self.handlers.answer(invoke.call, caller, reply, close, afterword);
+        self.handlers.answer(invoke.call, invoke.timeout_ms, caller, reply, close, afterword);
     }
+}
+
+fn random() -> u64 {
+    getrandom::u64().expect("the kernel has random numbers")
 }

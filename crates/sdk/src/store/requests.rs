@@ -1,19 +1,18 @@
 //! The caller's side of the requests that a store answers itself. `store.proto` defines them.
 
 use amalgam_wire::{
-    Abort, HostId, Reason,
+    Abort, HostId, Reason, STORE_REQUEST_PREFIX,
     store::{StoreReply, StoreRequest, store_request::Kind},
 };
 use prost::Message;
 
 use crate::{Caller, Result};
 
-pub(super) const REQUEST_PREFIX: &[u8] = b"\xffamalgam\xff?";
 pub(super) const REPLY_PREFIX: &[u8] = b"\xffamalgam\xff!";
 
 /// Whether a call's payload is for [the store itself](super::Attempt::answer), and not for its handler.
 pub fn is_built_in(payload: &[u8]) -> bool {
-    payload.starts_with(REQUEST_PREFIX)
+    payload.starts_with(STORE_REQUEST_PREFIX)
 }
 
 impl Caller {
@@ -23,7 +22,9 @@ impl Caller {
         name: &str,
         kind: Kind,
     ) -> Result<StoreReply> {
-        let request = [REQUEST_PREFIX, &StoreRequest { kind: Some(kind) }.encode_to_vec()].concat();
+        let request =
+            [STORE_REQUEST_PREFIX, &StoreRequest { kind: Some(kind), user: None }.encode_to_vec()]
+                .concat();
         let mut reply = self.call_unchecked(Some(host), name, request.into()).await?;
         let body = reply.starts_with(REPLY_PREFIX).then(|| reply.split_off(REPLY_PREFIX.len()));
         body.and_then(|body| StoreReply::decode(body).ok()).ok_or_else(|| {

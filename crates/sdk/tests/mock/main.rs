@@ -1,5 +1,6 @@
 //! The SDK against a daemon whose every notice the test chooses.
 
+mod bursts;
 mod counters;
 mod daemon;
 mod servers;

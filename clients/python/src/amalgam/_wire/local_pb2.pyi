@@ -146,12 +146,18 @@ class Hello(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class Welcome(_message.Message):
-    __slots__ = ("host", "hosts")
+    __slots__ = ("host", "hosts", "cluster", "restored_in", "rescued_in")
     HOST_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    RESTORED_IN_FIELD_NUMBER: _ClassVar[int]
+    RESCUED_IN_FIELD_NUMBER: _ClassVar[int]
     host: int
     hosts: int
-    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ...) -> None: ...
+    cluster: int
+    restored_in: int
+    rescued_in: int
+    def __init__(self, host: _Optional[int] = ..., hosts: _Optional[int] = ..., cluster: _Optional[int] = ..., restored_in: _Optional[int] = ..., rescued_in: _Optional[int] = ...) -> None: ...
 
 class Refused(_message.Message):
     __slots__ = ("tag", "why")

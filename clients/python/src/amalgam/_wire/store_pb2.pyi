@@ -1,4 +1,6 @@
+from amalgam._wire import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from collections.abc import Iterable as _Iterable, Mapping as _Mapping
@@ -6,25 +8,52 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class Encoding(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ENCODING_BYTES: _ClassVar[Encoding]
+    ENCODING_TEXT: _ClassVar[Encoding]
+    ENCODING_PICKLE: _ClassVar[Encoding]
+ENCODING_BYTES: Encoding
+ENCODING_TEXT: Encoding
+ENCODING_PICKLE: Encoding
+
 class StoreRequest(_message.Message):
-    __slots__ = ("find_result", "keep_result", "fetch", "acknowledge")
+    __slots__ = ("find_result", "keep_result", "fetch", "acknowledge", "delete_expired", "user")
     FIND_RESULT_FIELD_NUMBER: _ClassVar[int]
     KEEP_RESULT_FIELD_NUMBER: _ClassVar[int]
     FETCH_FIELD_NUMBER: _ClassVar[int]
     ACKNOWLEDGE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_EXPIRED_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
     find_result: FindResult
     keep_result: KeepResult
     fetch: Fetch
     acknowledge: Acknowledge
-    def __init__(self, find_result: _Optional[_Union[FindResult, _Mapping]] = ..., keep_result: _Optional[_Union[KeepResult, _Mapping]] = ..., fetch: _Optional[_Union[Fetch, _Mapping]] = ..., acknowledge: _Optional[_Union[Acknowledge, _Mapping]] = ...) -> None: ...
+    delete_expired: DeleteExpired
+    user: User
+    def __init__(self, find_result: _Optional[_Union[FindResult, _Mapping]] = ..., keep_result: _Optional[_Union[KeepResult, _Mapping]] = ..., fetch: _Optional[_Union[Fetch, _Mapping]] = ..., acknowledge: _Optional[_Union[Acknowledge, _Mapping]] = ..., delete_expired: _Optional[_Union[DeleteExpired, _Mapping]] = ..., user: _Optional[_Union[User, _Mapping]] = ...) -> None: ...
+
+class User(_message.Message):
+    __slots__ = ("uid", "name")
+    UID_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    uid: int
+    name: str
+    def __init__(self, uid: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class StoreReply(_message.Message):
-    __slots__ = ("result", "events")
+    __slots__ = ("result", "events", "publishers", "has_expired", "encoding")
     RESULT_FIELD_NUMBER: _ClassVar[int]
     EVENTS_FIELD_NUMBER: _ClassVar[int]
+    PUBLISHERS_FIELD_NUMBER: _ClassVar[int]
+    HAS_EXPIRED_FIELD_NUMBER: _ClassVar[int]
+    ENCODING_FIELD_NUMBER: _ClassVar[int]
     result: bytes
     events: _containers.RepeatedCompositeFieldContainer[Event]
-    def __init__(self, result: _Optional[bytes] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
+    publishers: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    has_expired: bool
+    encoding: Encoding
+    def __init__(self, result: _Optional[bytes] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., publishers: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., has_expired: _Optional[bool] = ..., encoding: _Optional[_Union[Encoding, str]] = ...) -> None: ...
 
 class FindResult(_message.Message):
     __slots__ = ("key", "fingerprint")
@@ -35,35 +64,51 @@ class FindResult(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., fingerprint: _Optional[bytes] = ...) -> None: ...
 
 class KeepResult(_message.Message):
-    __slots__ = ("request", "result", "keep_ms")
+    __slots__ = ("request", "result", "keep_ms", "encoding")
     REQUEST_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
     KEEP_MS_FIELD_NUMBER: _ClassVar[int]
+    ENCODING_FIELD_NUMBER: _ClassVar[int]
     request: FindResult
     result: bytes
     keep_ms: int
-    def __init__(self, request: _Optional[_Union[FindResult, _Mapping]] = ..., result: _Optional[bytes] = ..., keep_ms: _Optional[int] = ...) -> None: ...
+    encoding: Encoding
+    def __init__(self, request: _Optional[_Union[FindResult, _Mapping]] = ..., result: _Optional[bytes] = ..., keep_ms: _Optional[int] = ..., encoding: _Optional[_Union[Encoding, str]] = ...) -> None: ...
+
+class DeleteExpired(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class Fetch(_message.Message):
-    __slots__ = ("topic",)
+    __slots__ = ("topic", "held_after")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
+    HELD_AFTER_FIELD_NUMBER: _ClassVar[int]
     topic: str
-    def __init__(self, topic: _Optional[str] = ...) -> None: ...
+    held_after: bytes
+    def __init__(self, topic: _Optional[str] = ..., held_after: _Optional[bytes] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("position", "id", "data")
+    __slots__ = ("position", "id", "data", "receipt")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     DATA_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
     position: bytes
     id: str
     data: bytes
-    def __init__(self, position: _Optional[bytes] = ..., id: _Optional[str] = ..., data: _Optional[bytes] = ...) -> None: ...
+    receipt: bytes
+    def __init__(self, position: _Optional[bytes] = ..., id: _Optional[str] = ..., data: _Optional[bytes] = ..., receipt: _Optional[bytes] = ...) -> None: ...
 
 class Acknowledge(_message.Message):
-    __slots__ = ("topic", "positions")
+    __slots__ = ("topic", "positions", "receipts", "reader", "claim_ms")
     TOPIC_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    READER_FIELD_NUMBER: _ClassVar[int]
+    CLAIM_MS_FIELD_NUMBER: _ClassVar[int]
     topic: str
     positions: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, topic: _Optional[str] = ..., positions: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    receipts: _containers.RepeatedScalarFieldContainer[bytes]
+    reader: int
+    claim_ms: int
+    def __init__(self, topic: _Optional[str] = ..., positions: _Optional[_Iterable[bytes]] = ..., receipts: _Optional[_Iterable[bytes]] = ..., reader: _Optional[int] = ..., claim_ms: _Optional[int] = ...) -> None: ...

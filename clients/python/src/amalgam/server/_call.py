@@ -1,6 +1,10 @@
 """A handler's part in its transaction."""
 
+import asyncio
 import hashlib
+import math
+import time
+from typing import Any
 
 from .._caller import AsyncCaller
 from .._id import TxnId
@@ -11,13 +15,24 @@ class Call(AsyncCaller):
     """The call that a handler answers, or the request for a vote. It can call other servers."""
 
     def __init__(
-        self, link: Link, txn: TxnId, age: int, within: int | None, is_late: bool, marks: int = 0
+        self,
+        link: Link,
+        txn: TxnId,
+        age: int,
+        within: int | None,
+        is_late: bool,
+        marks: int = 0,
+        timeout_ms: int = 0,
     ) -> None:
         super().__init__(link, txn, age, within=within)
         #: Votes are being collected, so readers may have let go, and no new lock may be taken.
         self.is_late = is_late
         #: What the daemon says of its place in a lock's queue.
         self._marks = marks
+        #: When it will have waited for half of the time that it came with.
+        self._late_at = time.monotonic() + timeout_ms / 2000 if timeout_ms else math.inf
+        #: The unfinished work of its threads, while those could change the server's state.
+        self._threads: set[asyncio.Future[Any]] | None = None
         self._has_waited = False
         self._has_ended = False
         #: For a voter: the server was called after it was asked, so the daemon ignores this vote.

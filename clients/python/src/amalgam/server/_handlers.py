@@ -16,11 +16,13 @@ from .._errors import (
     describe,
     leaves,
 )
-from .._id import TxnId, id_from_wire
+from .._id import TxnId, id_from_wire, id_to_wire
 from .._link import Link, answer, within_limit
 from .._wire import local_pb2 as local
 from .._wire import txn_pb2
 from ._call import Call
+from ._threads import watch_threads
+from ._turns import Turns
 from ._waits import Waits
 
 T = TypeVar("T")
@@ -33,8 +35,12 @@ _logger = logging.getLogger("amalgam")
 class Handlers(abc.ABC):
     """Runs each handler in a task of its own, and stops it when its transaction ends."""
 
+    #: Whether a thread could change the server's state. It cannot reach that of a store.
+    _has_own_state = False
+
     def __init__(self, link: Link, waits: Waits) -> None:
         self._link, self._waits = link, waits
+        self._turns = Turns(link)
         link.on_notice = self.take
         self._tasks: set[asyncio.Task[None]] = set()
         #: The handlers and voters of each transaction, with the task of each that has started.
@@ -65,8 +71,12 @@ class Handlers(abc.ABC):
 
     async def finish(self) -> None:
         """The connection is lost. The server still applies the outcomes that it has been sent."""
+        calls = [call for of_txn in self._calls.values() for call in of_txn]
+        threads = [job for call in calls for job in call._threads or ()]
         self._cancel(self._tasks.difference(self._endings))
         await self._await_endings()
+        if threads:
+            await asyncio.wait(threads)
 
     def close(self) -> None:
         self._cancel(self._tasks)
@@ -86,6 +96,9 @@ class Handlers(abc.ABC):
     @abc.abstractmethod
     def _send_reply(self, call: Call, number: int, outcome: bytes | Aborted | Rejected) -> None: ...
 
+    def _may_reject(self, call: Call) -> bool:
+        return True
+
     def _start(self, call: Call, number: int, work: Work) -> asyncio.Task[None]:
         self._calls.setdefault(call.id, {})[call] = None
         return self._spawn(self._reply(call, number, work))
@@ -99,7 +112,9 @@ class Handlers(abc.ABC):
 
     def _call_of(self, invoke: local.Invoke) -> Call:
         txn = id_from_wire(invoke.txn)
-        call = Call(self._link, txn, invoke.age, invoke.call, invoke.late, invoke.marks)
+        call = Call(
+            self._link, txn, invoke.age, invoke.call, invoke.late, invoke.marks, invoke.timeout_ms
+        )
         call.traceparent = invoke.traceparent or None
         return call
 
@@ -132,6 +147,7 @@ class Handlers(abc.ABC):
             self._waits.withdraw(call)
             if task and (is_unwinding or task.cancel()):
                 stopped.append(task)
+            stopped += call._threads or ()
         return stopped
 
     async def _work(self, call: Call, work: Callable[[], Awaitable[T]]) -> T | Aborted | Rejected:
@@ -141,17 +157,30 @@ class Handlers(abc.ABC):
         try:
             if not call._has_ended:
                 calls[call] = asyncio.current_task()
+                if call._within is not None:
+                    await self._turns.start(call)
                 if self._endings:
                     await self._await_endings()
+                if self._has_own_state:
+                    watch_threads(call)
                 outcome = await work()
-                call._veto_unawaited()
+                await call._veto_unawaited()
         except (Exception, asyncio.CancelledError) as error:
             if not call._has_ended:
                 outcome = _blame(error)
         calls[call] = None
         self._waits.withdraw(call)
+        abort = call._abort or outcome
+        if isinstance(abort, Aborted) and call._outstanding and not call._has_ended:
+            # The reply must wait for those calls, and they may wait for a lock.
+            self._link.send(local.Quit(txn=id_to_wire(call.id), abort=abort_to_wire(abort)))
         await call._settle()
-        if isinstance(outcome, Rejected) and call._has_changed:
+        while call._threads:
+            await asyncio.wait(call._threads)
+        call._threads = None
+        if not isinstance(outcome, Aborted | Rejected):
+            call._veto_unheard()
+        if isinstance(outcome, Rejected) and (call._has_changed or not self._may_reject(call)):
             # A rejection lets the transaction go on, and half a call must never commit.
             outcome = Vetoed(describe(outcome))
         del calls[call]

@@ -1,6 +1,6 @@
 """A server's own part of its host's shared log."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any, NamedTuple
 
 from .._id import TxnId, id_from_wire, id_to_wire
@@ -9,11 +9,12 @@ from .._wire import local_pb2 as local
 
 
 class Record(NamedTuple):
-    """One from before the server started is committed, unless it is aborted or in doubt."""
+    """One from before the server started is committed, unless it is in doubt."""
 
     lsn: int
     txn: TxnId | None
     data: bytes
+    #: Always false, since `Log.scan` leaves aborted records out.
     aborted: bool
 
 
@@ -24,6 +25,7 @@ class Log:
         self._link = link
         self.tail = tail
         self.next = next
+        self._on_write: Callable[[TxnId], None] = lambda _: None
 
     def write(self, txn: TxnId | None, data: bytes) -> int:
         """Appends a record, which stands or falls with `txn` if there is one. Returns its number.
@@ -33,6 +35,8 @@ class Log:
         owner = None if txn is None else id_to_wire(txn)
         self._link.send(local.Write(lsn=self.next, txn=owner, data=within_limit(data)))
         self.next += 1
+        if txn is not None:
+            self._on_write(txn)
         return self.next - 1
 
     async def force(self) -> None:
@@ -40,13 +44,13 @@ class Log:
         await answer(self._link.ask(local.Force()))
 
     async def scan(self) -> AsyncIterator[Record]:
-        """Reads the forced records, in order, but for those that are both aborted and empty."""
+        """Reads the forced records, in order, but for those of aborted transactions."""
         start: dict[str, Any] = {"from": self.tail}  # A keyword in Python.
         while True:
             page: local.Scanned = await answer(self._link.ask(local.Scan(**start)))
             for record in page.records:
                 txn = id_from_wire(record.txn) if record.HasField("txn") else None
-                if record.data or not record.aborted:
+                if not record.aborted:
                     yield Record(record.lsn, txn, record.data, record.aborted)
             if not page.HasField("next"):
                 return

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import closing
@@ -27,6 +28,8 @@ _logger = logging.getLogger("amalgam")
 
 #: The name may still be held by this server's last process, whose death the daemon has yet to see.
 _REFUSAL_PATIENCE_S = 2.0
+#: A daemon that restarts is back sooner. After so long, the path is more likely wrong.
+_SILENT_PATIENCE_S = 3.0
 
 
 async def serve(
@@ -69,7 +72,7 @@ async def keep_connected(
     backoff, refused_at = pauses(), None
     while True:
         try:
-            link = await Link.open(socket_path(socket))
+            link = await _connect(socket_path(socket))
             with closing(link), closing(await open_session(link)) as session:
                 backoff, refused_at = pauses(), None
                 why = await asyncio.shield(link.closed)
@@ -85,6 +88,18 @@ async def keep_connected(
             refused_at = refused_at or time.monotonic()
             if time.monotonic() - refused_at > _REFUSAL_PATIENCE_S:
                 raise
+        await asyncio.sleep(next(backoff))
+
+
+async def _connect(path: str) -> Link:
+    backoff, warn_at = pauses(), time.monotonic() + _SILENT_PATIENCE_S
+    while True:
+        try:
+            return await Link.open(path)
+        except Disconnected as error:
+            if warn_at < time.monotonic():
+                _logger.warning("a server cannot reach its daemon, and keeps trying: %s", error)
+                warn_at = math.inf
         await asyncio.sleep(next(backoff))
 
 
@@ -115,7 +130,9 @@ async def attach(
     server = await awaited("recover", recover(Start(link.welcome.host, log, locks, in_doubt)))
     require_plain("offer", server.offer)
     require_plain("locks_are_logged", server.locks_are_logged)
+    require_plain("may_reject", server.may_reject)
     session = Session(link, locks, server, style)
+    log._on_write = session.note_write
     link.send(local.Ready())
     for notice in early:
         session.take(notice)

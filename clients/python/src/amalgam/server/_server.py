@@ -58,9 +58,19 @@ class Server(abc.ABC):
     async def handle(self, call: Call, request: bytes) -> bytes | str:
         """Answers a call. It is cancelled if its transaction aborts.
 
-        `Rejected` turns the call down, unless a server that this called has changed something.
-        That, and any other exception, aborts the transaction.
+        `Rejected` turns the call down, if `may_reject` agrees and no server that this called has
+        changed anything. Otherwise it aborts the transaction, as any other exception does.
         """
+
+    # A yes lets the caller go on after a rejection, and gains no speed. The default is no, since
+    # the package cannot see the server's memory. Say yes if your handlers check first and change
+    # afterwards. See journal/bugs/rejected-call-commits-its-record.md.
+    def may_reject(self, txn: TxnId) -> bool:
+        """Whether the handler that has just raised `Rejected` has changed nothing.
+
+        A stateless server is not asked, nor one that has written to its log during the call.
+        """
+        return False
 
     async def vote(self, call: Call) -> Vote:
         """A two-phase server must override this. If it is called later, it is asked again."""

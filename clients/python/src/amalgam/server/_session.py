@@ -33,8 +33,14 @@ class Session(Handlers):
         super().__init__(link, locks._waits)
         self._locks, self.server = locks, server
         self._is_stateless = style is Style.STATELESS
+        self._has_own_state = not self._is_stateless
         #: The calls that are voters. The daemon asks again only after a ballot.
         self._voters: dict[TxnId, Call] = {}
+
+    def note_write(self, txn: TxnId) -> None:
+        """A record counts as a change by each of its transaction's handlers that is running."""
+        for call in self._calls.get(txn, ()):
+            call._has_changed = True
 
     def _take(self, notice: Any) -> None:
         match notice:
@@ -114,6 +120,9 @@ class Session(Handlers):
         if call._has_waited:
             reply.has_waited = True
         self._link.send(reply)
+
+    def _may_reject(self, call: Call) -> bool:
+        return self._is_stateless or finished("may_reject", self.server.may_reject(call.id))
 
     def _offer(self, call: Call) -> txn_pb2.Vote | None:
         vote = finished("offer", self.server.offer(call.id))

@@ -26,6 +26,9 @@ class Waits:
             await waiter
         finally:
             self._leave(waiter, of_call.pop(waiter))
+        # One lock may let thousands go on at once.
+        while not self._link.has_room.is_set():
+            await self._link.has_room.wait()
 
     def withdraw(self, call: Call) -> None:
         """Its handler has returned. A task may still wait, but the transaction does not."""

@@ -99,7 +99,10 @@ class Access:
                 yield entry
 
     async def _run(
-        self, step: Callable[[TxnId, *Args], T], *args: *Args, is_write: bool = False
+        self,
+        step: Callable[[tuple[TxnId, int | None], *Args], T],
+        *args: *Args,
+        is_write: bool = False,
     ) -> T:
         """Takes `step` again after each wait, until it is done."""
         call = self.tx
@@ -108,7 +111,7 @@ class Access:
             call._ensure_open()
             self._waits.flush_soon()
             try:
-                result = step(call.id, *args)
+                result = step((call.id, call._within), *args)
             except Wait as wait:
                 hurdle = wait.args[0]
             except Aborted as abort:

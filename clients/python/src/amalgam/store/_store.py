@@ -9,7 +9,7 @@ from .._callbacks import awaited
 from .._caller import BUILT_IN_PREFIX
 from .._errors import Aborted, Rejected
 from .._id import TxnId
-from .._link import Link, Path
+from .._link import LARGE_BYTES, Link, Path
 from .._native import Store
 from .._wire import local_pb2 as local
 from ..server import Call, Door
@@ -93,8 +93,8 @@ class _Session(Handlers):
                 elif len(event) == 1:
                     self._stop_calls(TxnId(*event[0]), once=True)
                 else:
-                    txn, age, number, is_late, marks, request, traceparent = event
-                    call = Call(self._link, TxnId(*txn), age, number, is_late, marks)
+                    txn, age, number, is_late, marks, timeout_ms, request, traceparent = event
+                    call = Call(self._link, TxnId(*txn), age, number, is_late, marks, timeout_ms)
                     call.traceparent = traceparent
                     self._start(call, number, partial(self._handle, request))
         except Exception as error:
@@ -117,4 +117,7 @@ class _Session(Handlers):
 
     def _send_reply(self, call: Call, number: int, outcome: bytes | Aborted | Rejected) -> None:
         self._store.reply(call.id, number, result_of(call, outcome, True).SerializeToString())
-        self._waits.flush_soon()
+        if isinstance(outcome, bytes) and len(outcome) >= LARGE_BYTES:
+            self._waits.flush()
+        else:
+            self._waits.flush_soon()

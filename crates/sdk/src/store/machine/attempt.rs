@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, TxnId,
+    Abort, STORE_REQUEST_PREFIX, TxnId,
     store::{StoreReply, StoreRequest, store_request::Kind},
 };
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use crate::{
         Addition, CounterError, ENTRY_BYTES_MAX,
         counters::{COUNTER_BYTES_MAX, count_of},
         keys::RESERVED,
-        requests::{REPLY_PREFIX, REQUEST_PREFIX},
+        requests::REPLY_PREFIX,
     },
 };
 
@@ -57,13 +57,14 @@ pub struct Attempt<'a> {
     pub(super) machine: &'a mut Machine,
     pub(super) now: Duration,
     pub(super) txn: TxnId,
+    pub(super) call: u64,
     pub(super) has_changed: bool,
 }
 
 impl Machine {
-    /// Begins a try for a handler of this transaction.
-    pub fn attempt(&mut self, now: Duration, txn: TxnId) -> Attempt<'_> {
-        Attempt { machine: self, now, txn, has_changed: false }
+    /// Begins a try for the handler of this transaction's call.
+    pub fn attempt(&mut self, now: Duration, txn: TxnId, call: u64) -> Attempt<'_> {
+        Attempt { machine: self, now, txn, call, has_changed: false }
     }
 }
 
@@ -94,7 +95,9 @@ impl Attempt<'_> {
             .ok_or_else(empty)?;
         let answer = self.machine.add(self.now, self.txn, key, Addition { delta, floor, ceiling });
         let is_added = answer.into_result()?.map_err(|error| misused("add to", key, error))?;
-        self.has_changed |= is_added;
+        if is_added {
+            self.note_change(key)?;
+        }
         Ok(is_added)
     }
 
@@ -106,21 +109,27 @@ impl Attempt<'_> {
 
     /// Reads and locks the next page of a scan. It may be empty although the cursor is not finished.
     pub fn scan(&mut self, cursor: &mut Cursor) -> Result<Page, Stop> {
-        Ok(self.machine.scan(self.now, self.txn, cursor)?)
+        Ok(self.machine.scan(self.now, self.txn, self.call, cursor)?)
     }
 
     /// Answers a [request for the store itself](crate::store::is_built_in). `time` is by the machine's clock.
     pub fn answer(&mut self, time: SystemTime, request: &[u8]) -> Result<Bytes, Stop> {
         let unix_ms = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let kind =
-            request.strip_prefix(REQUEST_PREFIX).and_then(|it| StoreRequest::decode(it).ok()?.kind);
-        let mut reply = StoreReply::default();
-        match kind.ok_or_else(|| Stop::Rejected("this store knows no such request".into()))? {
-            Kind::FindResult(request) => reply.result = self.find_result(unix_ms, &request)?,
-            Kind::KeepResult(request) => self.keep_result(unix_ms, &request)?,
-            Kind::Fetch(request) => reply.events = self.fetch(&request)?,
-            Kind::Acknowledge(request) => self.acknowledge(&request)?,
-        }
+        let request =
+            request.strip_prefix(STORE_REQUEST_PREFIX).and_then(|it| StoreRequest::decode(it).ok());
+        let StoreRequest { kind, user } = request.unwrap_or_default();
+        let reply =
+            match kind.ok_or_else(|| Stop::Rejected("this store knows no such request".into()))? {
+                Kind::FindResult(request) => self.find_result(unix_ms, &request, user)?,
+                Kind::KeepResult(request) => {
+                    self.keep_result(unix_ms, &request, user).map(|()| StoreReply::default())?
+                }
+                Kind::DeleteExpired(_) => self.delete_expired(unix_ms)?,
+                Kind::Fetch(request) => self.fetch(&request)?,
+                Kind::Acknowledge(request) => {
+                    self.acknowledge(&request).map(|()| StoreReply::default())?
+                }
+            };
         Ok([REPLY_PREFIX, &reply.encode_to_vec()].concat().into())
     }
 
@@ -131,9 +140,12 @@ impl Attempt<'_> {
     }
 
     /// Writes a reserved key that nobody else can have locked: it is new, or another key's lock covers it.
+    /// If somebody has after all, the transaction cannot commit.
     pub(super) fn set_reserved(&mut self, key: Bytes, value: Option<Bytes>) {
-        self.machine.note_write(self.txn, &key, value);
-        assert!(self.machine.locks.try_acquire(self.txn, key, Mode::Exclusive), "it was free");
+        match self.machine.locks.try_acquire(self.txn, key.clone(), Mode::Exclusive) {
+            true => self.machine.note_write(self.txn, &key, value),
+            false => self.machine.part(self.txn).doomed = true,
+        }
         self.has_changed = true;
     }
 

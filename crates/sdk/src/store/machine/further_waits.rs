@@ -6,17 +6,24 @@
 //!
 //! A scan has no further waits: it is asked for one entry at a time, and its caller may stop before the
 //! next locked key.
+//!
+//! The reports grow as writers times scanners, so they have a bound. A write that does not fit is turned away.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use amalgam_wire::{
     TxnId,
-    deadlock::{FromDetector, ToDetector},
+    deadlock::{FromDetector, ToDetector, from_detector::Kind},
 };
 use bytes::Bytes;
 
 use super::scans::Ranges;
 use crate::locks::{Blockers, LockTable, Mode, OwnWaits, REPORT_AFTER, Reporter, Ticket, WaitId};
+
+/// How many blockers all waiting writes may have together. One write alone may have more.
+const BLOCKERS_MAX: usize = 8192;
+/// The pause after a refresh grows by this for each blocker, so that refreshes leave time for the calls.
+const PAUSE_PER_BLOCKER: Duration = Duration::from_micros(10);
 
 /// A write, an add or a read for update that has joined a queue.
 pub(super) struct BlockedWrite {
@@ -53,9 +60,25 @@ pub(super) struct FurtherWaits {
     has_changed: bool,
     /// A refresh visits every blocked write, so it is not done at each change.
     next_refresh: Duration,
+    /// Those that the last refresh has found, and those of the writes that have come since.
+    blockers: usize,
+    /// The writes that later scans have left no room for. They must be turned away.
+    displaced: Vec<(TxnId, Ticket)>,
 }
 
 impl FurtherWaits {
+    /// Counts the further blockers of a write that is about to wait. False if they do not fit.
+    pub fn make_room(&mut self, blockers: usize) -> bool {
+        let others = if self.writes.is_empty() { 0 } else { self.blockers };
+        let has_room = fits(blockers, others);
+        self.blockers = others + if has_room { blockers } else { 0 };
+        has_room
+    }
+
+    pub fn poll_displaced(&mut self) -> Option<(TxnId, Ticket)> {
+        self.displaced.pop()
+    }
+
     pub fn note_blocked(&mut self, write: BlockedWrite) {
         self.writes.entry(write.txn).or_default().push((write, None));
         self.note_change();
@@ -79,8 +102,12 @@ impl FurtherWaits {
     }
 
     pub fn handle_detector(&mut self, notice: &FromDetector, locks: &LockTable, ranges: &Ranges) {
-        if self.needs_refresh(ranges) {
-            self.refresh(locks, ranges);
+        if let Some(Kind::Check(check)) = &notice.kind
+            && self.needs_refresh(ranges)
+        {
+            for edge in &check.edges {
+                self.refresh_waiter(edge.waiter, 0, locks, ranges);
+            }
         }
         self.reported.handle_detector(notice);
     }
@@ -92,8 +119,8 @@ impl FurtherWaits {
         ranges: &Ranges,
     ) -> Option<ToDetector> {
         if self.needs_refresh(ranges) && self.next_refresh <= now {
-            self.next_refresh = now + REPORT_AFTER;
             self.refresh(locks, ranges);
+            self.next_refresh = now + REPORT_AFTER.max(PAUSE_PER_BLOCKER * self.blockers as u32);
         }
         self.reported.poll_detector(now)
     }
@@ -105,21 +132,45 @@ impl FurtherWaits {
 
     fn refresh(&mut self, locks: &LockTable, ranges: &Ranges) {
         self.has_changed = false;
-        for writes in self.writes.values_mut() {
-            writes.retain_mut(|(write, wait)| {
-                let blockers = write.further_blockers(locks, ranges);
-                let is_blocked = blockers.is_some();
-                match (blockers.filter(|it| !it.is_empty()).map(Blockers::All), *wait) {
-                    (Some(blockers), Some(wait)) => self.reported.update(wait, blockers),
-                    (Some(blockers), None) => {
-                        let BlockedWrite { since, txn, age, ref key, .. } = *write;
-                        *wait = Some(self.reported.begin(since, txn, age, key.clone(), blockers));
-                    }
-                    (None, _) => wait.take().into_iter().for_each(|it| self.reported.end(it)),
-                }
-                is_blocked
-            });
-        }
+        // The oldest first, so that a retry finds room in the end.
+        let mut waiters: Vec<_> = self.writes.keys().copied().collect();
+        waiters.sort_by_cached_key(|txn| self.writes[txn].first().map(|(write, _)| write.age));
+        self.blockers = waiters
+            .into_iter()
+            .fold(0, |others, txn| self.refresh_waiter(txn, others, locks, ranges));
         self.writes.retain(|_, writes| !writes.is_empty());
     }
+
+    /// Returns the number of its blockers, added to that of the `others`.
+    fn refresh_waiter(
+        &mut self,
+        txn: TxnId,
+        mut others: usize,
+        locks: &LockTable,
+        ranges: &Ranges,
+    ) -> usize {
+        let Some(writes) = self.writes.get_mut(&txn) else { return others };
+        writes.retain_mut(|(write, wait)| {
+            let mut blockers = write.further_blockers(locks, ranges);
+            if blockers.take_if(|it| !fits(it.len(), others)).is_some() {
+                self.displaced.push((txn, write.ticket));
+            }
+            others += blockers.as_ref().map_or(0, Vec::len);
+            let is_blocked = blockers.is_some();
+            match (blockers.filter(|it| !it.is_empty()).map(Blockers::All), *wait) {
+                (Some(blockers), Some(wait)) => self.reported.update(wait, blockers),
+                (Some(blockers), None) => {
+                    let BlockedWrite { since, age, ref key, .. } = *write;
+                    *wait = Some(self.reported.begin(since, txn, age, key.clone(), blockers));
+                }
+                (None, _) => wait.take().into_iter().for_each(|it| self.reported.end(it)),
+            }
+            is_blocked
+        });
+        others
+    }
+}
+
+fn fits(blockers: usize, others: usize) -> bool {
+    blockers == 0 || others == 0 || blockers + others <= BLOCKERS_MAX
 }

@@ -28,7 +28,7 @@ const KEY_BYTES_MAX: usize = 1024;
 impl Attempt<'_> {
     /// Reads a key under a lock of this mode.
     pub fn get(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
-        let head = self.head(key, mode)?;
+        let head = self.read_head(key, mode)?;
         Ok(head.map(|head| self.machine.slice(self.txn, key, head, 0, usize::MAX)))
     }
 
@@ -39,13 +39,13 @@ impl Attempt<'_> {
         offset: usize,
         len: usize,
     ) -> Result<Option<Bytes>, Stop> {
-        let head = self.head(key, Mode::Shared)?;
+        let head = self.read_head(key, Mode::Shared)?;
         Ok(head.map(|head| self.machine.slice(self.txn, key, head, offset, len)))
     }
 
     /// How many bytes a value has.
     pub fn size(&mut self, key: &Bytes) -> Result<Option<usize>, Stop> {
-        let head = self.head(key, Mode::Shared)?;
+        let head = self.read_head(key, Mode::Shared)?;
         Ok(head
             .map(|head| self.machine.size_with_pieces(self.txn, key, &head).unwrap_or(head.len())))
     }
@@ -70,8 +70,7 @@ impl Attempt<'_> {
             Some(value) if is_large => self.extend(key, &[], 0, value.clone()),
             _ => self.machine.note_write(self.txn, key, value.cloned()),
         }
-        self.has_changed = true;
-        Ok(())
+        self.note_change(key)
     }
 
     /// Adds bytes to the end of a value. [`Self::keep_pace`] must follow.
@@ -81,8 +80,7 @@ impl Attempt<'_> {
         check_large(key, size + bytes.len())?;
         self.prepare_to_write()?;
         self.extend(key, &head, size, bytes.clone());
-        self.has_changed = true;
-        Ok(())
+        self.note_change(key)
     }
 
     /// Waits until the log has caught up with the transaction. A write of any size takes effect in one step,
@@ -94,6 +92,13 @@ impl Attempt<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Like [`Self::head`], for a value that the handler gets to see.
+    fn read_head(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
+        let head = self.head(key, mode)?;
+        self.machine.part(self.txn).overlaps.note_read(self.call, key);
+        Ok(head)
     }
 
     fn head(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {

@@ -5,6 +5,7 @@ mod events;
 mod further_waits;
 mod large;
 mod operations;
+mod overlaps;
 mod results;
 mod scans;
 
@@ -29,7 +30,10 @@ pub use self::{
     large::VALUE_BYTES_MAX,
     scans::{Cursor, Page},
 };
-use self::{further_waits::FurtherWaits, large::owner_of, scans::Ranges};
+use self::{
+    events::Events, further_waits::FurtherWaits, large::owner_of, overlaps::Overlaps,
+    results::Results, scans::Ranges,
+};
 use super::{
     Durability, Options, Values, Writes,
     counters::{Escrow, count_of, plus},
@@ -92,9 +96,8 @@ pub struct Machine {
     locks: LockTable,
     ranges: Ranges,
     further_waits: FurtherWaits,
-    /// Where the search for expired results goes on.
-    next_expiry: Bytes,
-    events_published: u64,
+    results: Results,
+    events: Events,
     writer: Writer,
     requests: VecDeque<Request>,
     cleared: VecDeque<Hurdle>,
@@ -112,6 +115,7 @@ struct Part {
     /// As of its last call.
     rank: Rank,
     writes: Writes,
+    overlaps: Overlaps,
     /// The counters for which it has adds in escrow. They stay there if it then overwrites one, since a
     /// checkpoint must still name them.
     counters: BTreeSet<Bytes>,
@@ -122,6 +126,8 @@ struct Part {
     claimed: Vec<Bytes>,
     /// It has had to wait for a scan.
     has_met_scan: bool,
+    /// There was no room left for its wait.
+    is_displaced: bool,
     /// The most that its commit would add to the values.
     growth_bytes: u64,
     redo: Redo,
@@ -160,12 +166,18 @@ impl Machine {
             locks: LockTable::new(),
             ranges: Ranges::default(),
             further_waits: FurtherWaits::default(),
-            next_expiry: Bytes::new(),
-            events_published: 0,
+            results: Results::default(),
+            events: Events::default(),
             writer: Writer::default(),
             requests: [attach.into()].into(),
             cleared: VecDeque::new(),
         }
+    }
+
+    /// Makes the ids of its events differ from those of any other store, in this cluster or another.
+    pub fn with_random_event_ids(mut self) -> Self {
+        self.events.serial = super::random() >> 1;
+        self
     }
 
     /// Takes a notice. After an error the machine and its connection must be dropped.
@@ -220,12 +232,21 @@ impl Machine {
 
     /// The next hurdle that is out of the way.
     pub fn poll_cleared(&mut self) -> Option<Hurdle> {
+        if let Some((txn, ticket)) = self.further_waits.poll_displaced() {
+            let hurdle = Hurdle::Lock(txn, ticket);
+            self.parts.entry(txn).and_modify(|part| part.is_displaced = true);
+            self.withdraw(hurdle);
+            return Some(hurdle);
+        }
         let grant = self.locks.poll_grant().map(|grant| Hurdle::Lock(grant.txn, grant.ticket));
         grant.or_else(|| self.cleared.pop_front())
     }
 
     /// The next request for the daemon.
     pub fn poll_request(&mut self, now: Duration) -> Option<Request> {
+        if self.is_serving() {
+            self.results.serving_since.get_or_insert(now);
+        }
         self.requests.pop_front().or_else(|| {
             let report = self.locks.poll_detector(now);
             let further = || self.further_waits.poll_detector(now, &self.locks, &self.ranges);
@@ -329,12 +350,23 @@ impl Machine {
             self.writer = Writer::new(recovery.next, undecided, unfinished);
             self.values = recovery.values;
             recovery.in_doubt.into_iter().try_for_each(|(txn, part)| self.restore(txn, part))?;
+            self.recover_events();
+            self.recover_results();
             self.requests.push_back(Ready {}.into());
             if recovery.checkpoint_wanted {
                 self.writer.want_checkpoint();
             }
         }
         Ok(())
+    }
+
+    /// The entries under a prefix that are committed, or that a transaction has written.
+    fn stored_or_pending(&self, prefix: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let stored = self.values.walk(prefix).take_while(move |(key, _)| key.starts_with(prefix));
+        let writes = self.parts.values().flat_map(|part| &part.writes);
+        let pending = writes.filter(move |(key, _)| key.starts_with(prefix));
+        let pending = pending.filter_map(|(key, value)| Some((&key[..], value.as_deref()?)));
+        stored.map(|(key, value)| (key, value.as_slice())).chain(pending)
     }
 
     /// Read locks need not come back: a transaction that has voted reads nothing new.

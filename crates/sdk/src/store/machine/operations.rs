@@ -20,6 +20,7 @@ use crate::{
 /// An add near a bound waits now as an adder and now as a reader. After so many changes it takes the
 /// exclusive lock, or other adders could use up the room before it for ever.
 const SWITCHES_MAX: u8 = 4;
+const CROWDED: &str = "too many writes wait for scans";
 
 impl Machine {
     /// Takes an operation as far as it goes without waiting.
@@ -109,6 +110,7 @@ impl Machine {
     pub(super) fn admit<T>(&mut self, txn: TxnId, is_write: bool) -> Result<(), Step<T>> {
         match self.parts.get_mut(&txn) {
             None => Err(Step::Aborted(Abort::new(Reason::Vetoed, "it has let go of this store"))),
+            Some(part) if part.is_displaced => Err(part.turn_away(CROWDED)),
             Some(part) if is_write && part.voted => Err(part.doom("it wrote after its vote")),
             Some(_) => Ok(()),
         }
@@ -153,6 +155,9 @@ impl Machine {
         // A lock that was granted after the scan must not be used before the scanner's end.
         if self.locks.held_by(txn, key).unwrap_or(mode).max(mode) == Mode::Shared {
             return self.lock_key(now, txn, key, mode);
+        }
+        if !self.further_waits.make_room(self.ranges.obstacles(txn, key).count() - 1) {
+            return Err(self.part(txn).turn_away(CROWDED));
         }
         // The first time, it leaves the key free for the scanner to write. After that it takes the key
         // first, or one scan after another could keep it out for ever.

@@ -142,6 +142,7 @@ impl Machine {
         &mut self,
         now: Duration,
         txn: TxnId,
+        call: u64,
         cursor: &mut Cursor,
     ) -> Result<Page, Step<T>> {
         self.admit(txn, false)?;
@@ -162,8 +163,12 @@ impl Machine {
             (page, _) =
                 self.read_page(txn, &KeyRange { end: next.clone(), ..read }, cursor.page_entries);
         }
-        let end = next.clone().or(rest.end.clone()).map_or(Edge::End, Edge::Before);
-        self.lock_range(txn, Edge::Before(rest.start.clone())..end)?;
+        let (start, end) = (rest.start.clone(), next.clone().or(rest.end.clone()));
+        self.lock_range(
+            txn,
+            Edge::Before(start.clone())..end.clone().map_or(Edge::End, Edge::Before),
+        )?;
+        self.part(txn).overlaps.note_scan(call, KeyRange { start, end });
         cursor.rest = next.map(|start| KeyRange { start, end: rest.end.clone() });
         cursor.page_entries = match page.bytes.len() {
             PAGE_BYTES.. => PAGE_ENTRIES_MAX,

@@ -162,3 +162,24 @@ fn a_scan_shows_every_adder_of_its_next_key_and_no_writer_that_it_may_never_reac
     assert!(page(&mut rig).is_err());
     assert_eq!(rig.reported_blockers(4), [3]);
 }
+
+#[test]
+fn writes_whose_waits_for_scans_would_swamp_the_detector_are_turned_away() {
+    let is_overload = |step| matches!(step, Step::Aborted(it) if it.reason() == Reason::Overload);
+    let mut rig = Rig::with_scanners(&Vec::from_iter(0..200));
+    let admitted = (1000..1200).filter(|&txn| !is_overload(rig.run(txn, &put("k", 1, 1))));
+    assert!((1..50).contains(&admitted.count()));
+
+    // The same, if the scans come after the writes.
+    let mut rig = Rig::with_scanners(&[0]);
+    (1000..1200).for_each(|txn| _ = rig.blocked_write(txn, "k"));
+    (1..200).for_each(|txn| _ = rig.scan(txn, KeyRange::default()).unwrap());
+    rig.now += Duration::from_secs(1);
+    rig.serve_requests();
+    let woken = Vec::from_iter(std::iter::from_fn(|| rig.machine.poll_cleared()));
+    assert!((150..200).contains(&woken.len()));
+    for hurdle in woken {
+        let Hurdle::Lock(txn, _) = hurdle else { panic!("{hurdle:?}") };
+        assert!(is_overload(rig.run(txn.sequence, &put("k", 1, 1))));
+    }
+}

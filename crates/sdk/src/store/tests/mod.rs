@@ -1,8 +1,10 @@
 //! The machine against a log in memory, with every step under the test's control.
 
 mod counters;
+mod events;
 mod further_waits;
 mod large;
+mod overlaps;
 mod results;
 mod scans;
 
@@ -29,6 +31,8 @@ struct Rig {
     is_standby: bool,
     forcing: bool,
     now: Duration,
+    /// The wall clock at the last request for the store itself.
+    unix_ms: u64,
     to_detector: Vec<amalgam_wire::deadlock::to_detector::Kind>,
 }
 
@@ -67,6 +71,7 @@ impl Rig {
             is_standby,
             forcing: false,
             now: Duration::ZERO,
+            unix_ms: 0,
             to_detector: Vec::new(),
         };
         rig.serve_requests();
@@ -83,7 +88,9 @@ impl Rig {
         log.iter_mut().for_each(|record| record.aborted = !record.txn.is_none_or(stands));
         let start = |is_standby| {
             let (log, voted, committed) = (log.clone(), voted.clone(), self.committed.clone());
-            Self::start(Durability::Recoverable, log, self.tail, voted, committed, is_standby)
+            let rig =
+                Self::start(Durability::Recoverable, log, self.tail, voted, committed, is_standby);
+            Self { unix_ms: self.unix_ms, ..rig }
         };
         let cold = start(false);
         if log.len().is_multiple_of(2) || !voted.is_empty() {

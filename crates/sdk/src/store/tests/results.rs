@@ -1,26 +1,49 @@
 //! The expiry of idempotent requests' results.
 
-use amalgam_wire::store::{FindResult, KeepResult, StoreReply, StoreRequest, store_request::Kind};
+use amalgam_wire::{
+    STORE_REQUEST_PREFIX,
+    store::{FindResult, KeepResult, StoreReply, StoreRequest, User, store_request::Kind},
+};
 use prost::Message;
 
 use super::*;
-use crate::store::requests::{REPLY_PREFIX, REQUEST_PREFIX};
+use crate::store::requests::REPLY_PREFIX;
 
 fn request(key: u64) -> FindResult {
     FindResult { key: key.to_string().into(), fingerprint: vec![7; 32].into() }
 }
 
+fn keeping(key: u64) -> Kind {
+    Kind::KeepResult(KeepResult {
+        request: request(key),
+        result: "done".into(),
+        keep_ms: 100,
+        encoding: None,
+    })
+}
+
 impl Rig {
     pub(super) fn ask(&mut self, txn: u64, unix_ms: u64, kind: Kind) -> StoreReply {
-        let request = [REQUEST_PREFIX, &StoreRequest { kind: Some(kind) }.encode_to_vec()].concat();
-        let time = std::time::UNIX_EPOCH + Duration::from_millis(unix_ms);
-        let reply = self.attempt(txn, |it| it.answer(time, &request)).unwrap();
-        StoreReply::decode(&reply[REPLY_PREFIX.len()..]).unwrap()
+        self.now += Duration::from_millis(unix_ms - std::mem::replace(&mut self.unix_ms, unix_ms));
+        self.try_ask(txn, kind, None).unwrap()
+    }
+
+    pub(super) fn try_ask(
+        &mut self,
+        txn: u64,
+        kind: Kind,
+        user: Option<User>,
+    ) -> Result<StoreReply, Stop> {
+        let request =
+            [STORE_REQUEST_PREFIX, &StoreRequest { kind: Some(kind), user }.encode_to_vec()]
+                .concat();
+        let time = std::time::UNIX_EPOCH + Duration::from_millis(self.unix_ms);
+        let reply = self.attempt(txn, |it| it.answer(time, &request))?;
+        Ok(StoreReply::decode(&reply[REPLY_PREFIX.len()..]).unwrap())
     }
 
     fn keep(&mut self, txn: u64, unix_ms: u64, key: u64) {
-        let keep = KeepResult { request: request(key), result: "done".into(), keep_ms: 100 };
-        self.ask(txn, unix_ms, Kind::KeepResult(keep));
+        self.ask(txn, unix_ms, keeping(key));
         self.vote(txn);
     }
 
@@ -53,4 +76,42 @@ fn a_key_that_is_used_again_after_its_expiry_keeps_its_new_result() {
     }
     assert!(rig.has_result(199, 7));
     assert_eq!(rig.contents().len(), 2 * 2);
+}
+
+#[test]
+fn a_result_that_has_not_expired_cannot_be_replaced() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    rig.keep(1, 0, 7);
+    rig.end(1, true);
+    assert!(matches!(rig.try_ask(2, keeping(7), None), Err(Stop::Rejected(_))));
+}
+
+#[test]
+fn a_jump_of_the_wall_clock_expires_no_result() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    rig.keep(1, 0, 7);
+    rig.end(1, true);
+    rig = rig.restarted();
+    rig.unix_ms = 1_000_000;
+    rig.keep(2, 1_000_000, 8);
+    rig.end(2, true);
+    assert!(rig.has_result(1_000_099, 7));
+    assert!(!rig.has_result(1_000_100, 7));
+}
+
+#[test]
+fn a_result_is_given_only_to_the_user_who_saved_it() {
+    let user = |uid, name: &str| Some(User { uid, name: name.into() });
+    let mut rig = Rig::new(Durability::Recoverable);
+    rig.try_ask(1, keeping(7), user(1000, "web")).unwrap();
+    rig.vote(1);
+    rig.end(1, true);
+    for (uid, name, is_same) in
+        [(998, "web", true), (1000, "", true), (1000, "mail", false), (998, "", false)]
+    {
+        match rig.restarted().try_ask(2, Kind::FindResult(request(7)), user(uid, name)) {
+            Ok(reply) => assert!(is_same && reply.result.is_some(), "{uid} {name}"),
+            Err(stop) => assert!(!is_same && matches!(stop, Stop::Rejected(_)), "{uid} {name}"),
+        }
+    }
 }

@@ -7,7 +7,7 @@ type Rows = Vec<(Bytes, Bytes)>;
 impl Rig {
     pub(super) fn attempt<T>(&mut self, txn: u64, step: impl FnOnce(&mut Attempt) -> T) -> T {
         self.tell(Invoke { txn: id(txn), age: txn, ..Invoke::default() });
-        let result = step(&mut self.machine.attempt(self.now, id(txn)));
+        let result = step(&mut self.machine.attempt(self.now, id(txn), 0));
         self.serve_requests();
         result
     }

@@ -1,0 +1,76 @@
+"""Receives an HTTP response whole, before its request counts as answered.
+
+Some clients return after the head. If the body were lost after that, the caller might send the
+request again, and both would commit. Each response can still be read as its client offers.
+"""
+
+import http.client
+import io
+import warnings
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple
+
+from ._callbacks import awaited, finished
+from ._token import RECEIPT_HEADER, digest_of, receipt_of, status_of
+
+
+class Received(NamedTuple):
+    """A response, and the exception that its client has raised for its status."""
+
+    response: Any
+    error: Exception | None = None
+
+    def receipt(self) -> str | None:
+        return receipt_of(self.response)
+
+    def digest(self) -> str | None:
+        return digest_of(self.response)
+
+    def unwrap(self) -> Any:
+        if self.error is not None:
+            raise self.error
+        return self.response
+
+
+def receive(send: Callable[[], Any]) -> Received:
+    try:
+        response = finished("send", send())
+    except Exception as error:
+        return _response_in(error)
+    # requests wraps the response of urllib3, and that wraps the standard library's.
+    raw = getattr(response, "raw", response)
+    if isinstance(plain := getattr(raw, "_fp", raw), http.client.HTTPResponse):
+        _buffer(plain)
+    elif hasattr(response, "aread"):  # httpx
+        response.read()
+    return Received(response)
+
+
+async def receive_async(send: Callable[[], Awaitable[Any]]) -> Received:
+    try:
+        response = await awaited("send", send())
+    except Exception as error:
+        return _response_in(error)
+    if hasattr(response, "aread"):  # httpx
+        await response.aread()
+    stream = getattr(response, "content", response)
+    if hasattr(stream, "unread_data") and (body := await stream.read()):  # aiohttp
+        with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+            stream.unread_data(body)
+    return Received(response)
+
+
+def _buffer(response: Any) -> None:
+    if not response.isclosed() and (body := response.read()):
+        response.fp = io.BufferedReader(io.BytesIO(body))
+        response.length, response.chunked = len(body), False
+
+
+def _response_in(error: Exception) -> Received:
+    """Raises the error, unless it only reports the status of a handler's response."""
+    response: Any = getattr(error, "response", error)
+    if status_of(response) < 400 or RECEIPT_HEADER not in (
+        getattr(response, "headers", None) or ()
+    ):
+        raise error
+    return Received(response, error)

@@ -1,0 +1,82 @@
+//! The requests that a store answers without its handler. Only the caller's daemon knows who is asking, so
+//! it checks them for the store.
+
+use amalgam_wire::{
+    PAYLOAD_BYTES_MAX, STORE_REQUEST_PREFIX,
+    local::Call,
+    store::{StoreRequest, User, store_request::Kind},
+};
+use prost::Message;
+
+use super::{Client, Guard};
+
+impl Guard {
+    /// Refuses a request for events that are not the client's, and adds the user to any other request.
+    pub(super) fn check_store_request(
+        &self,
+        client: &Client,
+        call: &mut Call,
+    ) -> Result<(), String> {
+        let Some(request) = call.payload.strip_prefix(STORE_REQUEST_PREFIX) else { return Ok(()) };
+        // It must be whole, or its last field could swallow what is added.
+        let request = StoreRequest::decode(request).map_err(|error| error.to_string())?;
+        let (identity, uid) = (&client.identity, client.identity.uid);
+        if let Some(Kind::FindResult(_) | Kind::KeepResult(_) | Kind::DeleteExpired(_)) =
+            request.kind
+        {
+            let name = self.access.name_of(identity).unwrap_or_default().into();
+            let user = StoreRequest { kind: None, user: Some(User { uid, name }) };
+            call.payload = [&call.payload[..], &user.encode_to_vec()].concat().into();
+            let fits = call.payload.len() <= PAYLOAD_BYTES_MAX;
+            return fits.then_some(()).ok_or_else(|| "the request is too large for a store".into());
+        }
+        let is_own_store =
+            call.host == Some(self.host) && self.access.may_hold(identity, &call.service);
+        (client.rights.administer || is_own_store).then_some(()).ok_or_else(|| {
+            format!(
+                "user {uid} may not read the events of {:?}: that takes access.admins, or \
+                 access.services on the store's own host",
+                call.service
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use amalgam_wire::local::Request;
+
+    use super::*;
+    use crate::guard::tests::{guard, identity};
+
+    /// What the store "billing" on `host` is sent, if anything.
+    fn pass(uid: u32, host: u32, request: StoreRequest) -> Option<StoreRequest> {
+        let mut guard = guard("").on_host(1);
+        let mut client = guard.admit(identity(uid, &[500]), 8192).unwrap();
+        let payload = [STORE_REQUEST_PREFIX, &request.encode_to_vec()].concat().into();
+        let call = Call { host: Some(host), service: "billing".into(), payload, ..Call::default() };
+        let mut request = call.into();
+        guard.judge(&mut client, &mut request, |_| true, || 0).ok()?;
+        let Request::Call(call) = request else { unreachable!() };
+        Some(StoreRequest::decode(&call.payload[STORE_REQUEST_PREFIX.len()..]).unwrap())
+    }
+
+    #[test]
+    fn events_are_only_for_admins_and_for_the_stores_own_user_on_its_host() {
+        for kind in [Kind::Fetch(Default::default()), Kind::Acknowledge(Default::default())] {
+            for (uid, host, may) in
+                [(1005, 1, false), (1001, 2, false), (1001, 1, true), (1003, 2, true), (0, 2, true)]
+            {
+                let request = StoreRequest { kind: Some(kind.clone()), user: None };
+                assert_eq!(pass(uid, host, request).is_some(), may, "user {uid}, host {host}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_client_cannot_ask_for_a_result_in_anothers_name() {
+        let user = Some(User { uid: 0, name: "root".into() });
+        let request = StoreRequest { kind: Some(Kind::FindResult(Default::default())), user };
+        assert_eq!(pass(1005, 1, request).unwrap().user, Some(User { uid: 1005, name: "".into() }));
+    }
+}
