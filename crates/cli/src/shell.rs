@@ -2,6 +2,7 @@
 
 use std::{
     io::{IsTerminal, Write, stdin, stdout},
+    os::fd::AsFd,
     path::PathBuf,
     process::ExitCode,
     time::Duration,
@@ -10,6 +11,7 @@ use std::{
 use amalgam::{Bytes, Caller, Error, Host, HostId, Transaction};
 use amalgam_daemon::{Probe, SocketPath};
 use anyhow::{Context, Result, bail, ensure};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
 use crate::inspect::{Daemons, outcome::CONNECT_PATIENCE};
@@ -46,14 +48,17 @@ pub struct Args {
 struct Shell {
     host: Host,
     open: Option<Transaction>,
+    /// Why the transaction that was to be open is not. The lines that were meant for it must not run alone.
+    lost: Option<Error>,
 }
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let socket = SocketPath::new(&args.find_socket()?)?;
     let host = Host::connect(socket.as_path()).await?;
+    ensure!(args.host.is_none_or(|it| it == host.id()), "that socket is host {}'s", host.id());
     let host = host.with_timeout(Duration::from_secs(args.timeout_s));
-    let mut shell = Shell { host, open: None };
+    let mut shell = Shell { host, open: None, lost: None };
     match args.script {
         Some(path) => {
             let script = std::fs::read(&path).with_context(|| path.display().to_string())?;
@@ -67,7 +72,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 impl Args {
     fn find_socket(&self) -> Result<PathBuf> {
         let mut sockets = self.daemons.sockets()?;
-        sockets.retain(|(host, _)| self.host.is_none_or(|wanted| Some(wanted) == *host));
+        sockets
+            .retain(|(host, _)| self.host.zip(*host).is_none_or(|(wanted, host)| wanted == host));
         // With only one to choose from, or none that answers, connecting to the first gives the error.
         let answers = |socket: &PathBuf| {
             sockets.len() == 1 || Probe::connect(socket, CONNECT_PATIENCE).is_ok()
@@ -86,7 +92,10 @@ impl Shell {
         for number in 1.. {
             if by_hand {
                 let txn = self.open.as_ref().map(|txn| txn.id().to_string());
-                print!("{}> ", txn.unwrap_or_default());
+                print!(
+                    "{}> ",
+                    txn.or(self.lost.as_ref().map(|_| "failed".into())).unwrap_or_default()
+                );
                 stdout().flush()?;
             }
             let Some(bytes) = lines.next_segment().await? else { break };
@@ -97,7 +106,14 @@ impl Shell {
                 Err(error) => Err(error),
             };
             match result {
-                Err(error) if by_hand => println!("{error:#}"),
+                Err(error) if by_hand => {
+                    writeln!(stdout(), "{error:#}")?;
+                    // Those lines were written before anybody saw this error.
+                    if has_typed_ahead() && self.open.take().is_some() {
+                        self.lost =
+                            Some(Error::veto("a line failed, and later ones were already typed"));
+                    }
+                }
                 result => result.with_context(|| format!("line {number}"))?,
             }
         }
@@ -110,8 +126,9 @@ impl Shell {
             [] => return Ok(()),
             [first, ..] if first.starts_with('#') => return Ok(()),
             ["begin"] => {
-                ensure!(self.open.is_none(), "commit or abort first");
-                format!("begun {}", self.open.insert(self.host.begin().await?).id())
+                self.ensure_none_open()?;
+                let begun = self.host.begin().await;
+                format!("begun {}", self.own(begun)?)
             }
             ["call", first, ref rest @ ..] => {
                 let reply = match (first.starts_with(char::is_alphabetic), rest) {
@@ -126,15 +143,18 @@ impl Shell {
                 return Ok(stdout().write_all(&[shown, b"\n"].concat())?);
             }
             ["commit"] => self.take_open()?.commit().await.map(|()| "committed".to_owned())?,
+            ["abort"] if self.lost.take().is_some() => "aborted".into(),
             ["abort"] => self.take_open().map(|_| "aborted".to_owned())?,
             ["checkpoint"] => {
-                let heir = self.take_open()?.checkpoint().await?;
-                format!("committed, and going on as {}", self.open.insert(heir).id())
+                self.ensure_none_lost()?;
+                let heir = self.take_open()?.checkpoint().await;
+                format!("committed, and going on as {}", self.own(heir)?)
             }
             ["hand-over"] => self.take_open()?.hand_over().await?,
             ["take-over", token] => {
-                ensure!(self.open.is_none(), "commit or abort first");
-                format!("took over {}", self.open.insert(self.host.take_over(token).await?).id())
+                self.ensure_none_open()?;
+                let taken = self.host.take_over(token).await;
+                format!("took over {}", self.own(taken)?)
             }
             ["outcome", txn] => {
                 format!("{:?}", self.host.outcome(txn.parse()?).await?).to_lowercase()
@@ -147,6 +167,7 @@ impl Shell {
     }
 
     async fn call(&mut self, host: Option<HostId>, service: &str, request: &str) -> Result<Bytes> {
+        self.ensure_none_lost()?;
         let call = |txn: Caller| async move {
             match host {
                 Some(host) => txn.call(host, service, request.to_owned()).await,
@@ -158,7 +179,7 @@ impl Shell {
             None => self.host.with_patience(Duration::from_secs(5)).transact(call).await,
         };
         if let Err(Error::Aborted(abort)) = &result {
-            self.open = None;
+            self.lost = self.open.take().map(|_| abort.clone().into());
             for wait in &abort.cycle {
                 let key = String::from_utf8_lossy(&wait.key);
                 println!(
@@ -170,20 +191,49 @@ impl Shell {
         Ok(result?)
     }
 
+    fn own(&mut self, txn: amalgam::Result<Transaction>) -> Result<amalgam::TxnId> {
+        self.lost = txn.as_ref().err().cloned();
+        Ok(self.open.insert(txn?).id())
+    }
+
+    fn ensure_none_open(&self) -> Result<()> {
+        ensure!(self.open.is_none(), "commit or abort first");
+        Ok(())
+    }
+
+    fn ensure_none_lost(&self) -> Result<()> {
+        ensure!(
+            self.lost.is_none(),
+            "not run, since its transaction has failed; type abort or begin"
+        );
+        Ok(())
+    }
+
     fn take_open(&mut self) -> Result<Transaction> {
+        self.lost.take().map_or(Ok(()), Err)?;
         self.open.take().context("no transaction is open")
     }
 }
 
+fn has_typed_ahead() -> bool {
+    poll(&mut [PollFd::new(stdin().as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) != Ok(0)
+}
+
 /// The text of a line, without a byte order mark and without the CR of a CRLF.
 ///
-/// Any other CR could be a line end or a part of a request, and a wrong guess would commit
+/// Any other line break could be a line end or a part of a request, and a wrong guess would commit
 /// something that nobody wrote. So the line is refused.
 fn decode(line: &[u8]) -> Result<&str> {
     let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
     let text = text.context("this is not UTF-8 text; save the script as UTF-8")?;
     let text = text.strip_suffix('\r').unwrap_or(text);
     ensure!(!text.contains('\r'), "it has a lone CR; save the script with LF or CRLF line ends");
+    if let Some(other) = text.matches(['\u{b}', '\u{c}', '\u{85}', '\u{2028}', '\u{2029}']).next() {
+        bail!(
+            "it has the line break {}; save the script with LF or CRLF line ends",
+            other.escape_unicode()
+        );
+    }
     Ok(text.trim_start_matches('\u{feff}'))
 }
 

@@ -1,6 +1,6 @@
 //! `amalgam demo` and `amalgam shell`.
 
-use std::{fs, path::Path, process::Output};
+use std::{fs, io::Write, path::Path, process::Output};
 
 use nix::{
     sys::signal::{Signal, kill},
@@ -86,7 +86,7 @@ async fn the_shell_runs_a_script_up_to_its_first_failure() {
 
 async fn run_script(fleet: &Fleet, script: impl AsRef<[u8]>) -> Output {
     fs::write(fleet.path("script"), script).unwrap();
-    let mut shell = amalgam(&["shell", "--socket"]);
+    let mut shell = amalgam(&["shell", "--host", "0", "--socket"]);
     shell.arg(fleet.cluster.socket(0)).arg(fleet.path("script")).output().await.unwrap()
 }
 
@@ -116,10 +116,31 @@ async fn the_shell_names_a_line_that_it_cannot_read_and_runs_none_of_it() {
         (format!("{call}\r{call}\r").into_bytes(), "line 1: it has a lone CR"),
         (format!("\n# A comment.\r{call}\r").into_bytes(), "line 2: it has a lone CR"),
         ([b"\n", call.as_bytes(), b"\xe9\n"].concat(), "line 2: this is not UTF-8"),
+        (format!("# A comment.\u{2028}{call}").into_bytes(), "line 1: it has the line break"),
         (utf16, "line 1: this is not UTF-8"),
     ] {
         let output = run_script(&fleet, script).await;
         assert!(!output.status.success() && text(&output).contains(problem), "{output:?}");
     }
     assert_eq!(fleet.call(1, "files", "pieces note").await, "0");
+}
+
+#[tokio::test]
+async fn lines_that_were_pasted_for_a_transaction_do_not_commit_without_one_that_failed() {
+    let fleet = Fleet::start(&["inventory"]).await;
+    fleet.add_store(1, "cells", amalgam::store::Durability::Recoverable).await;
+    for first in [
+        "begin\ncall 1 cells put a 1 reject",
+        "begin\ncall 1 inventory take tea 1",
+        "take-over nothing",
+    ] {
+        let terminal = nix::pty::openpty(None, None).unwrap();
+        let mut keyboard = fs::File::from(terminal.master);
+        writeln!(keyboard, "{first}\ncall 2 inventory add tea 1\ncommit\nquit").unwrap();
+        let mut shell = amalgam(&["shell", "--socket"]);
+        let output =
+            shell.arg(fleet.cluster.socket(0)).stdin(terminal.slave).output().await.unwrap();
+        assert_eq!(fleet.call(2, "inventory", "count tea").await, "0", "{}", text(&output));
+        assert!(text(&output).contains("not run"), "{}", text(&output));
+    }
 }
