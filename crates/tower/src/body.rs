@@ -1,81 +1,81 @@
 //! What follows the head of a handler's response.
 //!
 //! The receipt is in the head, so from there on the handler's work is in the transaction. A client that
-//! then meets an error cannot always tell it from one before any handler, and would try again.
+//! then meets an error cannot always tell it from one before any handler, and would try again. So a
+//! handler's body is received whole before its request counts as answered.
 
 use std::{
     pin::Pin,
     task::{Context, Poll, ready},
 };
 
-use amalgam::{Abort, Caller, Error, Reason};
+use amalgam::{Abort, Bytes, Caller, Reason};
+use data_encoding::BASE64;
 use http::{HeaderMap, Response, header::CONTENT_TYPE};
 use http_body::{Body, Frame, SizeHint};
+use http_body_util::Either;
 use tower::BoxError;
 
-/// The body of a response from [`crate::Carry`]. If it is the handler's and is lost, the transaction
-/// aborts. A gRPC response is lost unless it is read up to a status that says OK.
+use crate::WholeBody;
+
+/// The body of a response from [`crate::Carry`]. If it is a handler's gRPC response, and is dropped before
+/// its status has been read, the transaction aborts.
 pub struct CarriedBody<B> {
-    body: Pin<Box<B>>,
-    /// For as long as a loss would abort it.
+    body: Either<Pin<Box<B>>, WholeBody>,
+    /// Until its status has been read.
     txn: Option<Caller>,
-    awaits_status: bool,
 }
 
-impl<B> CarriedBody<B> {
-    pub(crate) fn wrap(response: Response<B>, txn: Option<Caller>) -> Response<Self> {
-        let awaits_status =
-            is_grpc(response.headers()) && grpc_status(response.headers()).is_none();
-        response.map(|body| Self { body: Box::pin(body), txn, awaits_status })
+impl<B: Body<Data = Bytes, Error: Into<BoxError>>> CarriedBody<B> {
+    /// For a response that is no handler's.
+    pub(crate) fn pass(body: B) -> Self {
+        Self { body: Either::Left(Box::pin(body)), txn: None }
     }
 
-    /// The error for the client, unless the transaction is no longer its to abort.
-    fn abort(&mut self, reason: Reason, detail: String) -> Option<BoxError> {
-        let abort = Abort::new(reason, detail);
-        self.txn.take()?.doom(abort.clone()).then(|| Error::from(abort).into())
+    /// Receives a handler's response. It fails if that breaks off.
+    pub(crate) async fn receive(response: Response<B>) -> Result<Response<Self>, BoxError> {
+        let (head, body) = response.into_parts();
+        let body = WholeBody::read(body, usize::MAX).await?;
+        Ok(Response::from_parts(head, Self { body: Either::Right(body), txn: None }))
     }
 
-    fn lose(&mut self, how: impl std::fmt::Display) -> Option<BoxError> {
-        self.abort(Reason::Failure, format!("a request was carried out, and its response {how}"))
-    }
-
-    fn judge(&mut self, trailers: &HeaderMap) -> Option<BoxError> {
-        match grpc_status(trailers) {
-            Some("0") => self.txn.take().and(None),
+    /// Fails unless the status that follows the head of a handler's gRPC response is OK.
+    pub(crate) fn judge(response: &Response<Self>) -> Result<(), Abort> {
+        let Either::Right(body) = &response.body().body else { return Ok(()) };
+        match body.trailers().and_then(grpc_status) {
+            _ if !awaits_status(response.headers()) => Ok(()),
+            Some("0") => Ok(()),
             // "Unavailable" is what a proxy says when it has lost the server.
-            None | Some("14") => self.lose("broke off"),
+            None | Some("14") => Err(lost("broke off")),
             Some(code) => {
-                self.abort(Reason::Vetoed, format!("a handler ended with gRPC code {code}"))
+                Err(Abort::new(Reason::Vetoed, format!("a handler ended with gRPC code {code}")))
             }
         }
     }
+
+    /// A client that gives up on a handler's gRPC response takes the request for failed.
+    pub(crate) fn demand_reading(response: &mut Response<Self>, txn: Caller) {
+        response.body_mut().txn = awaits_status(response.headers()).then_some(txn);
+    }
 }
 
-impl<B: Body<Error: Into<BoxError>>> Body for CarriedBody<B> {
-    type Data = B::Data;
+impl<B: Body<Data = Bytes, Error: Into<BoxError>>> Body for CarriedBody<B> {
+    type Data = Bytes;
     type Error = BoxError;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<B::Data>, BoxError>>> {
-        Poll::Ready(match ready!(self.body.as_mut().poll_frame(context)) {
-            Some(Err(error)) => {
-                let error: BoxError = error.into();
-                Some(Err(self.lose(format!("was lost: {error}")).unwrap_or(error)))
-            }
-            Some(Ok(frame)) => {
-                let trailers = frame.trailers_ref().filter(|_| self.awaits_status);
-                let abort = trailers.and_then(|trailers| self.judge(trailers));
-                Some(abort.map_or(Ok(frame), Err))
-            }
-            None if self.awaits_status => self.lose("had no status").map(Err),
-            None => None,
-        })
+    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if matches!(&frame, Some(Ok(frame)) if frame.is_trailers()) {
+            self.txn = None;
+        }
+        Poll::Ready(frame)
     }
 
     fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream() && !(self.awaits_status && self.txn.is_some())
+        self.body.is_end_stream()
     }
 
     fn size_hint(&self) -> SizeHint {
@@ -85,17 +85,52 @@ impl<B: Body<Error: Into<BoxError>>> Body for CarriedBody<B> {
 
 impl<B> Drop for CarriedBody<B> {
     fn drop(&mut self) {
-        if self.awaits_status {
-            self.lose("was given up");
+        if let Some(txn) = &self.txn {
+            txn.doom(lost("was given up"));
         }
     }
 }
 
-/// The web's variant has its status inside the body, where it cannot be seen from here.
-fn is_grpc(headers: &HeaderMap) -> bool {
-    let kind =
-        headers.get(CONTENT_TYPE).and_then(|it| it.as_bytes().strip_prefix(b"application/grpc"));
-    kind.is_some_and(|rest| !rest.starts_with(b"-"))
+fn lost(how: &str) -> Abort {
+    Abort::new(Reason::Failure, format!("a request was carried out, and its response {how}"))
+}
+
+fn awaits_status(headers: &HeaderMap) -> bool {
+    let is_grpc = grpc_variant(headers).is_some_and(|rest| !rest.starts_with(b"-"));
+    is_grpc && grpc_status(headers).is_none()
+}
+
+fn grpc_variant(headers: &HeaderMap) -> Option<&[u8]> {
+    headers.get(CONTENT_TYPE)?.as_bytes().strip_prefix(b"application/grpc")
+}
+
+/// The status at the end of a gRPC response. gRPC-Web has it in the last frame of the body.
+pub(crate) fn final_grpc_status(response: &Response<WholeBody>) -> Option<String> {
+    let (headers, body) = (response.headers(), response.body());
+    let is_web = |it: &&[u8]| it.starts_with(b"-web") && grpc_status(headers).is_none();
+    let Some(variant) = grpc_variant(headers).filter(is_web) else {
+        return body.trailers().and_then(grpc_status).map(Into::into);
+    };
+    let status = match variant.starts_with(b"-web-text") {
+        true => BASE64.decode(body.data()).ok().and_then(|frames| status_in_frames(&frames)),
+        false => status_in_frames(body.data()),
+    };
+    Some(status.unwrap_or("none".into()))
+}
+
+fn status_in_frames(mut frames: &[u8]) -> Option<String> {
+    const IS_TRAILERS: u8 = 0x80;
+    loop {
+        let (&[flags, len @ ..], rest) = frames.split_first_chunk::<5>()?;
+        let (frame, rest) = rest.split_at_checked(u32::from_be_bytes(len) as usize)?;
+        if flags & IS_TRAILERS != 0 {
+            let trailers = String::from_utf8_lossy(frame).to_lowercase();
+            return trailers
+                .lines()
+                .find_map(|it| Some(it.strip_prefix("grpc-status:")?.trim().into()));
+        }
+        frames = rest;
+    }
 }
 
 pub(crate) fn grpc_status(headers: &HeaderMap) -> Option<&str> {

@@ -5,9 +5,10 @@ use std::{
     task::{Context, Poll},
 };
 
-use amalgam::{Abort, Caller, DIGEST_HEADER, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
+use amalgam::{Abort, Bytes, Caller, DIGEST_HEADER, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
 use futures::{FutureExt, future::BoxFuture};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
+use http_body::Body;
 use tower::{BoxError, Service};
 
 use crate::{CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_status};
@@ -15,12 +16,11 @@ use crate::{CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_st
 /// A client whose requests are calls of one transaction. It is cheap to make one for each.
 ///
 /// A request's body is read to its end before the request gets its token, so a stream cannot wait
-/// for the response.
+/// for the response. A handler's response is read to its end too, before it is passed on.
 ///
 /// A response is passed on if it is the handler's, or if it says that the request has failed, no handler
 /// has run and none ever will. The same goes for an error of the transport. In every other case the
-/// transaction aborts, and the error is an [`Error`], which [`cause`] finds. That holds for the
-/// [body](CarriedBody) too.
+/// transaction aborts, and the error is an [`Error`], which [`cause`] finds.
 #[derive(Clone)]
 pub struct Carry<S> {
     client: S,
@@ -46,7 +46,7 @@ where
     S::Error: Into<BoxError>,
     S::Future: Send,
     B: RequestBody,
-    R: Send + 'static,
+    R: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
     type Response = Response<CarriedBody<R>>;
     type Error = BoxError;
@@ -60,14 +60,23 @@ where
         // The one that was polled is the one that is ready.
         let spare = self.clone();
         let Self { mut client, txn, stream_bytes_max } = std::mem::replace(self, spare);
-        let send = |token: String, mut request: Request<B>| async move {
+        let send = |token: String, mut request: Request<B>, txn: Caller| async move {
             let mut token = HeaderValue::try_from(token)?;
             token.set_sensitive(true);
-            request.headers_mut().insert(TOKEN_HEADER, token);
+            request.headers_mut().insert(TOKEN_HEADER, token.clone());
             request
                 .headers_mut()
                 .append(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
-            client.call(request).await.map_err(Into::into)
+            let response = client.call(request).await.map_err(Into::into)?;
+            if response.headers().get(RECEIPT_HEADER) != Some(&token) {
+                return Ok(response.map(CarriedBody::pass));
+            }
+            let response = CarriedBody::receive(response).await?;
+            // While the token is out, so that no commit can come first.
+            if let Err(abort) = CarriedBody::judge(&response) {
+                txn.doom(abort);
+            }
+            Ok(response)
         };
         Box::pin(async move {
             let (head, body) = request.into_parts();
@@ -75,18 +84,19 @@ where
             let request =
                 Request::from_parts(head, B::from_whole(txn.within_deadline(body).await??));
             let mut is_handlers = false;
-            let has_receipt = |response: &Result<Response<R>, BoxError>, token: &str| {
+            let has_receipt = |response: &Result<Response<CarriedBody<R>>, BoxError>,
+                               token: &str| {
                 let receipt =
                     response.as_ref().ok().and_then(|it| it.headers().get(RECEIPT_HEADER));
                 is_handlers = receipt.is_some_and(|receipt| receipt == token);
                 is_handlers
             };
-            let digest = |response: &Result<Response<R>, BoxError>| {
+            let digest = |response: &Result<Response<CarriedBody<R>>, BoxError>| {
                 let digest = response.as_ref().ok().and_then(|it| it.headers().get(DIGEST_HEADER));
                 digest.and_then(|it| it.to_str().ok()).unwrap_or_default().to_owned()
             };
-            let send = |token| send(token, request);
-            let response = txn.carry_with_digest(send, has_receipt, digest).await??;
+            let send = |token| send(token, request, txn.clone());
+            let mut response = txn.carry_with_digest(send, has_receipt, digest).await??;
             if !is_handlers && !is_turned_away(&response) {
                 // No retry, since a service outside of the transaction may have done the work.
                 let detail = format!("a response of {} was not the handler's", response.status());
@@ -96,7 +106,11 @@ where
                     false => abort.detail.into(),
                 });
             }
-            Ok(CarriedBody::wrap(response, is_handlers.then_some(txn)))
+            if is_handlers {
+                CarriedBody::judge(&response).map_err(Error::from)?;
+                CarriedBody::demand_reading(&mut response, txn);
+            }
+            Ok(response)
         })
     }
 }

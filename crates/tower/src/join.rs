@@ -1,18 +1,25 @@
 //! The server's end.
 
 use std::{
+    any::Any,
     panic::AssertUnwindSafe,
     task::{Context, Poll},
 };
 
-use amalgam::{Bytes, Caller, DIGEST_HEADER, Door, Error, RECEIPT_HEADER, TOKEN_HEADER};
+use amalgam::{
+    Abort, Bytes, Caller, DIGEST_HEADER, Door, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER,
+};
 use futures::{FutureExt, TryFutureExt, channel::oneshot, future::BoxFuture};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use http_body::Body;
 use http_body_util::Either;
 use tower::{BoxError, Layer, Service};
 
-use crate::{STREAM_BYTES_MAX, WholeBody, body::grpc_status, cause};
+use crate::{
+    STREAM_BYTES_MAX, WholeBody,
+    body::{final_grpc_status, grpc_status},
+    cause,
+};
 
 /// Unknown, deadline exceeded, aborted, internal, unavailable and data loss: the codes that say
 /// that a handler broke off, as 5xx does.
@@ -38,6 +45,10 @@ pub struct Join<S, T> {
     inner: S,
     layer: JoinLayer<T>,
 }
+
+/// Marks a request whose token has been used.
+#[derive(Clone)]
+struct HasJoined;
 
 impl<T> JoinLayer<T> {
     /// Until the door's `serve` runs, requests with a token get 503.
@@ -84,6 +95,13 @@ where
 
     fn call(&mut self, mut request: Request<B>) -> Self::Future {
         let Some(token) = request.headers_mut().remove(TOKEN_HEADER) else {
+            // Its handler would not find this door's part, and might commit by itself.
+            if request.extensions().get::<HasJoined>().is_some() {
+                let mut response = bare(StatusCode::INTERNAL_SERVER_ERROR);
+                let why = "a request has met a second `JoinLayer`: use `door.join` for that door";
+                response.extensions_mut().insert(Error::veto(why));
+                return Box::pin(async { Ok(response.map(Either::Right)) });
+            }
             return Box::pin(self.inner.call(request).map_ok(|it| it.map(Either::Left)));
         };
         // The one that was polled is the one that is ready.
@@ -95,7 +113,9 @@ where
         let handle = move |txn: T| async move {
             _ = start.send(());
             let caller = txn.as_ref().clone();
+            watch(request.body_mut(), caller.clone());
             request.extensions_mut().insert(txn);
+            request.extensions_mut().insert(HasJoined);
             let response = async move {
                 let response = inner.call(request).await.map_err(|error| failed(error.into()))?;
                 let (head, body) = response.into_parts();
@@ -129,6 +149,29 @@ where
     }
 }
 
+/// A request that breaks off is a failure, whatever the service makes of that. Other types of body than these
+/// cannot be wrapped.
+#[cfg_attr(not(any(feature = "axum", feature = "tonic")), expect(unused_variables))]
+fn watch(body: &mut dyn Any, txn: Caller) {
+    let fail = move || _ = txn.doom(Abort::new(Reason::Failure, "a request was cut short"));
+    #[cfg(feature = "axum")]
+    if let Some(body) = body.downcast_mut::<axum_core::body::Body>() {
+        return *body = axum_core::body::Body::new(on_error(std::mem::take(body), fail));
+    }
+    #[cfg(feature = "tonic")]
+    if let Some(body) = body.downcast_mut::<tonic::body::Body>() {
+        *body = tonic::body::Body::new(on_error(std::mem::take(body), fail));
+    }
+}
+
+#[cfg(any(feature = "axum", feature = "tonic"))]
+fn on_error<B: Body>(body: B, act: impl Fn()) -> impl Body<Data = B::Data, Error = B::Error> {
+    http_body_util::BodyExt::map_err(body, move |error| {
+        act();
+        error
+    })
+}
+
 /// An abort that the handler has met keeps its reason, so that the owner may try again.
 fn failed(error: BoxError) -> Error {
     let abort = cause(&*error).filter(|it| it.reason().is_some());
@@ -140,7 +183,7 @@ fn judge(response: &Response<WholeBody>) -> Result<(), Error> {
     if let Some(error) = response.extensions().get::<Error>() {
         return Err(error.clone());
     }
-    if let Some(code) = response.body().trailers().and_then(grpc_status).filter(|&it| it != "0") {
+    if let Some(code) = final_grpc_status(response).filter(|it| it != "0") {
         return Err(Error::veto(format!("a handler ended with gRPC code {code}")));
     }
     let status = response.status();

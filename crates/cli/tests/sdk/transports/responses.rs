@@ -89,7 +89,12 @@ async fn a_grpc_reply_that_is_lost_after_its_head_is_not_paid_twice() {
 }
 
 /// Deposits a dollar, and gets the handler's head with this type and body.
-async fn deposit(txn: &Caller, url: String, kind: &'static str, body: fn() -> Body) -> Body {
+async fn deposit(
+    txn: &Caller,
+    url: String,
+    kind: &'static str,
+    body: fn() -> Body,
+) -> Result<Body, BoxError> {
     let proxy = service_fn(move |request: Request<Body>| {
         let url = url.clone();
         async move {
@@ -98,9 +103,7 @@ async fn deposit(txn: &Caller, url: String, kind: &'static str, body: fn() -> Bo
             Ok::<_, BoxError>(response.map(|_| body()))
         }
     });
-    Body::new(
-        Carry::new(proxy, txn).oneshot(Request::new(Body::empty())).await.unwrap().into_body(),
-    )
+    Ok(Body::new(Carry::new(proxy, txn).oneshot(Request::new(Body::empty())).await?.into_body()))
 }
 
 #[tokio::test]
@@ -108,34 +111,63 @@ async fn a_body_that_is_lost_aborts_even_if_the_error_is_swallowed() {
     let fleet = Fleet::start(&[]).await;
     let accounts = Site::accounts(&fleet, 1).await;
     let broken = || Body::from_stream(stream::iter([Err::<Bytes, _>("reset")]));
-    let vetoed = || {
+    fn ending_with(code: i32) -> Body {
         let mut trailers = axum::http::HeaderMap::new();
-        trailers.insert("grpc-status", 13.into());
+        trailers.insert("grpc-status", code.into());
         let trailers = std::future::ready(Some(Ok(trailers)));
         Body::new(http_body_util::BodyExt::with_trailers(Body::empty(), trailers))
-    };
-    let cases: [(_, fn() -> Body, _, _); 4] = [
+    }
+    let cases: [(_, fn() -> Body, _, _); 6] = [
         ("text/plain", broken, true, Reason::Failure),
         ("application/grpc", Body::empty, true, Reason::Failure),
-        ("application/grpc", vetoed, true, Reason::Vetoed),
-        ("application/grpc", vetoed, false, Reason::Failure),
+        ("application/grpc", || ending_with(13), true, Reason::Vetoed),
+        ("application/grpc", || ending_with(13), false, Reason::Vetoed),
+        ("application/grpc", || ending_with(0), false, Reason::Failure),
+        ("text/plain", broken, false, Reason::Failure),
     ];
     for (kind, body, is_read, reason) in cases {
         let txn = fleet.hosts[0].begin().await.unwrap();
         let body = deposit(&txn, accounts.at("acme"), kind, body).await;
-        match is_read {
-            true => _ = to_bytes(body, 1024).await,
-            false => drop(body),
+        if let Some(body) = body.ok().filter(|_| is_read) {
+            _ = to_bytes(body, 1024).await;
         }
         assert_eq!(txn.commit().await.map_err(|error| error.reason()), Err(Some(reason)));
     }
+    assert_eq!(balance(&fleet, 1, "acme").await, 0);
+}
 
-    // After the commit, an error that spoke of an abort would have its owner pay again.
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    let body = deposit(&txn, accounts.at("acme"), "text/plain", broken).await;
-    txn.commit().await.unwrap();
-    assert_eq!(cause(&to_bytes(body, 1024).await.unwrap_err()), None);
-    assert_eq!(balance(&fleet, 1, "acme").await, 1);
+/// Gives a deposit up after the head of its response.
+async fn give_up_a_deposit(txn: &Caller, url: String) {
+    static HAS_HEAD: Notify = Notify::const_new();
+    let stalled = || {
+        HAS_HEAD.notify_one();
+        Body::from_stream(stream::pending::<Result<Bytes, BoxError>>())
+    };
+    let read = async { to_bytes(deposit(txn, url, "text/plain", stalled).await.unwrap(), 9).await };
+    let wait = async {
+        HAS_HEAD.notified().await;
+        sleep(Duration::from_millis(100)).await;
+    };
+    tokio::select! {
+        () = wait => {}
+        _ = read => panic!("the body never ends"),
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_is_given_up_aborts_and_does_not_hide_the_works_own_error() {
+    let fleet = Fleet::start(&[]).await;
+    let accounts = &Site::accounts(&fleet, 1).await;
+    for (result, reason) in [(&Ok(()), Some(Reason::Failure)), (&Err(Error::rejected("no")), None)]
+    {
+        let work = |txn| async move {
+            give_up_a_deposit(&txn, accounts.at("acme")).await;
+            result.clone()
+        };
+        let ended = fleet.hosts[0].with_patience(Duration::ZERO).transact(work).await;
+        assert_eq!(ended.unwrap_err().reason(), reason);
+    }
+    assert_eq!(balance(&fleet, 1, "acme").await, 0);
 }
 
 /// As by a timeout, whose client would take it that no handler has run, and try again.

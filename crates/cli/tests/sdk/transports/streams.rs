@@ -133,3 +133,64 @@ async fn the_send_of_carry_can_neither_call_nor_read() {
     fleet.wait_for_server(0, "reader").await;
     assert_eq!(fleet.call(0, "reader", "").await, "2");
 }
+
+/// Why a transaction aborts whose request gets this response, behind so many layers.
+async fn reason_after(
+    fleet: &Fleet,
+    layers: usize,
+    kind: &'static str,
+    body: &'static [u8],
+) -> Option<Reason> {
+    let door = Door::new();
+    let app = Router::new().fallback(async move || ([("content-type", kind)], body));
+    reason_through(fleet, &door, (0..layers).fold(app, |app, _| app.layer(JoinLayer::new(&door))))
+        .await
+}
+
+async fn reason_through(fleet: &Fleet, door: &Door<Caller>, app: Router) -> Option<Reason> {
+    let socket = fleet.cluster.socket(1);
+    let request = async {
+        crate::fleet::eventually(async || door.is_open()).await;
+        let txn = fleet.hosts[0].begin().await.unwrap();
+        _ = Carry::new(app, &txn).oneshot(Request::new(Body::empty())).await;
+        txn.commit().await.err()?.reason()
+    };
+    tokio::select! {
+        reason = request => reason,
+        ended = door.serve(socket) => panic!("{ended:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_grpc_web_stream_that_ends_with_an_error_is_vetoed() {
+    let (fleet, vetoed) = (Fleet::start(&[]).await, Some(Reason::Vetoed));
+    for (kind, body, reason) in [
+        ("application/grpc-web+proto", &b"\0\0\0\0\x01a\x80\0\0\0\x0fgrpc-status:0\r\n"[..], None),
+        ("application/grpc-web+proto", b"\0\0\0\0\x01a\x80\0\0\0\x0fgrpc-status:2\r\n", vetoed),
+        ("application/grpc-web-text", b"AAAAAAA=gAAAAA9ncnBjLXN0YXR1czowDQo=", None),
+        ("application/grpc-web-text", b"AAAAAAA=", vetoed),
+    ] {
+        assert_eq!(reason_after(&fleet, 1, kind, body).await, reason, "{}", body.escape_ascii());
+    }
+}
+
+#[tokio::test]
+async fn a_second_join_layer_does_not_run_its_handler_outside_the_transaction() {
+    let fleet = Fleet::start(&[]).await;
+    assert_eq!(reason_after(&fleet, 2, "text/plain", b"").await, Some(Reason::Vetoed));
+}
+
+#[tokio::test]
+async fn a_request_that_breaks_off_is_a_failure_whatever_the_service_answers() {
+    let (fleet, door) = (Fleet::start(&[]).await, Door::new());
+    let handle = async |body: Body| {
+        to_bytes(body, 100).await.unwrap_err();
+        [("grpc-status", "2")]
+    };
+    let cut = |request: Request<Body>| {
+        request.map(|_| Body::from_stream(stream::iter([Err::<Bytes, _>("reset")])))
+    };
+    let app = Router::new().fallback(handle).layer(JoinLayer::new(&door));
+    let app = app.layer(tower::util::MapRequestLayer::new(cut));
+    assert_eq!(reason_through(&fleet, &door, app).await, Some(Reason::Failure));
+}
