@@ -70,6 +70,9 @@ type Problem struct {
 
 func (p *Problem) Error() string { return p.Kind + ": " + p.Message }
 
+// statuses has the status of each of the gateway's errors. "refused" has any other from 400 to 499.
+var statuses = map[string]int{"aborted": 409, "unchanged": 409, "rejected": 422, "unavailable": 503, "unknown": 504}
+
 // problem finds the Problem in an error. It is empty if there is none.
 func problem(err error) *Problem {
 	found := &Problem{}
@@ -110,11 +113,19 @@ func (g Gateway) post(path string, header http.Header, body Fields, answer any) 
 	if response.StatusCode == http.StatusOK {
 		return json.NewDecoder(response.Body).Decode(&answer)
 	}
-	failure := &Problem{}
-	if err := json.NewDecoder(response.Body).Decode(failure); err != nil {
+	var failure struct {
+		Problem
+		Retry *bool
+	}
+	if err := json.NewDecoder(response.Body).Decode(&failure); err != nil {
 		return err
 	}
-	return failure
+	isRefusal := failure.Kind == "refused" && response.StatusCode/100 == 4
+	if failure.Retry == nil || !isRefusal && statuses[failure.Kind] != response.StatusCode {
+		return errors.New("a response was not the gateway's: " + response.Status)
+	}
+	failure.Problem.Retry = *failure.Retry
+	return &failure.Problem
 }
 
 // Txn is an owner's or a handler's part in a transaction.
@@ -124,10 +135,23 @@ type Txn struct {
 	gateway    Gateway
 	abort      atomic.Pointer[Problem]
 	answered   atomic.Int64
+	sent       atomic.Int64
+	underWay   atomic.Int64
 }
 
 // Send sends an operation, such as "get" or "put". After a lost response all others fail.
 func (t *Txn) Send(operation string, body Fields, answer any) error {
+	switch operation {
+	case "commit", "checkpoint", "hand-over":
+		// The work may run again, so no part of it may commit early.
+		return &Problem{Kind: "refused", Message: "work under Transact cannot " + operation}
+	case "reply":
+		t.vetoUnawaited()
+	case "keep-alive":
+	default:
+		t.underWay.Add(1)
+		defer t.underWay.Add(-1)
+	}
 	if abort := t.abort.Load(); abort != nil {
 		return abort
 	}
@@ -138,6 +162,13 @@ func (t *Txn) Send(operation string, body Fields, answer any) error {
 	return err
 }
 
+// vetoUnawaited aborts if a request is still on its way, since the rest could commit without it.
+func (t *Txn) vetoUnawaited() {
+	if t.underWay.Load() > 0 {
+		t.abort.CompareAndSwap(nil, &Problem{Kind: "aborted", Reason: "vetoed", Message: "a request was not awaited"})
+	}
+}
+
 // Call calls a service, which thereby joins the transaction.
 func (t *Txn) Call(host int, service string, request Data) (Data, error) {
 	var returned struct{ Reply Data }
@@ -145,9 +176,11 @@ func (t *Txn) Call(host int, service string, request Data) (Data, error) {
 	return returned.Reply, err
 }
 
-// post counts the answers. By that count, a gateway notices that it has been rolled back.
+// post counts the answers. By that count, a gateway notices that it has been rolled back, and by
+// the request's number, that something has sent it twice.
 func (t *Txn) post(operation string, body Fields, answer any) error {
 	header := http.Header{"Amalgam-Answered": {strconv.FormatInt(t.answered.Load(), 10)}}
+	header.Set("Amalgam-Request", strconv.FormatInt(t.sent.Add(1), 10))
 	err := t.gateway.post("transactions/"+t.Handle+"/"+operation, header, body, answer)
 	if (err == nil || problem(err).Kind == "rejected") && operation != "keep-alive" {
 		t.answered.Add(1)
@@ -167,7 +200,7 @@ func (g Gateway) Transact(work func(*Txn) error) error {
 		if err == nil {
 			err = txn.finish(work(txn))
 		}
-		if !problem(err).Retry || time.Now().After(end) {
+		if p := problem(err); !p.Retry && p.Kind != "unavailable" || time.Now().After(end) {
 			return err
 		}
 	}
@@ -175,6 +208,9 @@ func (g Gateway) Transact(work func(*Txn) error) error {
 
 // finish commits, or aborts if the work has failed.
 func (t *Txn) finish(err error) error {
+	if err == nil {
+		t.vetoUnawaited()
+	}
 	if abort := t.abort.Load(); abort != nil {
 		err = abort
 	}
@@ -182,13 +218,15 @@ func (t *Txn) finish(err error) error {
 		// An error such as "out of stock" counts only if what the work has read still stands.
 		if doubt := t.Send("confirm", Fields{}, nil); problem(doubt).Retry {
 			err = doubt
+		} else if doubt != nil && problem(doubt).Kind != "aborted" {
+			err = beforeCommit(errors.New(doubt.Error()))
 		}
 		_ = t.post("abort", Fields{}, nil) // Otherwise the idle timer aborts it.
 		return err
 	}
 	// Unlike a call, a commit may be sent again until its outcome is known.
 	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if err := t.post("commit", Fields{}, nil); err == nil || problem(err).Kind == "aborted" {
+		if err := t.post("commit", Fields{}, nil); err == nil || statuses[problem(err).Kind] == http.StatusConflict {
 			return err
 		}
 	}

@@ -5,6 +5,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 const GATEWAY = process.env.AMALGAM_GATEWAY ?? "http://127.0.0.1:7480";
 const PASSWORD = process.env.AMALGAM_GATEWAY_PASSWORD ?? "";
 const PATIENCE_MS = 30_000;
+/** The status of each of the gateway's errors. "refused" has any other from 400 to 499. */
+const STATUSES = new Map([
+  ["aborted", 409],
+  ["unchanged", 409],
+  ["rejected", 422],
+  ["unavailable", 503],
+  ["unknown", 504],
+]);
 
 /** @typedef {string | {base64: string}} Data */
 
@@ -51,8 +59,12 @@ export async function request(path, body, headers) {
     body: JSON.stringify(body, encode),
   });
   const answer = /** @type {any} */ (await response.json());
-  if (!response.ok) throw new Problem(answer);
-  return answer;
+  const { status } = response;
+  if (status === 200) return answer;
+  const isRefusal = answer?.error === "refused" && status >= 400 && status < 500;
+  const fits = isRefusal || STATUSES.get(answer?.error) === status;
+  if (fits && typeof answer.retry === "boolean") throw new Problem(answer);
+  throw new Error(`a response of ${status} was not the gateway's`);
 }
 
 /**
@@ -71,6 +83,11 @@ export class Txn {
   /** @type {Problem | undefined} */
   #abort;
   #answered = 0;
+  #sent = 0;
+  #underWay = 0;
+  /** Its work may run again, so no part of it may commit early. */
+  isRetried = false;
+  hasAskedToCommit = false;
 
   /** @param {{handle: string, id: string}} opened */
   constructor({ handle, id }) {
@@ -79,14 +96,21 @@ export class Txn {
   }
 
   /**
-   * Sends one request. By the count of answers, a gateway notices that it has been rolled back.
+   * Sends one request. By the count of answers, a gateway notices that it has been rolled back,
+   * and by the request's number, that something has sent it twice.
    * @param {string} operation
    * @param {object} body
    * @returns {Promise<any>}
    */
   async post(operation, body = {}) {
+    if (this.isRetried && ["checkpoint", "hand-over"].includes(operation)) {
+      throw new Problem({ error: "refused", message: `work under transact cannot ${operation}` });
+    }
     try {
-      const headers = { "amalgam-answered": `${this.#answered}` };
+      const headers = {
+        "amalgam-answered": `${this.#answered}`,
+        "amalgam-request": `${this.#sent++}`,
+      };
       const answer = await request(`${this.path}/${operation}`, body, headers);
       if (operation !== "keep-alive") this.#answered++;
       return answer;
@@ -103,12 +127,26 @@ export class Txn {
    * @returns {Promise<any>}
    */
   async send(operation, body = {}) {
+    if (["reply", "checkpoint", "hand-over"].includes(operation)) this.#vetoUnawaited();
     if (this.#abort) throw this.#abort;
-    return this.post(operation, body).catch((error) => {
+    const weight = operation === "keep-alive" ? 0 : 1;
+    this.#underWay += weight;
+    try {
+      return await this.post(operation, body);
+    } catch (error) {
       const problem = asProblem(error);
-      if (problem.error === "aborted") this.#abort = problem;
+      if (problem.error === "aborted") this.#abort ??= problem;
       throw problem;
-    });
+    } finally {
+      this.#underWay -= weight;
+    }
+  }
+
+  /** A request that is still on its way could be overtaken, and the rest commit without it. */
+  #vetoUnawaited() {
+    if (this.#underWay === 0) return;
+    const message = "a request was not awaited";
+    this.#abort ??= new Problem({ error: "aborted", reason: "vetoed", message });
   }
 
   /**
@@ -116,12 +154,17 @@ export class Txn {
    * @returns {Promise<void>}
    */
   async commit() {
-    if (this.#abort) throw this.#abort;
+    this.#vetoUnawaited();
+    if (this.#abort) {
+      await this.post("abort").catch(() => {}); // Otherwise the idle timer aborts it.
+      throw this.#abort;
+    }
+    this.hasAskedToCommit = true;
     for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(100)) {
       try {
         return void (await this.post("commit"));
       } catch (error) {
-        if (error instanceof Problem && error.error === "aborted") throw error;
+        if (error instanceof Problem && STATUSES.get(error.error) === 409) throw error;
       }
     }
     throw new Problem({ error: "unknown", message: `${this.id} may have committed`, id: this.id });
@@ -146,7 +189,8 @@ export async function transact(work) {
       age = begun.age;
       return await attempt(new Txn(begun), work);
     } catch (error) {
-      if (!(error instanceof Problem && error.retry && Date.now() < end)) throw error;
+      const mayPass = error instanceof Problem && (error.retry || error.error === "unavailable");
+      if (!(mayPass && Date.now() < end)) throw error;
       age ??= 0;
       await sleep(pause * Math.random());
     }
@@ -160,13 +204,16 @@ export async function transact(work) {
  * @returns {Promise<T>}
  */
 async function attempt(txn, work) {
+  txn.isRetried = true;
   let result;
   try {
     result = await work(txn);
   } catch (error) {
+    if (txn.hasAskedToCommit) throw error;
     // An error such as "out of stock" counts only if what the work has read still stands.
     const doubt = await txn.send("confirm").catch(asProblem);
     await txn.post("abort").catch(() => {}); // Otherwise the idle timer aborts it.
+    if (doubt instanceof Problem && doubt.error !== "aborted") throw asProblem(`${doubt}`);
     throw doubt.retry ? doubt : error;
   }
   await txn.commit();

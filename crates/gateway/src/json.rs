@@ -1,6 +1,9 @@
 //! JSON bodies, and bytes within them.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use amalgam::Bytes;
 use axum::{
@@ -22,14 +25,21 @@ const BODY_TIME_MAX: Duration = Duration::from_secs(30);
 /// A body. A request needs no content type, so that `curl -d` works, and an empty one means `{}`.
 pub struct Json<T>(pub T);
 
+/// If this is among a request's extensions, it is given the body as that was sent.
+pub type RawBody = Arc<OnceLock<Bytes>>;
+
 impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
+        let raw = request.extensions().get::<RawBody>().cloned();
         let body = timeout(BODY_TIME_MAX, Bytes::from_request(request, &()))
             .await
             .map_err(|_| Failure::refused(StatusCode::REQUEST_TIMEOUT, "the body took too long"))?
             .map_err(|error| Failure::refused(error.status(), error.body_text()))?;
+        if let Some(raw) = raw {
+            _ = raw.set(body.clone());
+        }
         let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii_end();
         match axum::Json::from_bytes(if text.is_empty() { b"{}" } else { text }) {
             Ok(axum::Json(value)) => Ok(Self(value)),

@@ -10,6 +10,7 @@ mod api;
 mod json;
 mod listener;
 mod problem;
+mod repeats;
 mod services;
 mod sessions;
 

@@ -4,6 +4,8 @@ use std::{
     collections::VecDeque,
     convert::Infallible,
     io,
+    os::fd::AsFd,
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -16,11 +18,12 @@ use axum::{
     },
     response::{IntoResponse, Response},
 };
+use futures::future::select;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use subtle::ConstantTimeEq;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, Interest},
     net::{TcpListener, UnixListener, UnixStream},
     sync::{Semaphore, oneshot},
     time::sleep,
@@ -83,21 +86,22 @@ impl Listener {
             Socket::Tcp(socket) => {
                 let (stream, _) = socket.accept().await?;
                 stream.set_nodelay(true)?;
-                self.spawn(stream, false, router);
+                self.spawn(stream, false, router)
             }
             Socket::Unix { socket, own_user } => {
                 let (stream, _) = socket.accept().await?;
                 let user = stream.peer_cred()?.uid();
-                self.spawn(stream, user == 0 || user == *own_user, router);
+                self.spawn(stream, user == 0 || user == *own_user, router)
             }
         }
-        Ok(())
     }
 
-    fn spawn<S>(&mut self, stream: S, is_own_user: bool, router: Router)
+    fn spawn<S>(&mut self, stream: S, is_own_user: bool, router: Router) -> io::Result<()>
     where
-        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        S: AsFd + AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
+        // Only its readiness is used, which is the same for any kind of socket.
+        let watched = UnixStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
         let (room, password) = (self.room.clone(), self.password.clone());
         let (newcomer, displaced) = oneshot::channel();
         self.newest.truncate(NEWCOMERS_MAX - 1);
@@ -116,11 +120,13 @@ impl Listener {
                 Ok(router.clone())
             };
             let service = service_fn(|it: Request<Incoming>| respond(admit(it.headers()), it));
-            let mut connection = http1::Builder::new()
+            let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(UNUSED_TIME_MAX)
                 .max_buf_size(HEAD_BYTES_MAX)
                 .serve_connection(TokioIo::new(stream), service);
+            let (connection, hang_up) = (pin!(connection), pin!(hang_up(&watched)));
+            let mut connection = select(connection, hang_up);
             tokio::select! {
                 biased;
                 _ = &mut connection => {}
@@ -129,6 +135,14 @@ impl Listener {
                 }
             }
         });
+        Ok(())
+    }
+}
+
+/// Waits until the client has closed its end. hyper does not notice that while it has unread bytes.
+async fn hang_up(socket: &UnixStream) {
+    while socket.ready(Interest::READABLE).await.is_ok_and(|it| !it.is_read_closed()) {
+        _ = socket.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
     }
 }
 

@@ -19,7 +19,7 @@ pub struct Problem {
     error: Kind,
     /// For people.
     message: String,
-    /// True if the transaction has aborted, and running all of it again may succeed.
+    /// True if the transaction leaves no trace, and running all of it again may succeed.
     retry: bool,
     /// Only with `aborted`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -33,14 +33,16 @@ pub struct Problem {
 }
 
 /// - `aborted`: the transaction leaves no trace.
+/// - `unchanged`: it has aborted, or has committed without changing anything. Nobody remembers which.
 /// - `rejected`: a server turned this request down, and the transaction may go on.
 /// - `refused`: the request was wrong, and did nothing.
 /// - `unknown`: the transaction may have committed.
-/// - `unavailable`: the daemon is away, or the gateway has too many connections.
+/// - `unavailable`: the daemon is away, or the gateway is full.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum Kind {
     Aborted,
+    Unchanged,
     Rejected,
     Refused,
     Unknown,
@@ -89,6 +91,13 @@ impl Failure {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, Kind::Unavailable, message)
     }
 
+    pub fn unchanged() -> Self {
+        let message = "the transaction has aborted, or has committed without changing anything";
+        let Self(status, problem) =
+            Self::new(StatusCode::CONFLICT, Kind::Unchanged, message.into());
+        Self(status, Problem { retry: true, ..problem })
+    }
+
     fn new(status: StatusCode, error: Kind, message: String) -> Self {
         let (retry, reason, cycle, id) = Default::default();
         Self(status, Problem { error, message, retry, reason, cycle, id })
@@ -115,6 +124,7 @@ impl From<Error> for Failure {
             Error::Rejected(why) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, Kind::Rejected, why)
             }
+            Error::Refused(ref why) if error.is_over_limit() => Self::unavailable(why.clone()),
             Error::Refused(why) => Self::refused(StatusCode::BAD_REQUEST, why),
             Error::Unknown(id) => {
                 let Self(status, problem) =

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, path::Path, sync::Arc};
 
 use amalgam::{
-    Bytes, Caller, Door, Error, Result, Style,
+    Abort, Bytes, Caller, Door, Error, Reason, Result, Style,
     server::{Server, Visit},
     store::{Access, Durability},
 };
@@ -132,7 +132,7 @@ impl Service {
         let (reply, mut replied) = oneshot::channel();
         let idle = self.sessions.default_idle;
         let session = self.sessions.open(Role::Handler { reply, has_joined }, txn, store, idle)?;
-        let _closing = Closing(&self.sessions, &session.handle);
+        let _closing = Closing(&self.sessions, &session);
         let reply = tokio::select! {
             () = deliver(session.clone()) => replied.await,
             untaken = &mut replied => untaken,
@@ -142,10 +142,10 @@ impl Service {
 }
 
 /// Ends a handle when the SDK drops its handler, as it does when the transaction aborts.
-struct Closing<'a>(&'a Sessions, &'a str);
+struct Closing<'a>(&'a Sessions, &'a Session);
 
 impl Drop for Closing<'_> {
     fn drop(&mut self) {
-        self.0.close(self.1);
+        self.0.abort(self.1, Abort::new(Reason::Failure, "it ended during the call"));
     }
 }

@@ -14,7 +14,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::PATIENCE;
+use crate::{PATIENCE, repeats::History};
 
 const SESSIONS_MAX: usize = 16_384;
 /// So many aborts are remembered, to tell a late client the true reason.
@@ -42,12 +42,15 @@ pub struct Session {
     pub idle: Duration,
     activity: watch::Sender<Activity>,
     tokens: Mutex<HashMap<String, IssuedToken>>,
+    history: Mutex<History>,
 }
 
 #[derive(Default)]
 struct Activity {
+    /// Those under way, from their heads on.
     requests: usize,
-    answered: u64,
+    /// Those of them that have arrived whole, and are being worked on.
+    attended: usize,
     is_over: bool,
 }
 
@@ -87,8 +90,8 @@ impl Sessions {
             Role::Owner(_) => format!("{}_{}", caller.id(), HEXLOWER.encode(&secret)),
             Role::Handler { .. } => format!("{HANDLER_PREFIX}_{}", HEXLOWER.encode(&secret)),
         };
-        let (activity, tokens) = Default::default();
-        let session = Arc::new(Session { handle, caller, store, idle, activity, tokens });
+        let (activity, tokens, history) = Default::default();
+        let session = Arc::new(Session { handle, caller, store, idle, activity, tokens, history });
         let mut open = lock(&self.open);
         if open.len() >= SESSIONS_MAX {
             let why = format!("the gateway has {SESSIONS_MAX} open handles");
@@ -173,20 +176,24 @@ impl Sessions {
         lock(&self.commits).contains(&txn?).then_some(Ok(()))
     }
 
-    /// Runs a request, during which the client is not idle. If the client hangs up first, the
+    /// Runs a request. If the client hangs up first, the
     /// transaction aborts: the client cannot know what the request did, and might send it again.
     pub async fn attend<T>(
         &self,
         session: &Session,
         request: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        session.activity.send_modify(|it| it.requests += 1);
+        session.activity.send_modify(|it| it.attended += 1);
         let mut attending = Attending { sessions: self, session, is_answered: false };
         let answer = request.await;
         attending.is_answered = true;
         if let Err(Error::Aborted(abort)) = &answer {
             // The abort keeps its reason and its cycle, whatever the client does next.
             session.caller.doom(abort.clone());
+            // An owner that has heard this sends nothing more, so its place must be freed now.
+            if !is_handlers(&session.handle) {
+                self.abort(session, abort.clone());
+            }
         }
         answer
     }
@@ -206,23 +213,37 @@ impl Drop for Attending<'_> {
             self.session.caller.doom(abort.clone());
             self.sessions.abort(self.session, abort);
         }
-        self.session.activity.send_modify(|it| it.requests -= 1);
+        self.session.activity.send_modify(|it| it.attended -= 1);
+    }
+}
+
+/// A request whose head has come. Until it is dropped, its client is not idle.
+pub struct UnderWay(Arc<Session>);
+
+impl Drop for UnderWay {
+    fn drop(&mut self) {
+        self.0.activity.send_modify(|it| it.requests -= 1);
     }
 }
 
 impl Session {
-    pub fn has_requests(&self) -> bool {
-        self.activity.borrow().requests > 0
+    pub fn expect_request(self: Arc<Self>) -> UnderWay {
+        self.activity.send_modify(|it| it.requests += 1);
+        UnderWay(self)
     }
 
-    /// How many requests have succeeded or been rejected. A client that has counted more has outlived a
-    /// rollback of this machine, which has undone some of its work.
-    pub fn answered(&self) -> u64 {
-        self.activity.borrow().answered
+    pub fn requests(&self) -> usize {
+        self.activity.borrow().requests
     }
 
-    pub fn count_answer(&self) {
-        self.activity.send_modify(|it| it.answered += 1);
+    /// Whether the body of a request is still on its way.
+    pub fn has_upload(&self) -> bool {
+        let activity = self.activity.borrow();
+        activity.requests > activity.attended
+    }
+
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        lock(&self.history)
     }
 
     pub fn keep_token(&self, token: String, issued: IssuedToken) {

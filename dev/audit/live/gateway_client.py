@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import json
 import random
 from collections.abc import AsyncIterator
@@ -17,6 +18,8 @@ GIVE_UP_AFTER_S = 11  # As an SDK does, a second after the deadline.
 
 
 def error_of(problem: dict[str, Any]) -> amalgam.Error:
+    if problem["error"] == "unchanged":
+        return amalgam.Failure(problem["message"])
     if problem["error"] != "aborted":
         return (amalgam.Rejected if problem["error"] == "rejected" else amalgam.Error)(problem)
     abort: amalgam.Error = getattr(amalgam, problem["reason"].title())(problem["message"])
@@ -30,12 +33,13 @@ def error_of(problem: dict[str, Any]) -> amalgam.Error:
 
 class Gateway:
     def __init__(self, path: str) -> None:
-        self.path = path
+        self.path, self.numbers = path, itertools.count()
 
     async def post(self, path: str, answered: int = 0, **body: object) -> Any:
         """With httpx, the recorder would fall seconds behind."""
         text = json.dumps(body)
         headers = f"amalgam-answered: {answered}\r\ncontent-length: {len(text)}"
+        headers += f"\r\namalgam-request: {next(self.numbers)}"
         try:
             reader, writer = await asyncio.open_unix_connection(self.path)
             with contextlib.closing(writer):

@@ -137,7 +137,7 @@ async fn restarted_gateway_has_its_data_and_answers_a_repeated_commit_truly() {
     committed.commit().await;
     assert_eq!(committed.fails("abort", json!({})).await, "400 refused");
     assert_eq!(committed.fails("call", cells("put k 3")).await, "400 refused");
-    assert_eq!(open.fails("commit", json!({})).await, "409 aborted failure");
+    assert_eq!(open.fails("commit", json!({})).await, "409 unchanged");
     open.ok("abort", json!({})).await;
     assert_eq!(fleet.call(1, "cells", "get k").await, "1");
     assert_eq!(swap(&fleet, &gateway, "berths", "").await, "kept");

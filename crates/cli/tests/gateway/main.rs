@@ -7,6 +7,7 @@ mod faults;
 #[path = "../sdk/fleet.rs"]
 #[expect(dead_code, reason = "the SDK's tests use the rest")]
 mod fleet;
+mod loose_ends;
 mod process;
 mod refusals;
 mod tokens;

@@ -52,7 +52,7 @@ async fn public_id_cannot_commit_a_transaction() {
     let commit =
         async |it: &str| gateway.handle(&json!({"handle": it})).fails("commit", json!({})).await;
     assert_eq!(commit(id).await, "400 refused");
-    assert_eq!(commit(&format!("{id}_{:032}", 0)).await, "409 aborted failure");
+    assert_eq!(commit(&format!("{id}_{:032}", 0)).await, "409 unchanged");
     assert_eq!(fleet.call(1, "cells", "get k").await, "");
 }
 

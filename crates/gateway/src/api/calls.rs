@@ -51,7 +51,7 @@ struct Returned {
 
 /// Call a service, which thereby joins the transaction.
 ///
-/// Calls may run in parallel. If a response is lost, abort: sending the call again would do its work twice.
+/// Calls may run in parallel. If a response is lost, abort. A call that is sent again does so too.
 #[utoipa::path(post, path = "/v1/transactions/{handle}/call", params(InPath),
     request_body = Call, responses((status = OK, body = Returned)))]
 async fn call(handle: Handle, Json(call): Json<Call>) -> Response<Returned> {

@@ -1,13 +1,14 @@
 //! The routes. Their doc comments and types also make the OpenAPI file.
 
 mod calls;
+mod handle;
 mod owners;
 mod servers;
 mod store;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use amalgam::{Abort, Error, Reason, Result};
+use amalgam::Result;
 use axum::{
     Router,
     extract::{DefaultBodyLimit, FromRequestParts, Path, State},
@@ -25,11 +26,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+use self::handle::{ANSWERED, Handle, NUMBER, has_committed};
 use crate::{
     Gateway,
     json::{BODY_BYTES_MAX, Json},
     problem::{Failure, Problem},
-    sessions::{Session, is_handlers, owned_txn},
 };
 
 type Routes = OpenApiRouter<Arc<Gateway>>;
@@ -58,8 +59,19 @@ impl Modify for Document {
             ))
             .schema(Some(u64::schema()))
             .build();
+        let number = ParameterBuilder::new()
+            .name(NUMBER)
+            .parameter_in(ParameterIn::Header)
+            .description(Some(
+                "A new number for each request with this handle. Without it, two equal requests \
+                 at once are taken for one that was sent again, and abort the transaction.",
+            ))
+            .schema(Some(u64::schema()))
+            .build();
         for (path, item) in &mut document.paths.paths {
-            item.parameters = path.contains("{handle}").then(|| vec![answered.clone().into()]);
+            item.parameters = path
+                .contains("{handle}")
+                .then(|| vec![answered.clone().into(), number.clone().into()]);
             for operation in item.get.iter_mut().chain(&mut item.post) {
                 operation.responses.responses.insert("default".into(), failure.clone().into());
             }
@@ -105,99 +117,6 @@ impl<S: Send + Sync> FromRequestParts<S> for Segment {
 struct InPath {
     /// The secret that this client got when it began the transaction, or took or joined a call.
     handle: String,
-}
-
-const ANSWERED: &str = "amalgam-answered";
-
-/// The handle in a request's path, which may have ended.
-struct Handle {
-    gateway: Arc<Gateway>,
-    text: String,
-}
-
-impl FromRequestParts<Arc<Gateway>> for Handle {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Failure> {
-        let Segment(text) = Segment::from_request_parts(parts, state).await?;
-        // Even a client on loopback must count, since it may be a proxy for another machine.
-        let count = parts.headers.get(ANSWERED).and_then(|it| it.to_str().ok()?.parse().ok());
-        let theirs: u64 = count.ok_or_else(|| {
-            Error::Refused(format!(
-                "send the header `{ANSWERED}: N`, where N counts your earlier requests with this \
-                 handle that got a 200 or a 422, apart from keep-alive"
-            ))
-        })?;
-        if let Some(session) = state.sessions.find(&text)
-            && session.answered() < theirs
-        {
-            let ours = session.answered();
-            let why = format!("{ANSWERED} is {theirs}, but the gateway remembers {ours} answers");
-            state.sessions.abort(&session, Abort::new(Reason::Failure, why));
-        }
-        Ok(Self { gateway: state.clone(), text })
-    }
-}
-
-impl Handle {
-    async fn session(&self) -> Result<Arc<Session>> {
-        match self.gateway.sessions.find(&self.text) {
-            Some(session) => Ok(session),
-            None => Err(self.why_ended().await),
-        }
-    }
-
-    /// Answers a request that works within the transaction.
-    async fn attend<T, F>(&self, work: impl FnOnce(Arc<Session>) -> F) -> Response<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let session = self.session().await?;
-        let answer = self.gateway.sessions.attend(&session, work(session.clone())).await;
-        if let Ok(_) | Err(Error::Rejected(_)) = answer {
-            session.count_answer();
-        }
-        match answer {
-            // The request was not wrong: the call ended while it waited.
-            Err(Error::Refused(_)) if session.caller.is_over() => {
-                Err(self.why_ended().await.into())
-            }
-            answer => Ok(Json(answer?)),
-        }
-    }
-
-    /// For a handle that is not open: succeeds if it is an owner's, whose transaction has committed.
-    /// An owner may retry when it hears of an abort, so it is never told of one on a guess.
-    async fn ending(&self) -> Result<()> {
-        match self.gateway.sessions.recent_ending(&self.text).await {
-            Some(Err(Error::Aborted(abort))) => return self.report(abort).await,
-            Some(ending) => return ending,
-            None => {}
-        }
-        let why = match owned_txn(&self.text) {
-            Some(txn) if self.gateway.host.resolve(txn).await? => return Ok(()),
-            Some(_) => "the transaction has ended without changing anything",
-            None if is_handlers(&self.text) => "this handler's call is over",
-            None => return Err(Error::Refused("that is not a handle".into())),
-        };
-        Err(Abort::new(Reason::Failure, why).into())
-    }
-
-    /// Fails with the abort, unless the transaction had committed before this machine was rolled back.
-    async fn report(&self, abort: Abort) -> Result<()> {
-        match owned_txn(&self.text) {
-            Some(txn) if self.gateway.host.resolve(txn).await? => Ok(()),
-            _ => Err(abort.into()),
-        }
-    }
-
-    async fn why_ended(&self) -> Error {
-        self.ending().await.err().unwrap_or_else(has_committed)
-    }
-}
-
-fn has_committed() -> Error {
-    Error::Refused("the transaction has committed".into())
 }
 
 #[derive(Serialize, ToSchema)]

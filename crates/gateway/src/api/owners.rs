@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, time::Duration};
 
-use amalgam::{Abort, Caller, Error, Host, Reason, Result, Transaction, TxnId};
+use amalgam::{Abort, Bytes, Caller, Error, Host, Reason, Result, Transaction, TxnId};
 use axum::{extract::State, http::HeaderMap};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -11,11 +11,13 @@ use utoipa_axum::routes;
 use super::{
     Handle, InPath, Response, Routes, Segment, Shared,
     calls::{Call, Token},
+    handle::Ending,
     has_committed,
 };
 use crate::{
     Gateway,
     json::{Data, Empty, Json},
+    problem::Failure,
     sessions::{Role, is_handlers},
 };
 
@@ -80,6 +82,10 @@ impl Handle {
     /// Ends the handle and returns its transaction, unless it had ended before.
     fn take(&self) -> Result<Option<Transaction>> {
         self.ensure_owner()?;
+        if let Some(session) = self.gateway.sessions.find(&self.text).filter(|it| it.has_upload()) {
+            let why = "its owner ended it while one of its requests was still arriving";
+            self.abort(&session, Abort::new(Reason::Vetoed, why));
+        }
         match self.gateway.sessions.close(&self.text) {
             Some(Role::Owner(txn)) => Ok(Some(txn)),
             _ => Ok(None),
@@ -136,21 +142,24 @@ async fn begin(
     gateway.own(host.begin_aged(it.age).await?, idle)
 }
 
-/// Commit, once all calls have returned.
+/// Commit, once all calls have returned. If one of them is then rejected, or has not yet arrived whole, it aborts.
 ///
 /// It is safe to send this again if the response is lost, even to a gateway that has restarted.
 #[utoipa::path(post, path = "/v1/transactions/{handle}/commit", params(InPath),
     responses((status = OK, body = Empty)))]
 async fn commit(handle: Handle, _: Json<Empty>) -> Response<Empty> {
-    match handle.take()? {
+    let ending = match handle.take()? {
         Some(txn) => match handle.gateway.sessions.commit(&handle.text, txn).await {
-            Err(Error::Unknown(_)) => handle.ending().await?,
-            Err(Error::Aborted(abort)) => handle.report(abort).await?,
-            known => known?,
+            Err(Error::Unknown(_)) => handle.ending().await,
+            Err(Error::Aborted(abort)) => handle.report(abort).await.map(|()| Ending::Committed),
+            known => known.map(|()| Ending::Committed),
         },
-        None => handle.ending().await?,
+        None => handle.ending().await,
+    };
+    match ending? {
+        Ending::Committed => Ok(Json(Empty {})),
+        Ending::Unchanged => Err(Failure::unchanged()),
     }
-    Ok(Json(Empty {}))
 }
 
 /// Abort.
@@ -259,7 +268,7 @@ struct Once {
     /// Your name for the request, of 1 to 1,024 bytes.
     key: String,
     host: u32,
-    /// A recoverable store on `host`, which keeps up to 256 KiB of replies.
+    /// A recoverable store on `host`, which keeps up to 256 KiB of replies. Each counts for five bytes more than it has.
     store: String,
 }
 
@@ -293,12 +302,34 @@ async fn transact(
     let Some(once) = it.once else {
         return Ok(Json(Replies { replies: host.transact(work).await? }));
     };
-    let once = amalgam::Once::new(once.key, (once.host, &once.store)).with_request(encode(calls));
-    let saving = |txn| async move { Ok(encode(&work(txn).await?).into()) };
-    let saved = host.transact_once(&once, saving).await?;
-    Ok(Json(Replies { replies: serde_json::from_slice(&saved).map_err(Error::rejected)? }))
+    let request = serde_json::to_vec(calls).expect("it has only strings and numbers");
+    let once = amalgam::Once::new(once.key, (once.host, &once.store)).with_request(request);
+    let saving = |txn| async move { pack(work(txn).await?) };
+    Ok(Json(Replies { replies: unpack(&host.transact_once(&once, saving).await?)? }))
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("it has only strings and numbers")
+/// Each reply is saved as a zero byte, its length in four bytes, and its bytes.
+fn pack(replies: Vec<Data>) -> Result<Bytes> {
+    let mut packed = Vec::new();
+    for reply in replies {
+        let reply = reply.decode()?;
+        packed.extend([&[0][..], &(reply.len() as u32).to_le_bytes(), &reply].concat());
+    }
+    Ok(packed.into())
+}
+
+fn unpack(saved: &[u8]) -> Result<Vec<Data>> {
+    let (mut replies, mut unread) = (Vec::new(), saved);
+    while let [0, rest @ ..] = unread
+        && let Some((len, rest)) = rest.split_first_chunk()
+        && let Some((reply, rest)) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)
+    {
+        replies.push(Bytes::copy_from_slice(reply).into());
+        unread = rest;
+    }
+    match unread {
+        [] => Ok(replies),
+        // An earlier release has saved them.
+        _ => serde_json::from_slice(saved).map_err(Error::rejected),
+    }
 }

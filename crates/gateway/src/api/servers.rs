@@ -136,11 +136,9 @@ async fn reply(handle: Handle, Json(answer): Json<Answer>) -> Response<Replied> 
     let (sessions, session) = (&handle.gateway.sessions, handle.session().await?);
     let result = match &answer {
         Answer::Abort { reason, message } => Err(Abort::new((*reason).into(), message).into()),
-        _ if session.has_requests() => {
+        _ if session.requests() > 1 => {
             let why = "a handler replied before its own requests were answered";
-            let abort = Abort::new(amalgam::Reason::Vetoed, why);
-            sessions.abort(&session, abort.clone());
-            return Err(Error::from(abort).into());
+            return Err(handle.abort(&session, Abort::new(amalgam::Reason::Vetoed, why)).into());
         }
         Answer::Reply(reply) => Ok(reply.clone().decode()?),
         Answer::Reject(why) => Err(Error::rejected(why)),
