@@ -1,6 +1,6 @@
 # `Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer. It takes a server that has not started, and an owner that goes on after the error and trusts `commit` to fail.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeats:** 3 of 3. **Control:** if the door is open and its work aborts, `commit` fails with that abort, and nothing stays.
 
 **Cause:** `Door::join` (`crates/sdk/src/server/door.rs`) maps the error of `enter` with `Error::before_commit`, and does not `doom` the transaction. The token was never redeemed, so the daemon lets it go on. By reading, the same holds while the server reconnects after a restart of its daemon.
+
+**Fix:** `join` dooms the transaction with any abort that it returns. It costs nothing.
+
+**Test:** `the_abort_from_a_door_that_is_not_open_stands`.

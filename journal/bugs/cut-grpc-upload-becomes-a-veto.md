@@ -1,6 +1,6 @@
 # A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other: a wrong reason, by which sound work fails for good. It takes an ordinary fault.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeats:** 3 of 3. **Control:** if the connection is cut before the request, the retry commits.
 
 **Cause:** `Join` (`crates/tower/src/join.rs`) redeems the token at the request's head, and does not watch its body. tonic turns the body's error into a status, which `judge` takes for a handler that failed. An error of the request's body should doom the call as `failure`. Python's `Join` has the same fault in its own code: see `cut-upload-becomes-a-veto`.
+
+**Fix:** An error in an axum or tonic request body dooms the call as `failure`. It costs one more box for each request.
+
+**Test:** `a_request_that_breaks_off_is_a_failure_whatever_the_service_answers`.
