@@ -1,6 +1,6 @@
 # A Java program in a restore drill rolls back the live cluster's confirmed commits
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data. It takes an operator's slip: the drill's copy of the program still names the live database.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** with the drill's daemons but not its program, both have 1,000.
 
 **Cause:** the identity in the Xids is kept in the resource's log, so the restore copies it. Once a second, the copy's `sweep` (`clients/java/native/recovery.rs`) takes each prepared branch with that identity for its own orphan. Its cluster calls every transaction after the cut aborted, so it rolls the branch back. The live `sweep` then takes a branch that has vanished for one that was committed. By the code, `restore --service` also copies this identity, since it refuses only the PostgreSQL adapter's records.
+
+**Fix:** the counter's row in `amalgam_branches` names the cluster, host and name that own the database. Any other pool with that identity lists, kills and finishes nothing there, and lends no connection, until an operator runs the statement in its error. A resource without that table has the cluster's name in its Xids, and recovery rolls back no branch of another cluster.
+
+**Cost:** one statement by hand for each pool after a real restore.
+
+**Test:** `copyInRestoreDrillLeavesTheLiveClustersBranchesAlone`.

@@ -17,6 +17,7 @@ import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 import org.junit.Test;
+import org.junit.function.ThrowingRunnable;
 
 /** XAResources that the program enlists itself: MariaDB's, and a mock for the rare answers. */
 public class ResourceTest extends Fixture {
@@ -184,5 +185,30 @@ public class ResourceTest extends Fixture {
     fail("commit", XAException.XA_HEURRB);
     assertThrows(HeuristicMixedException.class, manager::commit);
     assertEquals(List.of("start", "end", "prepare", "commit", "forget"), verbs);
+  }
+
+  @Test
+  public void branchThatIsGoneAtItsOwnersCommitIsReported() throws Exception {
+    loseAtCommit(XAException.XAER_NOTA);
+    assertThrows(HeuristicMixedException.class, manager::commit);
+  }
+
+  /** Open: journal/bugs/java-enlisted-resource-is-not-watched.md. */
+  @Test
+  public void expectedToFailBranchThatVanishesBeforeItsCommitIsReported() throws Exception {
+    loseAtCommit(XAException.XAER_RMFAIL);
+    ThrowingRunnable test = () -> assertThrows(HeuristicMixedException.class, manager::commit);
+    assertSays("nothing was thrown", assertThrows(AssertionError.class, test));
+  }
+
+  private void loseAtCommit(int code) throws Exception {
+    beginWithMock();
+    trouble =
+        verb -> {
+          if (verb.equals("commit")) {
+            prepared.clear();
+            throw new XAException(code);
+          }
+        };
   }
 }

@@ -27,6 +27,9 @@ final class Rig {
   static final int HOSTS = 4;
   static final Path DIRECTORY = Path.of(System.getProperty("rig.directory"));
   static final String BINARY = System.getProperty("rig.binary");
+  /** In /tmp, the start of any other MariaDB would wipe our temporary tables. */
+  private static final String TEMPORARY = "--tmpdir=" + DIRECTORY;
+
   private static final AtomicInteger NAMES = new AtomicInteger();
   private static final List<Process> OTHER_CLUSTERS = new ArrayList<>();
 
@@ -54,7 +57,8 @@ final class Rig {
     port = freePort();
     var data = "--datadir=" + DIRECTORY.resolve("data");
     var login = "--auth-root-authentication-method=normal";
-    assertEquals(0, spawn("install", "mariadb-install-db", "--no-defaults", data, login).waitFor());
+    var install = spawn("install", "mariadb-install-db", "--no-defaults", data, login, TEMPORARY);
+    assertEquals(0, install.waitFor());
     startDatabase();
     sql("CREATE TABLE cells (name VARCHAR(64) PRIMARY KEY, n BIGINT NOT NULL)");
     eventually(() -> Files.readString(DIRECTORY.resolve("up.log")).endsWith("\n\n"));
@@ -79,6 +83,7 @@ final class Rig {
             "--user=" + System.getProperty("user.name"),
             "--datadir=" + DIRECTORY.resolve("data"),
             "--socket=" + DIRECTORY.resolve("mariadb.socket"),
+            TEMPORARY,
             "--bind-address=127.0.0.1",
             "--port=" + port);
     database = spawn("mariadb", Stream.concat(command, Stream.of(options)).toArray());

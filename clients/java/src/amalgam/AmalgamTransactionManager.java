@@ -25,6 +25,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   private static final int DEFAULT_TIMEOUT_SECONDS = 10;
 
   final long host;
+  final int hostId;
   final String cluster;
   final List<Resource> resources = new CopyOnWriteArrayList<>();
   private final ThreadLocal<AmalgamTransaction> current = new ThreadLocal<>();
@@ -37,6 +38,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
 
   AmalgamTransactionManager(long host) {
     this.host = host;
+    this.hostId = Native.host(host);
     this.cluster = Long.toHexString(Native.cluster(host));
   }
 

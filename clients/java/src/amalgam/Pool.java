@@ -149,7 +149,7 @@ final class Pool implements DataSource {
 
   /** Ends the sessions of this name's branches that no owner has, also those of an earlier run. */
   void tend(Session session) throws SQLException {
-    receipts.checkCluster(session);
+    receipts.checkOwner(session);
     String own = receipts.resource();
     for (Label label : session.branches().values()) {
       BranchLease lease = leases.get(label.txn());

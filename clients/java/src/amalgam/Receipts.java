@@ -1,5 +1,7 @@
 package amalgam;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.System.Logger.Level;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -9,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -27,7 +30,7 @@ final class Receipts {
       "CREATE TABLE IF NOT EXISTS amalgam_branches (resource_id VARCHAR(16) NOT NULL,"
           + " txn VARCHAR(64) NOT NULL, cluster_id VARCHAR(16) NOT NULL, number BIGINT NOT NULL,"
           + " PRIMARY KEY (resource_id, txn))";
-  /** In place of a transaction, for the row whose number is the counter and not a session. */
+  /** Names the row that has the counter in place of a session, and its owner for a cluster. */
   private static final String COUNTER = "counter";
 
   private static final String INSERT = "INSERT INTO amalgam_branches VALUES (?, ?, ?, ?)";
@@ -76,7 +79,7 @@ final class Receipts {
 
   /** Throws unless the session's database has every commit of the log, and the log all of its. */
   void check(Session session) throws SQLException {
-    final String cluster = checkCluster(session);
+    final String cluster = checkOwner(session);
     // A commit moves from each of these to the next, so in this order none is missed.
     Claim before = claim();
     Set<String> missing = new HashSet<>(before.txns());
@@ -98,7 +101,7 @@ final class Receipts {
     } else if (counter > after.counter() + 1) {
       throw refuse("has commits that the cluster lacks, as after a restore of the cluster alone");
     }
-    String own = pool.manager.cluster;
+    String own = owner();
     if (cluster == null) {
       makeCounter(before.resource(), session);
     } else if (!cluster.equals(own) && cluster.equals(Label.UNKNOWN_CLUSTER)) {
@@ -107,32 +110,40 @@ final class Receipts {
   }
 
   /**
-   * Throws if the database belongs to the cluster of which this one is a restored copy, or the
-   * reverse. Returns whose it is, or null.
+   * Throws if the database belongs to the log of which this one is a restored copy, or the reverse.
+   * Returns whose it is, or null.
    */
-  String checkCluster(Session session) throws SQLException {
-    String owner = "SELECT cluster_id FROM amalgam_branches" + ONE;
-    String cluster = session.value(owner, resource(), COUNTER);
-    if (cluster != null && Label.areOtherClusters(cluster, pool.manager.cluster)) {
+  String checkOwner(Session session) throws SQLException {
+    String query = "SELECT cluster_id FROM amalgam_branches" + ONE;
+    String cluster = session.value(query, resource(), COUNTER);
+    if (cluster != null && Label.areOtherClusters(cluster, owner())) {
       String remedy =
           "If this one was restored from a backup, and the other no longer uses this database, run"
               + " there: ";
-      throw refuse("belongs to another cluster", remedy + adoption());
+      throw refuse("belongs to another cluster, host or name", remedy + adoption());
     }
     return cluster;
   }
 
+  /** What tells this log from its restored copies, which have the same identity. */
+  private String owner() {
+    String cluster = pool.manager.cluster;
+    String place = cluster + " " + pool.manager.hostId + " " + pool.resource.name;
+    long digest = UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).getLeastSignificantBits();
+    return cluster.equals(Label.UNKNOWN_CLUSTER) ? cluster : Long.toHexString(digest);
+  }
+
   private String adoption() throws SQLException {
     return "UPDATE amalgam_branches SET cluster_id = '%s' WHERE resource_id = '%s' AND txn = '%s'"
-        .formatted(pool.manager.cluster, resource(), COUNTER);
+        .formatted(owner(), resource(), COUNTER);
   }
 
   /** Another session may be making it too. */
   private void makeCounter(String resource, Session session) throws SQLException {
     try {
-      session.rows(INSERT, resource, COUNTER, pool.manager.cluster, 0);
+      session.rows(INSERT, resource, COUNTER, owner(), 0);
     } catch (SQLException error) {
-      if (checkCluster(session) == null) {
+      if (checkOwner(session) == null) {
         throw error;
       }
     }

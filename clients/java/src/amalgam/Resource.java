@@ -99,7 +99,7 @@ public final class Resource {
   synchronized String[] listPrepared() throws Exception {
     try {
       if (pool != null && pool.receipts != null) {
-        pool.receipts.checkCluster(session());
+        pool.receipts.checkOwner(session());
       }
       listed = BranchId.preparedAt(connected());
       return listed.stream().map(BranchId::global).toArray(String[]::new);
