@@ -48,4 +48,6 @@ async def keep_one_thread():
 
 @app.post("/add")
 def add(request: Request, sku: str):
-    amalgam.Caller(joined(request, door)).call(1, "bank", f"add {sku} 1")
+    call = joined(request, door)
+    assert call
+    amalgam.Caller(call).call(1, "bank", f"add {sku} 1")
