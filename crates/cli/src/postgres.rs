@@ -31,6 +31,9 @@ pub struct Args {
     /// Where drivers connect: IP:PORT, which needs a password, or a directory for a Unix socket
     #[arg(long, default_value_t = format!("127.0.0.1:{PORT}"))]
     listen: String,
+    /// Allow an address that is not loopback. The proxy has no TLS
+    #[arg(long)]
+    allow_remote: bool,
     /// A file with the password that drivers must give
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
@@ -97,6 +100,10 @@ impl Args {
     async fn listener(&self) -> Result<Listener> {
         let password = self.password_file.as_deref().map(read_password).transpose()?;
         let listener = if let Ok(address) = self.listen.parse::<SocketAddr>() {
+            ensure!(
+                address.ip().is_loopback() || self.allow_remote,
+                "other machines could reach {address}, and the proxy has no TLS. If you mean that, give --allow-remote"
+            );
             let why = "any user of this machine can reach a port. Give --password-file, or --listen a directory";
             Listener::tcp(address, &password.context(why)?).await
         } else {

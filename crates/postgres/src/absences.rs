@@ -21,8 +21,9 @@ const IS_OWN: &str = "(
     SELECT pg_xact_status((now + ((xmin::text::bigint - now + 2147483648) & 4294967295) - 2147483648)::text::xid8)
     FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS now) = 'in progress'";
 
+/// Each with the role that looked for them, which a later one may not.
 #[derive(Default)]
-pub struct Absences(Mutex<Vec<(Arc<Table>, Keys)>>);
+pub struct Absences(Mutex<Vec<(Arc<Table>, Keys, String)>>);
 
 pub fn conflict() -> Trouble {
     let why = "a session that bypasses the adapter has made a row whose key it had found absent";
@@ -34,23 +35,23 @@ impl Absences {
         lock(&self.0).iter().all(|it| it.1.values.is_empty())
     }
 
-    pub fn add(&self, table: &Arc<Table>, keys: Keys) {
+    pub fn add(&self, table: &Arc<Table>, keys: Keys, role: String) {
         let mut all = lock(&self.0);
         match all.iter_mut().find(|it| it.0.id == table.id && it.1.columns == keys.columns) {
-            Some((_, known)) => known.values.extend(keys.values),
-            None => all.push((table.clone(), keys)),
+            Some((_, known, _)) => known.values.extend(keys.values),
+            None => all.push((table.clone(), keys, role)),
         }
     }
 
     pub fn contains(&self, table: &Table, columns: &[usize], key: &[Value]) -> bool {
-        lock(&self.0).iter().any(|(it, keys)| {
+        lock(&self.0).iter().any(|(it, keys, _)| {
             it.id == table.id && keys.columns == columns && keys.values.contains(key)
         })
     }
 
     /// The transaction has inserted these rows, so their keys were absent until then.
     pub fn note_inserted(&self, table: &Table, rows: &[Vec<Value>]) {
-        for (_, keys) in lock(&self.0).iter_mut().filter(|it| it.0.id == table.id) {
+        for (_, keys, _) in lock(&self.0).iter_mut().filter(|it| it.0.id == table.id) {
             for row in rows {
                 keys.values.remove(&Vec::from_iter(keys.columns.iter().map(|&it| row[it].clone())));
             }
@@ -68,41 +69,47 @@ impl Absences {
         connection: &Connection,
         table: Option<&Table>,
     ) -> Result<(), Trouble> {
-        self.check_for(connection, table, IS_OWN).await
+        self.are_own(connection, table, IS_OWN).await?.then_some(()).ok_or_else(conflict)
     }
 
-    /// The same for an upsert that has just followed a check. It leaves a lock on a row that it did not insert.
-    pub async fn check_upsert(
+    /// Whether an upsert that has just followed a check is sure to have inserted all that are there now. It leaves a
+    /// lock on a row that it did not insert, but so does a foreign key.
+    pub async fn are_inserted(
         &self,
         connection: &Connection,
         table: &Table,
-    ) -> Result<(), Trouble> {
-        self.check_for(connection, Some(table), &format!("xmax = 0 AND {IS_OWN}")).await
+    ) -> Result<bool, Trouble> {
+        self.are_own(connection, Some(table), &format!("xmax = 0 AND {IS_OWN}")).await
     }
 
-    async fn check_for(
+    async fn are_own(
         &self,
         connection: &Connection,
         table: Option<&Table>,
         is_own: &str,
-    ) -> Result<(), Trouble> {
+    ) -> Result<bool, Trouble> {
         let is_meant = |it: &Table| table.is_none_or(|table| table.id == it.id);
-        let count = lock(&self.0).len();
+        let (count, mut made) = (lock(&self.0).len(), Vec::new());
         for index in 0..count {
-            let query = match &lock(&self.0)[index] {
-                (table, keys) if is_meant(table) && !keys.values.is_empty() => {
-                    keys.query(table, &format!(", {is_own}"))
+            let (mut query, role) = match &lock(&self.0)[index] {
+                (table, keys, role) if is_meant(table) && !keys.values.is_empty() => {
+                    (keys.query(table, &format!(", {is_own}")), role.clone())
                 }
                 _ => continue,
             };
-            for row in connection.texts(&query).await? {
-                if row.last().is_none_or(|it| it != "t") {
-                    return Err(conflict());
-                }
-                let keys = &mut lock(&self.0)[index].1;
-                keys.values.remove(&keys.found(&row));
+            let current = connection.role().await?;
+            if current != role {
+                query = format!("SET LOCAL ROLE {role}; {query}; SET LOCAL ROLE {current}");
             }
+            made.extend(connection.texts(&query).await?.into_iter().map(|row| (index, row)));
         }
-        Ok(())
+        if made.iter().any(|(_, row)| row.last().is_none_or(|it| it != "t")) {
+            return Ok(false);
+        }
+        for (index, row) in made {
+            let keys = &mut lock(&self.0)[index].1;
+            keys.values.remove(&keys.found(&row));
+        }
+        Ok(true)
     }
 }

@@ -30,6 +30,7 @@ use crate::{
     promises::Promises,
     reasons::Place,
     restore_points::RestorePoints,
+    restores::Restores,
     watch::Watch,
 };
 
@@ -43,6 +44,7 @@ pub struct Adapter {
     pub locks_reads: bool,
     pub names: Names,
     pub promises: Promises,
+    pub restores: Restores,
     pub pool: Pool,
     pub control: Control,
     pub janitor: Janitor,
@@ -154,6 +156,16 @@ impl Postgres {
     }
 }
 
+impl Drop for Postgres {
+    /// Its daemon has gone, so no outcome will come. The next run finishes what is prepared.
+    fn drop(&mut self) {
+        let gone = self.adapter.place.explain(&Trouble::Away("the service has lost its daemon"));
+        self.adapter.promises.set_away(true);
+        let parts = std::mem::take(&mut *lock(&self.adapter.parts));
+        parts.values().for_each(|part| part.abandon(gone.clone()));
+    }
+}
+
 impl From<Visit<Postgres>> for Sql {
     fn from(visit: Visit<Postgres>) -> Self {
         let (txn, adapter) = (Caller::clone(&visit), visit.server.adapter.clone());
@@ -211,6 +223,7 @@ impl Server for Postgres {
         if committed {
             self.restore_points.wait_until_made().await;
         }
+        self.adapter.restores.note_end(txn, committed);
         // It may have both: an earlier run's vote, and a part from a late call to this run.
         self.adapter.promises.end_inherited(txn, committed);
         let part = lock(&self.adapter.parts).remove(&txn);
@@ -228,10 +241,10 @@ impl Server for Postgres {
     }
 
     fn mark_cut(&self, name: String) -> impl Future<Output = Result<()>> {
-        self.restore_points.make(&self.adapter.control, name)
+        self.restore_points.make(&self.adapter, name)
     }
 
     async fn checkpoint(&self) -> Result<()> {
-        self.adapter.promises.checkpoint()
+        self.adapter.promises.checkpoint(&self.adapter.restores)
     }
 }

@@ -9,9 +9,9 @@ use crate::{
     values::{Class, literal},
 };
 
-/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`. The catalog
-/// notes no dependence on those.
-const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690) '";
+/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`, or that change
+/// the session: `setseed`, `set_config` and its advisory locks. The catalog notes no dependence on those.
+const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690|1599|2078|288[0-36-9]) '";
 
 /// The text does not show where an operator, a cast or a domain's check is used, so one that may read
 /// leaves no statement plain. Language 13 is C, in which extensions write theirs.
@@ -32,12 +32,15 @@ const RESTS_ON_CODE: &str = "(
             SELECT tableoid, oid FROM pg_constraint WHERE conrelid = t.oid)))";
 
 /// A column has no type here if equal values may differ in spelling, or if a statement does not show its value.
-/// An index that is still being built counts for `is_in_key`, and is no key yet.
+/// An index that is still being built counts for `is_in_key`, and is no key yet. Nor is one that tells
+/// values apart which `=` does not, by a collation or operators of its own.
 const COLUMNS_AND_KEYS: &str = "
     LATERAL (SELECT array_agg(attname::text ORDER BY attnum) AS names,
                     array_agg(CASE WHEN attgenerated = '' AND (attcollation = 0 OR (
                         SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation))
                         THEN atttypid ELSE 0 END ORDER BY attnum) AS types,
+                    array_agg((SELECT coalesce(nullif(typbasetype, 0), oid) FROM pg_type WHERE oid = atttypid)
+                        ORDER BY attnum) AS kinds,
                     array_agg(attnum ORDER BY attnum) AS numbers,
                     array_agg(EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisunique
                         AND attnum = ANY(indkey)) ORDER BY attnum) AS is_in_key
@@ -45,7 +48,15 @@ const COLUMNS_AND_KEYS: &str = "
     LATERAL (SELECT ARRAY(
         SELECT array_to_string((indkey::int2[])[0:indnkeyatts - 1], ' ') FROM pg_index
         WHERE indrelid = t.oid AND indisunique AND indimmediate AND indisvalid
-          AND indpred IS NULL AND indexprs IS NULL ORDER BY indexrelid) AS keys) AS keys";
+          AND indpred IS NULL AND indexprs IS NULL AND NOT EXISTS (
+              SELECT FROM generate_series(0, indnkeyatts - 1) AS place
+              JOIN pg_attribute ON (attrelid, attnum) = (t.oid, indkey[place])
+              JOIN pg_opclass o ON o.oid = indclass[place] JOIN pg_type y ON y.oid = atttypid
+              WHERE NOT opcdefault AND opcname !~ '_pattern_ops$'
+                 OR coalesce(nullif(typbasetype, 0), y.oid) >= 16384 AND opcintype = 'text'::regtype
+                 OR indcollation[place] <> attcollation
+                    AND NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation))
+        ORDER BY indexrelid) AS keys) AS keys";
 
 /// A table on which a statement runs no code but its triggers.
 #[derive(Debug, PartialEq)]
@@ -73,6 +84,8 @@ pub struct Table {
 #[derive(Debug, PartialEq)]
 pub struct Column {
     pub name: String,
+    /// The id of its type, or of that which its domain is made of.
+    pub kind: u32,
     pub class: Option<Class>,
     pub is_in_key: bool,
 }
@@ -101,11 +114,14 @@ impl Table {
         }
         let (types, numbers): (Vec<u32>, Vec<i16>) = (row.get("types"), row.get("numbers"));
         let columns = names.into_iter().zip(types).zip(row.get::<_, Vec<bool>>("is_in_key"));
-        let columns = columns.map(|((name, kind), is_in_key)| Column {
-            name,
-            class: Type::from_oid(kind).as_ref().and_then(Class::of),
-            is_in_key,
-        });
+        let columns = columns.zip(row.get::<_, Vec<u32>>("kinds")).map(
+            |(((name, plain), is_in_key), kind)| Column {
+                name,
+                kind,
+                class: Type::from_oid(plain).as_ref().and_then(Class::of),
+                is_in_key,
+            },
+        );
         let key = |listed: &String| {
             let is_listed =
                 |place: &usize| listed.split(' ').any(|it| it.parse() == Ok(numbers[*place]));
@@ -159,13 +175,14 @@ fn question(shape: &Shape) -> String {
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
                 has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code
          FROM pg_class t, {COLUMNS_AND_KEYS}
-         WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r'
+         WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r' AND relname <> 'amalgam_commits'
            AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
            AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ {READS})
            AND current_setting('transaction_isolation') = 'read committed'
            AND current_setting('transaction_read_only') = 'off'
-           AND {calls_are_plain} AND {writes_are_plain}",
-        literal(&shape.table)
+           AND {calls_are_plain} AND {writes_are_plain} AND {}",
+        literal(&shape.table),
+        shape.strings_are_read_alike()
     )
 }
 
@@ -198,10 +215,14 @@ pub fn names<'a>(names: impl Iterator<Item = &'a String>) -> String {
     format!("ARRAY[{}]::name[]", Vec::from_iter(names.map(|it| literal(it))).join(", "))
 }
 
-/// Whether no default, check or type of the table may read.
+/// Whether no default, check or type of the table may read, and it and its sequences are logged.
 fn writes_are_plain() -> String {
     format!(
-        "NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
+        "relpersistence = 'p' AND NOT EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
+             SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid) = (t.tableoid, t.oid, t.tableoid)
+             UNION ALL SELECT refobjid FROM pg_attrdef a JOIN pg_depend ON (classid, objid) = (a.tableoid, a.oid)
+             WHERE adrelid = t.oid AND refclassid = t.tableoid))
+         AND NOT EXISTS (SELECT FROM pg_depend d JOIN pg_proc p ON p.oid = refobjid
              WHERE refclassid = 'pg_proc'::regclass AND provolatile <> 'i' AND prolang <> 13
                AND (classid, objid) IN (
                  SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = t.oid UNION ALL

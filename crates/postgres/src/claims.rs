@@ -193,6 +193,12 @@ impl Claims {
         });
     }
 
+    /// Each transaction that waits, with those in its way.
+    pub fn waits(&self) -> Vec<(TxnId, Vec<TxnId>)> {
+        let state = self.0.borrow();
+        state.queue.iter().map(|(serial, it)| (it.txn, state.blockers(*serial, it))).collect()
+    }
+
     /// Whether anybody has claimed an absence, or waits to.
     pub fn has_absences(&self) -> bool {
         let state = self.0.borrow();
@@ -209,6 +215,14 @@ impl Claimant<'_> {
     pub fn room(self) -> usize {
         let state = self.claims.0.borrow();
         KEYS_MAX.saturating_sub(state.held.get(&self.serial).map_or(0, |it| it.absences.len()))
+    }
+
+    pub fn has_absence_in(self, table: &str) -> bool {
+        let state = self.claims.0.borrow();
+        state
+            .held
+            .get(&self.serial)
+            .is_some_and(|it| it.absences.iter().any(|it| it.table == table))
     }
 
     pub async fn take(self, claims: Vec<Claim>) {

@@ -6,7 +6,7 @@ use std::{
     future::poll_fn,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, SystemTime},
 };
@@ -23,6 +23,7 @@ use crate::{
     raw::{Raw, Step},
     reasons::{describe, reason},
     report::Report,
+    restores::File,
     rivals,
     socket::{Socket, Stream},
     stamps,
@@ -31,21 +32,31 @@ use crate::{
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
 const PATIENCE: Duration = Duration::from_secs(5);
 const STATEMENTS_MAX: usize = 512;
+const VERSION_MIN: i32 = 14;
 /// A wait for the standby that is cancelled ends in success, with only a warning from this routine.
 pub const STANDBY_WAIT: &str = "SyncRepWaitForLSN";
 
 /// What the database or the login role has chosen for transactions.
 const DEFAULTS: &str = "
     SELECT nullif(quote_ident(current_user), quote_ident(session_user)) AS role,
-           current_setting('default_transaction_isolation') AS isolation";
+           current_setting('default_transaction_isolation') AS isolation,
+           current_setting('server_version_num')::int / 10000 AS version";
 /// Only the login role sees its backends, and only the role that prepared a transaction may finish
 /// it. So the adapter does all its own work in that role. It must also hear warnings: see [`STANDBY_WAIT`].
 const OWN_WAYS: &str = "SET ROLE NONE; SET default_transaction_isolation = 'read committed';
                         SET client_min_messages = notice";
-const RESET: &str = "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; SELECT pg_advisory_unlock_all();
-                     SET client_connection_check_interval = '250ms'";
-const BEFORE_PREPARE: [&str; 3] =
-    ["SET SESSION AUTHORIZATION DEFAULT", "SET ROLE NONE", "SET client_min_messages = notice"];
+/// What `RESET ALL` leaves of a session. It gives a row for each statement that code has prepared.
+const LEFTOVERS: &str = "SELECT pg_advisory_unlock_all(); UNLISTEN *;
+                         SELECT name FROM pg_prepared_statements WHERE from_sql";
+const BEFORE_PREPARE: [&str; 4] = [
+    "SET SESSION AUTHORIZATION DEFAULT",
+    "SET ROLE NONE",
+    "SET client_min_messages = notice",
+    "SELECT set_config('synchronous_commit', NULL, false)
+     WHERE current_setting('synchronous_commit') IN ('off', 'local')",
+];
+const FILE: &str = "SELECT oid, pg_relation_filenode(oid) FROM pg_class
+                    WHERE oid = 'public.amalgam_commits'::regclass";
 
 /// The second column makes a backend that waits for a lock notice when its client has gone.
 const GREETING: &str = "
@@ -122,7 +133,13 @@ pub struct Address {
     /// The name by which a connection claims the database. One without it only looks.
     pub application: Option<String>,
     pub latest_server: LatestServer,
+    pub era: Era,
+    /// Why a database without the table of commits will not do. Nothing if it is to get one.
+    pub needs_table: Option<String>,
 }
+
+/// Counts the changes to the catalog. A backend reads its defaults only once, so no connection outlasts its era.
+pub type Era = Arc<AtomicU64>;
 
 /// The server that the latest connection led to.
 pub type LatestServer = Arc<Mutex<Tenure>>;
@@ -152,21 +169,26 @@ pub struct Connection {
     pub raw: Raw,
     pub backend: Backend,
     pub origin: String,
+    pub file: File,
+    /// Asks for the number of that file as it is now.
+    file_query: String,
     tenure: Tenure,
     latest_server: LatestServer,
+    /// Its own, and the latest.
+    era: (u64, Era),
     statements: Mutex<HashMap<String, Statement>>,
     pub tables: stamps::Tables,
     /// The role that a handler's statements have at first, if that is not the login role.
     role: Option<String>,
-    isolation: String,
+    pub isolation: String,
     application: String,
     /// Its transaction begins with its next request.
     owes_begin: AtomicBool,
     /// A statement may have set the role or hidden warnings, perhaps for the whole session.
     is_role_unknown: AtomicBool,
-    /// A client of the proxy may have run code that changed the session, which the next client must not inherit.
+    /// A statement may have changed the session, which the next transaction must not inherit.
     needs_reset: AtomicBool,
-    /// Even such a client's keyed statement may have left a number for `lastval` and `currval`.
+    /// Even a keyed statement may have left a number for `lastval` and `currval`.
     has_used_sequences: AtomicBool,
     /// Its sender lives as long as the socket, and may say why that closed.
     life: watch::Receiver<Option<(Reason, String)>>,
@@ -181,7 +203,13 @@ impl Address {
 
     async fn open(&self, stream: Box<dyn Stream>) -> Result<Connection, Trouble> {
         let (socket, raw) = Socket::new(stream);
-        let (client, mut socket) = self.config.connect_raw(socket, NoTls).await?;
+        let era = (self.era.load(Relaxed), self.era.clone());
+        let (client, mut socket) = match self.config.connect_raw(socket, NoTls).await {
+            Err(error) if error.code() == Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
+                return Err(Trouble::Away("the database does not allow connections"));
+            }
+            connected => connected?,
+        };
         let (alive, life) = watch::channel(None);
         let _socket = Task::spawn(async move {
             while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {
@@ -199,6 +227,12 @@ impl Address {
             }
         });
         let defaults = client.query_typed_one(DEFAULTS, &[]).await?;
+        let version: i32 = defaults.get("version");
+        if version < VERSION_MIN {
+            return Err(Trouble::Unfit(format!(
+                "this is PostgreSQL {version}, and the adapter needs {VERSION_MIN} or later"
+            )));
+        }
         client.batch_execute(OWN_WAYS).await?;
         let row = client.query_typed_one(GREETING, &[]).await?;
         let origin: String = row.get("origin");
@@ -226,7 +260,9 @@ impl Address {
                  moved on purpose, use Database::moved, or --moved"
             )));
         }
-        history::make_table(&client).await?;
+        history::make_table(&client, self.needs_table.as_deref()).await?;
+        let file = client.query_typed_one(FILE, &[]).await?;
+        let file = File { table: file.get(0), node: file.get::<_, Option<_>>(1).unwrap_or(0) };
         rivals::claim(&client, &self.identity, self.application.as_deref()).await?;
         let (role, isolation) = (defaults.get("role"), defaults.get("isolation"));
         let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
@@ -238,6 +274,12 @@ impl Address {
             raw: Raw::new(raw),
             backend,
             origin,
+            file,
+            file_query: format!(
+                "SELECT pg_catalog.pg_relation_filenode({}::oid)::text",
+                file.table
+            ),
+            era,
             tenure,
             latest_server,
             statements,
@@ -266,31 +308,86 @@ impl Connection {
         let latest = lock(&self.latest_server);
         (*latest == self.tenure)
             .then(note)
-            .ok_or(Trouble::Away("another server has taken its place"))
+            .ok_or(Trouble::Away("it was restored, or another server has taken its place"))
+    }
+
+    /// Ends all transactions and connections that are as old as this one. New ones are checked afresh.
+    pub fn end_tenure(&self) {
+        let mut latest = lock(&self.latest_server);
+        if *latest == self.tenure {
+            latest.number += 1;
+        }
+    }
+
+    /// Fails unless this is the file that the table of commits had when the connection was checked.
+    pub fn check_file(&self, node: Option<u32>) -> Result<(), Trouble> {
+        if node != Some(self.file.node) {
+            self.end_tenure();
+            return self.check_server();
+        }
+        Ok(())
+    }
+
+    /// Runs a script that returns no rows, and checks that file first.
+    pub async fn checked_script(&self, text: &str) -> Result<(), Trouble> {
+        let rows = self.texts(&format!("{}; {text}", self.file_query)).await?;
+        self.check_file(rows.concat().first().and_then(|it| it.parse().ok()))
+    }
+
+    /// Whether it has the defaults that a new connection would get.
+    pub fn is_up_to_date(&self) -> bool {
+        self.era.0 == self.era.1.load(Relaxed)
+    }
+
+    /// Takes from the session all that its last transaction may have left. False if it is not fit for another.
+    pub async fn reset(&self) -> bool {
+        if !self.needs_reset.swap(false, Relaxed) {
+            return true;
+        }
+        let Ok(random) = getrandom::u64() else { return false };
+        let seed = random as i64 as f64 / i64::MAX as f64;
+        let script = format!(
+            "RESET ALL; SET SESSION AUTHORIZATION DEFAULT; {OWN_WAYS}; {}; SET seed = {seed}; {LEFTOVERS}",
+            self.own_settings()
+        );
+        self.is_role_unknown.store(false, Relaxed);
+        promptly(self.texts(&script)).await.is_ok_and(|rows| rows.len() == 1)
+    }
+
+    /// The script that gives a running transaction the settings with which it began.
+    pub fn reset_settings(&self, with_role: bool) -> String {
+        let mut script =
+            format!("RESET ALL; SET client_min_messages = notice; {}", self.own_settings());
+        if with_role {
+            let role = self.role.as_deref().unwrap_or("NONE");
+            script += &format!("; SET SESSION AUTHORIZATION DEFAULT; SET LOCAL ROLE {role}");
+        }
+        script
+    }
+
+    /// The script for those by which a later run finds the backend, and by which it notices that this one has gone.
+    pub fn own_settings(&self) -> String {
+        format!(
+            "SET application_name = '{}'; SET client_connection_check_interval = '250ms'",
+            self.application
+        )
     }
 
     /// Begins a transaction for a handler. That takes no snapshot yet.
     pub async fn begin(&self, locks_reads: bool) -> Result<(), Trouble> {
         self.check_server()?;
-        if self.needs_reset.swap(false, Relaxed) {
-            self.script(&format!(
-                "{RESET}; SET application_name = '{}'; {OWN_WAYS}",
-                self.application
-            ))
-            .await?;
-        }
         let isolation = if locks_reads { "read committed" } else { &self.isolation };
         let begin = format!("BEGIN ISOLATION LEVEL {isolation}");
         let role = self.role.as_ref().map(|role| format!("SET LOCAL ROLE {role}"));
-        let statements = [Some(&*begin), role.as_deref(), self.owed_discard()];
-        self.script(&Vec::from_iter(statements.into_iter().flatten()).join("; ")).await
+        let statements =
+            self.owed_discard().iter().copied().chain([&*begin]).chain(role.as_deref());
+        self.script(&Vec::from_iter(statements).join("; ")).await
     }
 
     /// Leaves `BEGIN` to the request that opens this locking statement, if that is known to be keyed. If the
     /// `BEGIN` fails, PostgreSQL skips the rest of that request.
     pub fn put_off_begin(&self, text: &str) -> bool {
         let can_wait = self.role.is_none()
-            && !self.needs_reset.load(Relaxed)
             && !self.client.is_closed()
             && self.check_server().is_ok()
             && self.tables.get(text).is_some();
@@ -298,38 +395,58 @@ impl Connection {
         can_wait
     }
 
-    pub fn owed_begin(&self) -> [Option<&'static str>; 2] {
+    pub fn owed_begin(&self) -> Vec<&'static str> {
         match self.owes_begin.swap(false, Relaxed) {
-            true => [Some("BEGIN ISOLATION LEVEL read committed"), self.owed_discard()],
-            false => [None; 2],
+            true => [self.owed_discard(), &["BEGIN ISOLATION LEVEL read committed"]].concat(),
+            false => Vec::new(),
         }
     }
 
-    fn owed_discard(&self) -> Option<&'static str> {
-        self.has_used_sequences.swap(false, Relaxed).then_some("DISCARD SEQUENCES")
+    /// In a transaction of its own, since it takes a snapshot.
+    fn owed_discard(&self) -> &'static [&'static str] {
+        match self.has_used_sequences.swap(false, Relaxed) {
+            true => &["BEGIN", "DISCARD SEQUENCES", "COMMIT"],
+            false => &[],
+        }
     }
 
-    /// A client of the proxy has run a statement. If that `is_plain`, it did only what its text shows.
-    pub fn note_client(&self, is_plain: bool) {
+    pub fn note_statement(&self) {
         self.has_used_sequences.store(true, Relaxed);
-        self.needs_reset.fetch_or(!is_plain, Relaxed);
+    }
+
+    /// It is about to run a statement that may change anything.
+    pub fn note_code(&self) {
+        self.needs_reset.store(true, Relaxed);
+        self.note_unknown_role();
     }
 
     pub fn note_unknown_role(&self) {
         self.is_role_unknown.store(true, Relaxed);
     }
 
+    /// The role that statements have now, as `SET ROLE` takes it.
+    pub async fn role(&self) -> Result<String, Trouble> {
+        if !self.is_role_unknown.load(Relaxed) {
+            return Ok(self.role.as_deref().unwrap_or("none").to_owned());
+        }
+        let role = "SELECT coalesce(quote_ident(nullif(current_setting('role'), 'none')), 'none')";
+        Ok(self.query(role, &[]).await?[0].get(0))
+    }
+
     /// Runs `last`, and prepares the transaction. Only the role that does so may finish it, so that is the login
     /// role. And only a warning says that no standby has it.
     pub async fn prepare(&self, last: Step<'_>, gid: &str) -> Result<(), Trouble> {
-        let (prepare, mut steps) = (format!("PREPARE TRANSACTION '{gid}'"), Vec::new());
+        let prepare = format!("PREPARE TRANSACTION '{gid}'");
+        let mut steps = vec![Step::Kept(&self.file_query, &[])];
         if self.role.is_some() || self.is_role_unknown.load(Relaxed) {
             steps.extend(BEFORE_PREPARE.map(|it| Step::Kept(it, &[])));
         }
         steps.extend([last, Step::Once(&prepare)]);
-        promptly(self.raw.batch(&steps)).await?;
+        let answer = promptly(self.raw.batch(&steps)).await?;
         self.is_role_unknown.store(false, Relaxed);
-        Ok(())
+        self.check_file(
+            answer.first_row().and_then(|row| str::from_utf8(row[0]?).ok()?.parse().ok()),
+        )
     }
 
     /// A statement that PostgreSQL has parsed on this connection.

@@ -41,8 +41,9 @@ impl Control {
     pub async fn connection(&self) -> Result<Arc<Connection>, Trouble> {
         promptly(async {
             let mut kept = self.connection.lock().await;
-            let is_usable =
-                |it: &Arc<Connection>| !it.client.is_closed() && it.check_server().is_ok();
+            let is_usable = |it: &Arc<Connection>| {
+                !it.client.is_closed() && it.check_server().is_ok() && it.is_up_to_date()
+            };
             let open = match kept.take().filter(is_usable) {
                 Some(open) => open,
                 None => Arc::new(self.address.connect().await?),

@@ -10,6 +10,9 @@
 //!
 //! A row's name has the *position* at which the log ended when it was written. If no floor is above that, its
 //! commit has not been forgotten. So a log that lacks it has gone back, and the database is ahead.
+//!
+//! A database with no later commit may still be in use by the cluster that was backed up. So each start, and each
+//! backup's cut, leaves a *bookmark*: a row with a position that no earlier copy of the log has reached.
 
 use std::collections::HashMap;
 
@@ -19,7 +22,7 @@ use tokio_postgres::{Client, Row, error::SqlState};
 use crate::{
     adapter::Adapter,
     connection::{Connection, Trouble, promptly},
-    names::{position_of, txn_of},
+    names::{identity_of, position_of, txn_of},
     promises::{Keeper, Promise},
     reasons::describe,
     succession::{self, HEIR},
@@ -86,7 +89,8 @@ pub enum Found {
     Missing,
 }
 
-pub async fn make_table(client: &Client) -> Result<(), Trouble> {
+/// Makes it if it is not there, unless that is a reason for this `refusal`.
+pub async fn make_table(client: &Client, refusal: Option<&str>) -> Result<(), Trouble> {
     match client.query_typed(OWNER, &[]).await?.first() {
         Some(row) if row.get("is_trusted") => return Ok(()),
         Some(row) => {
@@ -97,7 +101,7 @@ pub async fn make_table(client: &Client) -> Result<(), Trouble> {
                 row.get::<_, &str>("owner")
             )));
         }
-        None => {}
+        None => refusal.map_or(Ok(()), |why| Err(Trouble::Unfit(why.to_owned())))?,
     }
     client.batch_execute(TABLE).await.map_err(|error| match error.code().map(|it| it.code()) {
         Some("42501" | "3F000") => Trouble::Unfit(format!(
@@ -131,6 +135,7 @@ pub fn row(gid: &str, floor: Lsn) -> String {
 impl History {
     /// It is true of the promises that were made before this was called.
     pub async fn read(adapter: &Adapter, connection: &Connection) -> Result<Self, Trouble> {
+        adapter.restores.look(connection).await?;
         let read = async |text| {
             let rows = promptly(connection.query(text, &[])).await?.into_iter();
             Ok::<(Vec<_>, Vec<_>), Trouble>(rows.partition(|row| adapter.names.is_ours(row.get(0))))
@@ -165,8 +170,19 @@ impl History {
         !self.committed.is_empty()
     }
 
+    /// Makes the checks of a running service. If one fails, no open connection serves any longer.
+    pub fn check_all(
+        &self,
+        adapter: &Adapter,
+        connection: &Connection,
+        voted: &[(String, Promise)],
+    ) -> Result<(), Trouble> {
+        let checked = self.check(adapter, voted).and(self.check_heir(adapter));
+        checked.and(self.check_log(adapter, voted)).inspect_err(|_| connection.end_tenure())
+    }
+
     /// Fails if another service has taken the database over, as one may while this has no connection.
-    pub fn check_heir(&self, adapter: &Adapter) -> Result<(), Trouble> {
+    fn check_heir(&self, adapter: &Adapter) -> Result<(), Trouble> {
         let other = self.heir.as_ref().filter(|heir| !adapter.names.has_our_identity(heir));
         other.map_or(Ok(()), |heir| Err(succession::refusal(heir)))
     }
@@ -190,15 +206,8 @@ impl History {
     pub fn check(&self, adapter: &Adapter, voted: &[(String, Promise)]) -> Result<(), Trouble> {
         let lost = self.lost(voted);
         lost.iter().for_each(|(gid, _)| adapter.promises.reopen(gid));
-        let Some((gid, _)) = lost.iter().max_by_key(|(_, promise)| promise.lsn) else {
-            return Ok(());
-        };
-        Err(Trouble::Unfit(format!(
-            "the database lacks the commit of {}, and perhaps earlier ones. It may be on an old \
-             disk, or be a standby that lagged. Bring back the right one, or give those commits up \
-             with Database::restored_without, or --restored-without",
-            txn_of(gid).map_or(gid.clone(), |txn| txn.to_string())
-        )))
+        lacking(lost.into_iter().map(|(gid, promise)| (gid, promise)))
+            .map_or(Ok(()), |why| Err(Trouble::Unfit(why)))
     }
 
     /// Fails if the database has work of this service that its log lacks. The other halves of those commits may
@@ -233,10 +242,10 @@ impl History {
         rows.map(|(gid, _)| gid)
     }
 
-    /// Deletes the rows of the commits that have been forgotten.
+    /// Deletes the rows of the commits that have been forgotten, and the signatures that a later commit stands for.
     pub async fn tidy(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
         let old = self.committed.keys().filter(|gid| !adapter.promises.contains(gid));
-        let old = Vec::from_iter(old);
+        let old = Vec::from_iter(old.filter(|gid| position_of(gid) < Some(self.floor)));
         if !old.is_empty() {
             promptly(connection.query(DELETE, &[&old, &(self.floor as i64)])).await?;
         }
@@ -251,11 +260,44 @@ impl History {
     }
 }
 
+/// The refusal of a database that lacks these commits, if there are any.
+pub fn lacking<'a>(lost: impl Iterator<Item = (&'a String, &'a Promise)>) -> Option<String> {
+    let (gid, _) = lost.max_by_key(|(_, promise)| promise.lsn)?;
+    Some(format!(
+        "the database lacks the commit of {}, and perhaps earlier ones. It may be on an old \
+         disk, or be a standby that lagged. Bring back the right one, or give those commits up \
+         with Database::restored_without, or --restored-without",
+        txn_of(gid).map_or(gid.clone(), |txn| txn.to_string())
+    ))
+}
+
+/// The script for a row which says that the log has been forced up to this position. It replaces the last such row.
+pub fn bookmark(adapter: &Adapter, position: Lsn) -> String {
+    let (bookmark, any) = adapter.names.bookmark(position, adapter.place.host);
+    format!(
+        "SET LOCAL synchronous_commit = local; DELETE FROM public.amalgam_commits WHERE gid ~ '{any}'; {}",
+        row(&bookmark, 0)
+    )
+}
+
+/// Fails if the database has seen this service's log go past `end`. The run must not have written to it yet.
+pub async fn check_bookmark(
+    connection: &Connection,
+    identity: &str,
+    end: Lsn,
+) -> Result<(), Trouble> {
+    let rows = promptly(connection.query(COMMITTED, &[])).await?;
+    let mut gids = rows.iter().map(|row| row.get::<_, &str>(0));
+    let later = gids.find(|gid| identity_of(gid) == identity && position_of(gid) >= Some(end));
+    later.map_or(Ok(()), |gid| Err(ahead(gid)))
+}
+
 fn ahead(gid: &str) -> Trouble {
     Trouble::Unfit(format!(
         "the database is ahead of this service's log, which lacks {gid}. The cluster may have been \
          restored from a backup, or another run of the service may have taken this one's place. Restore \
-         the database to the time of that backup too. Or keep it as it is, although other servers may \
+         a copy of the database to the time of that backup too. Or, if no other cluster uses it, keep it \
+         as it is, although other servers may \
          lack their halves of its last commits: `amalgam retire` the service, and start it again"
     ))
 }
@@ -266,9 +308,7 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
     loop {
         let voted = adapter.promises.voted();
         let history = History::read(adapter, connection).await?;
-        history.check(adapter, &voted)?;
-        history.check_heir(adapter)?;
-        history.check_log(adapter, &voted)?;
+        history.check_all(adapter, connection, &voted)?;
         let mut is_sure = true;
         for (gid, promise) in &voted {
             match history.find(gid, promise) {
@@ -283,7 +323,7 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
             is_sure = false;
         }
         if is_sure {
-            return Ok(());
+            return adapter.restores.accept(adapter, connection).await;
         }
         adapter.promises.catch_up().await?;
     }
@@ -292,9 +332,12 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
 /// Forgets the commits that the database lacks, if `named` is one of them.
 pub async fn write_off(adapter: &Adapter, named: TxnId) -> Result<(), Trouble> {
     let voted = adapter.promises.voted();
-    let history = History::read(adapter, &*adapter.control.connection().await?).await?;
+    let connection = adapter.control.connection().await?;
+    let history = History::read(adapter, &connection).await?;
     let lost = history.lost(&voted);
-    if lost.iter().any(|(gid, _)| txn_of(gid) == Some(named)) {
+    let is_named = lost.iter().any(|(gid, _)| txn_of(gid) == Some(named));
+    adapter.restores.write_off(&connection, |txn| is_named || txn == named).await?;
+    if is_named {
         for (gid, _) in lost {
             tracing::error!(gid, "giving up a commit that the database has lost");
             adapter.promises.forget(gid);

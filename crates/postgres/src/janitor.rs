@@ -3,33 +3,55 @@
 //! It sweeps for as long as the service runs, not just at its start. A PREPARE that was on its way
 //! when its client died may land at any later time, and no wait at the start could rule that out.
 
-use std::{collections::HashSet, sync::Mutex, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::{Mutex, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
+use amalgam::Lsn;
 use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::{
     adapter::Adapter,
-    connection::{Backend, Connection, Trouble},
+    connection::{Backend, Connection, Trouble, promptly},
     control::Control,
-    history::{Entry, Found, History},
+    history::{self, Entry, Found, History},
     lock,
     promises::Keeper,
 };
 
 const PERIOD: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
+/// Each look at a database that was refused takes a new connection.
+const UNFIT_PAUSE: Duration = Duration::from_millis(250);
+
+/// What `ALTER ROLE` and `ALTER DATABASE` have set for the service's sessions.
+const DEFAULTS: &str = "
+    SELECT concat(array_agg(s ORDER BY setdatabase, setrole)) FROM pg_db_role_setting s
+    WHERE setrole IN (0, quote_ident(session_user)::regrole)
+      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
 pub struct Janitor {
     /// Its own, since a commit may wait for a standby, and the detector's looks must not.
     control: Control,
     /// Backends whose connections were dropped in mid-transaction. After a cut they may never notice.
     strays: Mutex<HashSet<Backend>>,
+    /// The position of a bookmark that the database has yet to get.
+    bookmark: tokio::sync::Mutex<Option<Lsn>>,
+    /// As of its last sweep.
+    defaults: Mutex<Option<String>>,
 }
 
 impl Janitor {
     pub fn new(control: Control) -> Self {
-        Self { control, strays: Mutex::default() }
+        Self {
+            control,
+            strays: Mutex::default(),
+            bookmark: None.into(),
+            defaults: Mutex::default(),
+        }
     }
 }
 
@@ -37,6 +59,18 @@ impl Janitor {
 pub fn dismiss(adapter: &Adapter, backend: Backend) {
     lock(&adapter.janitor.strays).insert(backend);
     adapter.promises.chores.notify_one();
+}
+
+/// Leaves the database a bookmark at this position, or else one that is owed. If that fails, each sweep tries again.
+pub async fn leave_bookmark(adapter: &Adapter, position: Option<Lsn>) -> Result<(), Trouble> {
+    let mut owed = adapter.janitor.bookmark.lock().await;
+    *owed = position.max(*owed);
+    if let Some(position) = *owed {
+        let script = history::bookmark(adapter, position);
+        adapter.janitor.control.connection().await?.script(&script).await?;
+    }
+    *owed = None;
+    Ok(())
 }
 
 pub async fn run(adapter: &Adapter) {
@@ -56,7 +90,11 @@ pub async fn run(adapter: &Adapter) {
         if swept.is_ok() {
             _ = adapter.control.connection().await;
         }
-        let pause = if swept.unwrap_or(false) { PERIOD } else { PAUSE };
+        let pause = match swept {
+            Ok(true) => PERIOD,
+            Err(Trouble::Unfit(_)) => UNFIT_PAUSE,
+            _ => PAUSE,
+        };
         _ = timeout(pause, adapter.promises.chores.notified()).await;
     }
 }
@@ -78,9 +116,7 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
     let kept = |gid| connection.if_current(|| promises.kept(gid));
     let voted = promises.voted();
     let history = History::read(adapter, connection).await?;
-    history.check(adapter, &voted)?;
-    history.check_heir(adapter)?;
-    history.check_log(adapter, &voted)?;
+    history.check_all(adapter, connection, &voted)?;
 
     for (gid, promise) in voted.iter().filter(|(_, promise)| promise.keeper != Keeper::Part) {
         match history.find(gid, promise) {
@@ -102,13 +138,19 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
     for (gid, _) in foreign {
         tracing::debug!(gid, "another role has prepared a transaction under our name");
     }
-    if !unknown.is_empty() && timeout(PERIOD, promises.prove_current()).await != Ok(true) {
+    if !unknown.is_empty() && !matches!(timeout(PERIOD, promises.prove_current()).await, Ok(Ok(_)))
+    {
         return Ok(false);
     }
     for (gid, entry) in unknown {
         is_done &= finish(connection, gid, entry, false).await?;
     }
     history.tidy(adapter, connection).await?;
+    adapter.restores.accept(adapter, connection).await?;
+    leave_bookmark(adapter, None).await?;
+    let defaults: String = promptly(connection.query(DEFAULTS, &[])).await?[0].get(0);
+    let former = lock(&adapter.janitor.defaults).replace(defaults.clone());
+    promises.era.fetch_add(former.is_some_and(|it| it != defaults).into(), Relaxed);
     Ok(is_done)
 }
 

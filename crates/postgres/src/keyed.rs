@@ -4,22 +4,24 @@
 //! and then looks again. A row that has the key is locked even if the rest of the statement's condition passes it over.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
-use amalgam::locks::Mode;
+use amalgam::{TxnId, locks::Mode};
 
 use crate::{
     absences::{self, Absences},
     catalog::{Table, Triggers},
+    claims::Claim,
     connection::Trouble,
-    keys::{Keys, Naming},
+    keys::{Keys, Naming, keys_of},
     lock,
     locking::Locking,
+    part::Activity,
     query::{Done, Prepared, Query},
     reach::Reach,
     scans,
@@ -33,6 +35,9 @@ pub struct Rows {
     /// As far as keys name them.
     held: Mutex<HashMap<String, Mode>>,
     wanted: Mutex<Option<Wanted>>,
+    stall: Mutex<Option<Stall>>,
+    /// The writer that its running statement lets pass.
+    pub is_behind: Mutex<Option<TxnId>>,
     pub absences: Absences,
     pub reach: Mutex<Reach>,
     /// See [`crate::stamps`].
@@ -46,6 +51,14 @@ pub struct Wanted {
     pub mode: Mode,
     /// If that row is there, the statement will wait for it, whatever its other columns hold.
     pub is_sure: bool,
+}
+
+/// A writer has been seen to wait for one of these rows.
+struct Stall {
+    activity: Activity,
+    rows: HashSet<String>,
+    /// If not, they are only those that its blockers share.
+    is_sure: bool,
 }
 
 /// A statement whose table the catalog has described.
@@ -76,6 +89,21 @@ impl Drop for Wanting<'_> {
 impl Rows {
     pub fn shares(&self, row: &str) -> bool {
         lock(&self.held).get(row) == Some(&Mode::Shared)
+    }
+
+    pub fn shared(&self) -> Vec<String> {
+        lock(&self.held).iter().filter(|it| *it.1 == Mode::Shared).map(|it| it.0.clone()).collect()
+    }
+
+    pub fn note_stall(&self, activity: Activity, rows: HashSet<String>, is_sure: bool) {
+        *lock(&self.stall) = Some(Stall { activity, rows, is_sure });
+    }
+
+    /// When it was last seen to wait for what may be one of these rows, and whether that is sure.
+    pub fn stalled_at(&self, rows: &[String]) -> Option<(Activity, bool)> {
+        let stall = lock(&self.stall);
+        let stall = stall.as_ref().filter(|stall| rows.iter().any(|it| stall.rows.contains(it)))?;
+        Some((stall.activity, stall.is_sure))
     }
 
     pub fn epoch(&self) -> u64 {
@@ -137,11 +165,6 @@ fn first_row(naming: Naming) -> Option<Wanted> {
     })
 }
 
-fn keys_of(columns: &[usize], rows: &[Vec<Value>]) -> Keys {
-    let key = |row: &Vec<Value>| columns.iter().map(|&it| row[it].clone()).collect();
-    Keys { columns: columns.to_vec(), values: rows.iter().map(key).collect() }
-}
-
 impl<'s> Keyed<'s> {
     pub fn new(shape: &'s Shape, table: Arc<Table>) -> Self {
         Self { shape, table, is_released: false.into() }
@@ -194,40 +217,64 @@ impl Locking<'_> {
         {
             rows.absences.check(self.connection, Some(table)).await?;
         }
-        let creations = naming.creations();
+        self.adapter
+            .restores
+            .check_used(self.adapter, [(&table.name, &table.id)].into_iter())
+            .await?;
+        let (creations, mut reach) = (naming.creations(), Reach::default());
+        let named = naming.named();
+        reach.add(table.id, named.clone());
+        if let Some(keys) = named.filter(|_| mode(shape) == Mode::Shared) {
+            let mut new = Vec::from_iter(keys.values.iter().filter_map(|it| keys.row(table, it)));
+            new.retain(|row| !lock(&rows.held).contains_key(row));
+            let may_have_them = self.part.may_have_written() || lock(&rows.reach).overlaps(&reach);
+            self.let_writers_pass(&new, may_have_them).await?;
+        }
         // A foreign key ties a row that is deleted, or whose key changes, to rows in other tables.
         match shape.verb == Verb::Delete || !shape.assigned.is_empty() && !creations.is_empty() {
             true => lock(&rows.reach).add_everything(),
             false => lock(&rows.reach).add(table.id, naming.sought()),
         }
         if self.adapter.claims.has_absences() {
-            self.claimant().wait_for(creations.clone()).await;
+            self.wait(self.claimant().wait_for(creations.clone())).await?;
         }
         let run = Run { query, statement: &statement, keyed };
         let done = match shape.verb {
             Verb::Insert => self.insert(run, naming).await?,
             _ => self.find(run, naming).await?,
         };
-        let Some(done) = done else { return Ok(None) };
+        let Some(mut done) = done else { return Ok(None) };
         let may_have_written = shape.verb != Verb::Select && done.count > 0;
         if may_have_written {
-            self.claimant().take(creations).await;
+            self.wait(self.claimant().take(creations)).await?;
+            lock(&self.part.written).insert(table.name.clone(), table.id);
         }
+        match &shape.insert {
+            _ if !may_have_written => done.touched.read = reach,
+            Some(it) if it.on_conflict != OnConflict::DoUpdate => done.touched.inserted = reach,
+            _ => done.touched.changed = reach,
+        }
+        naming.narrow(&mut done.touched);
         Ok(Some(Done {
             may_have_written,
-            may_hide_code: false,
+            may_hide_code: !may_have_written && shape.draws_numbers(),
             may_have_deferred: table.can_defer,
             ..done
         }))
     }
 
     /// For a statement that takes its own locks. It is only named to the detector.
-    pub async fn run_on_row(&self, query: Query<'_>, keyed: &Keyed<'_>) -> Result<Done, Trouble> {
+    pub async fn run_on_row(
+        &self,
+        query: Query<'_>,
+        keyed: &Keyed<'_>,
+        run: impl Future<Output = Result<Done, Trouble>>,
+    ) -> Result<Done, Trouble> {
         let statement = self.parse(query, keyed).await?;
         let naming =
             keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
-        let done =
-            self.queue_for_row(naming, query.run(self.connection), |done| done.count > 0).await?;
+        let mut done = self.queue_for_row(naming, run, |done| done.count > 0).await?;
+        naming.narrow(&mut done.touched);
         if let Some(keys) = naming.sought().filter(|it| it.values.len() as u64 == done.count) {
             self.part.rows.hold(naming.table, &keys, mode(naming.shape));
         }
@@ -323,13 +370,10 @@ impl Locking<'_> {
             if missing.values.len() > self.claimant().room() {
                 return Ok(None);
             }
-            self.claimant()
-                .take(missing.absences(naming.table, mode(naming.shape) == Mode::Exclusive))
-                .await;
-            // The janitor may have been left to finish its creator.
-            if self.adapter.promises.has_unguarded() {
-                self.adapter.catch_up(self.txn).await?;
-            }
+            self.claim_absences(
+                missing.absences(naming.table, mode(naming.shape) == Mode::Exclusive),
+            )
+            .await?;
             self.lock_rows(naming, &mut missing).await?;
         }
         let done = self.send(run, true).await?;
@@ -337,8 +381,19 @@ impl Locking<'_> {
         if done.count > found as u64 && !keyed.table.is_aggregated {
             return Err(absences::conflict());
         }
-        self.part.rows.absences.add(&keyed.table, missing);
+        if !missing.values.is_empty() {
+            self.part.rows.absences.add(&keyed.table, missing, self.connection.role().await?);
+        }
         Ok(Some(done))
+    }
+
+    pub async fn claim_absences(&self, claims: Vec<Claim>) -> Result<(), Trouble> {
+        self.wait(self.claimant().take(claims)).await?;
+        // The janitor may have been left to finish its creator.
+        if self.adapter.promises.has_unguarded() {
+            self.catch_up().await?;
+        }
+        Ok(())
     }
 
     /// Locks the rows that have these exact keys, and leaves only the keys that found none.
@@ -385,16 +440,26 @@ impl Locking<'_> {
 
     async fn insert(&self, run: Run<'_>, naming: Naming<'_>) -> Result<Option<Done>, Trouble> {
         let Some(insert) = &naming.shape.insert else { return Ok(None) };
-        let done = self.send(run, insert.on_conflict != OnConflict::DoNothing);
+        let absences = &self.part.rows.absences;
+        let is_final = match insert.on_conflict {
+            OnConflict::Fail => true,
+            OnConflict::DoNothing => false,
+            OnConflict::DoUpdate => absences.is_empty(),
+        };
+        let done = self.send(run, is_final);
         let done = self.queue_for_row(naming, done, |_| true).await?;
-        let (absences, is_whole) =
-            (&self.part.rows.absences, done.count == insert.rows.len() as u64);
+        let is_whole = done.count == insert.rows.len() as u64;
         match insert.on_conflict {
             OnConflict::DoNothing if !is_whole => {
                 return Ok(self.lock_conflicts(naming).await?.then_some(done));
             }
             _ if absences.is_empty() => {}
-            OnConflict::DoUpdate => absences.check_upsert(self.connection, naming.table).await?,
+            OnConflict::DoUpdate => {
+                return Ok(absences
+                    .are_inserted(self.connection, naming.table)
+                    .await?
+                    .then_some(done));
+            }
             _ => absences.note_inserted(naming.table, &naming.inserted()),
         }
         Ok(Some(done))
@@ -404,6 +469,18 @@ impl Locking<'_> {
     /// is now locked. The lock is exclusive, since an update is likely to follow.
     async fn lock_conflicts(&self, naming: Naming<'_>) -> Result<bool, Trouble> {
         let mut rows = naming.inserted();
+        // The row that has a key may be the statement's own, while an index of another kind kept its twin out.
+        let may_repeat = |columns: &Vec<usize>| {
+            let keys = keys_of(columns, &rows).values;
+            let exact =
+                keys.iter().filter(|key| key.iter().all(|it| matches!(it, Value::Exact(_))));
+            (1..rows.len()).contains(&exact.count())
+        };
+        if naming.shape.insert.as_ref().is_some_and(|it| it.target.is_none())
+            && naming.arbiters().any(may_repeat)
+        {
+            return Ok(false);
+        }
         for columns in naming.arbiters() {
             let mut keys = keys_of(columns, &rows);
             keys.values.retain(|key| key.iter().all(|it| matches!(it, Value::Exact(_))));

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use crate::{
+    calls::Touched,
     catalog::Table,
     claims::Claim,
+    reach::Reach,
     shape::{Choices, Condition, OnConflict, Shape, quote},
     values::{Arguments, Class, Source, Term, Value, literal},
 };
@@ -80,6 +82,11 @@ impl Keys {
     }
 }
 
+pub fn keys_of(columns: &[usize], rows: &[Vec<Value>]) -> Keys {
+    let key = |row: &Vec<Value>| columns.iter().map(|&it| row[it].clone()).collect();
+    Keys { columns: columns.to_vec(), values: rows.iter().map(key).collect() }
+}
+
 fn spelling(value: &Value) -> Option<&str> {
     match value {
         Value::Exact(text) | Value::Opaque(text) => Some(text),
@@ -91,6 +98,25 @@ impl<'a> Naming<'a> {
     /// The keys of all rows that its conditions can find, if they cover a unique key.
     pub fn sought(self) -> Option<Keys> {
         self.table.keys.iter().find_map(|columns| self.sought_by(columns))
+    }
+
+    /// The same, or those of the rows that it inserts.
+    pub fn named(self) -> Option<Keys> {
+        if self.shape.insert.is_none() {
+            return self.sought();
+        }
+        let rows = self.inserted();
+        self.arbiters().chain(&self.table.keys).map(|it| keys_of(it, &rows)).find(Keys::are_exact)
+    }
+
+    /// Leaves of its table only the rows that it names.
+    pub fn narrow(self, touched: &mut Touched) {
+        match self.named() {
+            Some(keys) => touched.narrow(self.table.id, &keys),
+            // No other call knows a key that PostgreSQL has just made up.
+            None if self.shape.insert.is_some() => touched.inserted = Reach::default(),
+            None => {}
+        }
     }
 
     /// Whether it is sure to wait for the row of its key, if there is one.
@@ -121,20 +147,31 @@ impl<'a> Naming<'a> {
             values = values.iter().flat_map(|key| choices.iter().map(|it| with(key, it))).collect();
             slots.iter().flatten().for_each(|&slot| is_fixed[slot] = true);
         }
+        // Values that are not known would pass for one.
+        if values.len() > 1 && values.iter().flatten().any(|it| *it == Value::Unknown) {
+            return None;
+        }
         let keys = Keys { columns: columns.to_vec(), values: values.into_iter().collect() };
         is_fixed.iter().all(|&it| it).then_some(keys)
     }
 
     fn choices(self, Condition { columns, choices }: &Condition) -> Option<Vec<Vec<Value>>> {
-        let class = |name: &String| self.table.columns[self.table.place_of(name)?].class;
+        let column = |name: &String| self.table.place_of(name).map(|it| &self.table.columns[it]);
+        let class = |name: &String| column(name)?.class;
+        let fits = |name: &String, term: &Term| {
+            column(name)
+                .is_none_or(|it| !it.is_in_key || term.equals_one_at_most(it.kind, self.arguments))
+        };
         match choices {
             Choices::Listed(choices) => {
-                let value = |(name, term): (_, &Term)| term.value(class(name), self.arguments);
-                Some(choices.iter().map(|it| columns.iter().zip(it).map(value).collect()).collect())
+                let value = |(name, term): (_, &Term)| {
+                    fits(name, term).then(|| term.value(class(name), self.arguments))
+                };
+                choices.iter().map(|it| columns.iter().zip(it).map(value).collect()).collect()
             }
             Choices::Array(array) => {
                 let members = array.members(class(&columns[0]), self.arguments)?;
-                Some(members.into_iter().map(|it| vec![it]).collect())
+                fits(&columns[0], array).then(|| members.into_iter().map(|it| vec![it]).collect())
             }
         }
     }

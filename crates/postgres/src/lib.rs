@@ -5,36 +5,43 @@
 //!
 //! | module | |
 //! | --- | --- |
-//! | `sql`, `part`, `reach` | run a part's statements, prepare it and finish it |
+//! | `sql`, `part`, `effects`, `reach` | run a part's statements, prepare it and finish it |
+//! | `calls`, `numbers` | keep its calls from losing each other's updates, and `lastval` from misleading them |
 //! | `locking` | locks what a statement reads, in one of the two ways below |
-//! | `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
+//! | `lexer`, `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
 //! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
+//! | `patience` | limits the waits that PostgreSQL does not see |
 //! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
 //! | [`proxy`], `settings` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
-//! | `history`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
+//! | `history`, `restores`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch`, `lookout` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod absences;
 mod adapter;
+mod calls;
 mod catalog;
 mod claims;
 mod connection;
 mod control;
 mod dial;
+mod effects;
 mod history;
 mod janitor;
 mod keyed;
 mod keys;
+mod lexer;
 mod locking;
 mod lookout;
 mod names;
+mod numbers;
 mod outsiders;
 mod parsed;
 mod part;
+mod patience;
 mod pool;
 mod promises;
 pub mod proxy;
@@ -45,6 +52,7 @@ mod reasons;
 mod recovery;
 mod report;
 mod restore_points;
+mod restores;
 mod rivals;
 mod scans;
 mod settings;
@@ -94,7 +102,7 @@ impl Database {
     }
 
     /// Lets this many transactions use it at once, instead of 16. The adapter needs two more
-    /// connections for itself.
+    /// connections for itself, and the proxy at times a third.
     pub fn with_connections(self, connections: usize) -> Self {
         Self { connections: connections.max(1), ..self }
     }
@@ -112,6 +120,7 @@ impl Database {
 
     /// Accepts a database that was put back to an earlier state, and gives up its half of all later
     /// commits. `lost` is the transaction that the refusal named, so this excuses no other loss.
+    /// It also accepts tables that were dropped and made anew by a session that bypasses the adapter.
     ///
     /// It lets a service start that would refuse; there is no gain to measure. It is off because it
     /// leaves commits half applied. Turn it on only if no later copy of the database is left. See

@@ -25,14 +25,13 @@ use crate::{
     reasons::reason,
     scans::{self, Scans},
     shape::{OnConflict, Shape, Strength, Verb},
-    sql::first_word,
     stamps::Known,
-    tables::Tables,
+    tables::{Need, Tables},
     values::Arguments,
 };
 
 /// These may read a row by its address: its name, a name with escapes, and functions that run a query.
-const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
+pub const HIDERS: [&str; 5] = ["ctid", "u&\"", "query_to_xml", "ts_stat", "ts_rewrite"];
 
 const CHECK_DEFERRED: Query =
     Query { text: "SET CONSTRAINTS ALL IMMEDIATE", parameters: &[], relayed: None };
@@ -42,6 +41,8 @@ const DEFERRED: &str = "
     SELECT bool_or(NOT tgisinternal OR tgfoid >= 16384) FROM pg_trigger WHERE tgdeferrable AND 0 <
         pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
+/// The end of its savepoint undoes this.
+const READ_ONLY: &str = "SET LOCAL transaction_read_only = on";
 const OPEN: &str = "SAVEPOINT amalgam; SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
 /// Whether a cursor is open, and this text or any stored code may move it. Parsed code calls `cursor_to_xml` 2925.
 const MAY_MOVE_CURSOR: &str = r"
@@ -53,12 +54,15 @@ const MAY_MOVE_CURSOR: &str = r"
     LIMIT 1";
 
 /// Runs statements for one part.
+#[derive(Clone, Copy)]
 pub struct Locking<'a> {
     pub adapter: &'a Adapter,
     /// The call in hand, which has the latest marks.
     pub txn: &'a Caller,
     pub connection: &'a Connection,
     pub part: &'a Part,
+    /// The statement in hand waits for no lock on a key.
+    pub is_nowait: bool,
 }
 
 /// How a statement that is not keyed comes by its locks.
@@ -81,7 +85,13 @@ impl Locking<'_> {
             return self.run_setting(query).await;
         }
         let parsed = self.adapter.texts.parse(query.text);
-        let Some(shape) = &parsed.shape else { return self.persist(query, Way::Scanning).await };
+        // PostgreSQL refuses the others in its own words.
+        let is_allowed =
+            |it: &&Shape| !query.is_read_only() || it.sharing_text.is_some() && !it.draws_numbers();
+        let Some(shape) = parsed.shape.as_ref().filter(is_allowed) else {
+            return self.persist(query, Way::Scanning).await;
+        };
+        let locking = Self { is_nowait: shape.is_nowait, ..*self };
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             let keyed = match self.open_keyed(query, shape).await? {
@@ -90,20 +100,22 @@ impl Locking<'_> {
                     return self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await;
                 }
             };
-            let (done, is_open) = (self.run_keyed(query, &keyed).await, keyed.is_open());
+            let (done, is_open) = (locking.run_keyed(query, &keyed).await, keyed.is_open());
             match done {
                 Ok(Some(done)) if is_open => {
                     return self.command("RELEASE amalgam").await.map(|()| done);
                 }
                 Ok(Some(done)) => return Ok(done),
                 Ok(None) => {
-                    let table = (keyed.table.name.clone(), shape.strength != Strength::Share);
+                    let need =
+                        if shape.strength == Strength::Share { Need::Read } else { Need::Write };
+                    let table = (keyed.table.name.clone(), need);
                     self.undo_and_lock(query, &[table].into()).await?;
                     return self.persist(query, Way::Scanning).await;
                 }
                 Err(trouble) if is_open && !is_caught_up && reason(&trouble) == Reason::Vetoed => {
                     self.undo_and_lock(query, &Tables::new()).await?;
-                    self.adapter.catch_up(self.txn).await?;
+                    self.catch_up().await?;
                     is_caught_up = true;
                 }
                 Err(trouble) => return Err(trouble),
@@ -139,8 +151,8 @@ impl Locking<'_> {
             let keyed = Keyed::new(shape, known.table.clone());
             let mode = if shape.verb == Verb::Select { "ROW SHARE" } else { "ROW EXCLUSIVE" };
             let take = known.table.can_lock.then(|| format!("LOCK {} IN {mode} MODE", shape.table));
-            let opening = [connection.owed_begin(), [Some("SAVEPOINT amalgam"), take.as_deref()]];
-            let opening = Vec::from_iter(opening.into_iter().flatten().flatten());
+            let mut opening: Vec<&str> = connection.owed_begin();
+            opening.extend(["SAVEPOINT amalgam"].into_iter().chain(take.as_deref()));
             let statement = Query { text: keyed.text(query), ..query }.parsed(connection);
             let arguments = Arguments {
                 values: query.parameters,
@@ -202,19 +214,44 @@ impl Locking<'_> {
         };
         let shape = parsed.shape.as_ref().or(parsed.old_values.as_ref()).filter(locks_a_row);
         self.note_unkeyed();
+        self.numbers_for(query).await?;
+        if query.is_read_only() {
+            return Ok(Done { may_have_written: false, ..self.run_read_only(query).await? });
+        }
         let keyed = match shape {
             Some(shape) => self.recall(query, shape).await?,
             None => None,
         };
-        let done = match keyed {
-            Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed).await?,
-            keyed => self.naming_row(query, keyed, query.run(self.connection)).await?,
+        let run = async {
+            let mut done = query.run(self.connection).await?;
+            if query.begins_with(&["insert"]) && !query.mentions("conflict") {
+                done.touched.inserted.add_everything();
+            } else if query.is_write() {
+                done.touched.changed.add_everything();
+            } else {
+                done.touched.read.add_everything();
+            }
+            Ok(done)
         };
+        let done = match keyed {
+            Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed, run).await?,
+            keyed => self.naming_row(query, keyed, run).await?,
+        };
+        if query.mentions("application_name") {
+            self.command(&self.connection.own_settings()).await?;
+        }
         if self.adapter.locks_reads {
             let written = scans::written_tables(self.connection).await?;
-            self.claimant().take(written.iter().map(|it| Claim::any(it)).collect()).await;
+            self.wait(self.claimant().take(written.iter().map(|it| Claim::any(it)).collect()))
+                .await?;
         }
         Ok(done)
+    }
+
+    async fn run_read_only(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        self.command(&format!("SAVEPOINT amalgam; {READ_ONLY}")).await?;
+        let done = query.run(self.connection).await?;
+        self.command("RELEASE amalgam").await.map(|()| done)
     }
 
     async fn describe<'s>(&self, shape: &'s Shape) -> Result<Option<Keyed<'s>>, Trouble> {
@@ -229,14 +266,17 @@ impl Locking<'_> {
         run: impl Future<Output = Result<Done, Trouble>>,
     ) -> Result<Done, Trouble> {
         let arguments = Arguments { values: query.parameters, types: None };
-        let _wanting = keyed.map(|it| self.part.rows.want(it.naming(arguments)));
-        run.await
+        let naming = keyed.as_ref().map(|it| it.naming(arguments));
+        let _wanting = naming.map(|it| self.part.rows.want(it));
+        let mut done = run.await?;
+        naming.inspect(|it| it.narrow(&mut done.touched));
+        Ok(done)
     }
 
     /// For a statement that may lock or change anything.
     fn note_unkeyed(&self) {
         self.part.rows.note_unkeyed();
-        self.connection.note_unknown_role();
+        self.connection.note_code();
     }
 
     pub fn claimant(&self) -> Claimant<'_> {
@@ -247,7 +287,10 @@ impl Locking<'_> {
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
     async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
         self.note_unkeyed();
-        let done = query.run(self.connection).await?;
+        let done = match query.is_read_only() && query.begins_with(&["show"]) {
+            true => self.run_read_only(query).await?,
+            false => query.run(self.connection).await?,
+        };
         Ok(Done { may_have_written: false, may_hide_code: false, ..done })
     }
 
@@ -260,6 +303,7 @@ impl Locking<'_> {
     /// lock that comes last is likely to close a cycle.
     pub async fn rehearse(&self) -> Result<(), Trouble> {
         let mut goes_on = !self.may_move_cursor(CHECK_DEFERRED).await?;
+        let numbers = self.numbers().await?;
         while goes_on {
             // They were not written for this moment, and may not come to an end. They run again at the end.
             self.command("SAVEPOINT amalgam; SET LOCAL statement_timeout = '1s'").await?;
@@ -270,7 +314,7 @@ impl Locking<'_> {
             self.undo_and_lock(CHECK_DEFERRED, &unlocked).await?;
             goes_on = !unlocked.is_empty();
         }
-        Ok(())
+        self.note_undone(&numbers).await
     }
 
     /// Checks the deferred constraints. PostgreSQL's own lock the rows that they rely on.
@@ -278,7 +322,7 @@ impl Locking<'_> {
     pub async fn check_deferred(&self, has_triggers: bool) -> Result<(), Trouble> {
         let Adapter { locks_reads, promises, .. } = self.adapter;
         if has_triggers && (!locks_reads || promises.has_unguarded()) {
-            self.adapter.catch_up(self.txn).await?;
+            self.catch_up().await?;
         }
         if !(has_triggers && *locks_reads) {
             return self.persist(CHECK_DEFERRED, Way::Own).await.map(drop);
@@ -293,6 +337,7 @@ impl Locking<'_> {
         self.note_unkeyed();
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
+            let numbers = self.numbers_for(query).await?;
             // This must be known beforehand, since a cursor that the trial closes stays closed.
             let may_move_cursor = !self.connection.texts(OPEN).await?.is_empty()
                 && self.may_move_cursor(query).await?;
@@ -302,8 +347,12 @@ impl Locking<'_> {
             };
             let may_be_stale = |trouble| !is_caught_up && reason(trouble) == Reason::Vetoed;
             if unlocked.is_empty() && !done.as_ref().is_err_and(may_be_stale) {
-                let done = done?;
-                return self.command("RELEASE amalgam").await.map(|()| done);
+                let (done, own) = (done?, self.connection.own_settings());
+                return self
+                    .connection
+                    .checked_script(&format!("RELEASE amalgam; {own}"))
+                    .await
+                    .map(|()| done);
             }
             if may_move_cursor {
                 let why = format!(
@@ -314,8 +363,9 @@ impl Locking<'_> {
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
             self.undo_and_lock(query, &unlocked).await?;
+            self.note_undone(&numbers).await?;
             if unlocked.is_empty() {
-                self.adapter.catch_up(self.txn).await?;
+                self.catch_up().await?;
                 is_caught_up = true;
             } else {
                 way = Way::Scanning;
@@ -333,9 +383,17 @@ impl Locking<'_> {
         may_move_cursor: bool,
     ) -> Result<Trial, Trouble> {
         self.command(outsiders::NO_WORKERS).await?;
+        if !self.part.rows.absences.is_empty() {
+            // Neither the scans nor the locks of this check may pass for the statement's.
+            self.command("SAVEPOINT amalgam").await?;
+            self.part.rows.absences.check(self.connection, None).await?;
+            self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
+        }
         let before = Scans::look(self.connection).await?;
-        self.part.rows.absences.check(self.connection, None).await?;
         self.part.rows.absences.forget(|table| before.covers(table));
+        if query.is_read_only() {
+            self.command(READ_ONLY).await?;
+        }
         let done = match query.run(self.connection).await {
             Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
             // This error too may be owed to what was read without a lock.
@@ -343,7 +401,7 @@ impl Locking<'_> {
             done => done,
         };
         if done.is_ok() {
-            outsiders::check(self.connection, query.text).await?;
+            outsiders::check(self.connection, query).await?;
         }
         let after = Scans::look(self.connection).await?;
         if may_move_cursor
@@ -355,16 +413,19 @@ impl Locking<'_> {
             return Err(Trouble::Refused(Reason::Vetoed, why));
         }
         after.note_cursors(&before, &mut lock(&self.part.cursors));
-        let done =
-            done.map(|done| Done { may_have_written: after.has_written_in_savepoint, ..done });
-        let verb = first_word(query.text);
-        let may_hide_read =
-            verb.eq_ignore_ascii_case("do") || HIDERS.iter().any(|it| query.mentions(it));
+        let (may_have_written, touched) =
+            (after.has_written_in_savepoint, after.touched_since(&before));
+        let done = done.map(|done| Done { may_have_written, touched, ..done });
         let outside = &self.adapter.control;
-        let unlocked =
-            after.unlocked_since(&before, may_hide_read, self.connection, outside).await?;
+        let mut unlocked = after.unlocked_since(&before, query, self.connection, outside).await?;
+        if let Some(need) = after.large_objects_since(&before)
+            && !self.claimant().has_absence_in(scans::LARGE_OBJECTS)
+        {
+            unlocked.insert(scans::LARGE_OBJECTS.into(), need);
+        }
         if unlocked.is_empty() && done.is_ok() {
-            self.claimant().take(after.changed_since(&before).map(Claim::any).collect()).await;
+            let claims = after.changed_since(&before).map(Claim::any).collect();
+            self.wait(self.claimant().take(claims)).await?;
         }
         Ok((done, unlocked))
     }

@@ -33,6 +33,19 @@ impl Names {
         self.gid(self.run, 0, TxnId::none_at(host))
     }
 
+    /// The name of a bookmark at this position, and a pattern for those of all runs.
+    pub fn bookmark(&self, position: Lsn, host: HostId) -> (String, String) {
+        let none = TxnId::none_at(host);
+        (
+            self.gid(position, 1, none),
+            format!(
+                "^amalgam:{}:[0-9]+:[0-9]+-1:.*:{}$",
+                self.identity,
+                none.to_string().replace('.', "[.]")
+            ),
+        )
+    }
+
     /// Whether this run or an earlier one gave the name. A run that was replaced while it stood
     /// still knows nothing of its successor's transactions, and must leave them alone.
     pub fn is_ours(&self, name: &str) -> bool {

@@ -5,7 +5,10 @@
 
 use amalgam::Reason;
 
-use crate::connection::{Connection, Trouble};
+use crate::{
+    connection::{Connection, Trouble},
+    query::Query,
+};
 
 /// The first setting is checked whenever a worker would start, also for an index build or a plan that was
 /// made earlier. The second only keeps the planner from counting on workers.
@@ -15,10 +18,13 @@ pub const NO_WORKERS: &str =
 /// Finds a function that reads in another process, and that the statement in `$1` may have run. `users` has those
 /// functions, and all that depends on one or names it. The statement uses a function or a view by naming it, and a
 /// trigger, default, check or policy by locking its table. It could use an operator, a cast or a domain anywhere.
+///
+/// To print a parsed body locks its tables. So that is done only if it has `max_par` in a string, or runs a query.
 const CULPRIT: &str = r"
     WITH RECURSIVE code AS MATERIALIZED (
         SELECT oid, proname, probin, lower(concat(prosrc, ' ', proconfig,
-                   CASE WHEN prosqlbody IS NOT NULL THEN pg_get_function_sqlbody(oid) END)) AS text
+                   CASE WHEN prosqlbody::text ~ ' 109 97 120 95 112 97 114 |:funcid (292[3-9]|293[0-8]|3685|3689|3690) '
+                        THEN pg_get_function_sqlbody(oid) END)) AS text
         FROM pg_proc WHERE oid >= 16384),
     users (class, id, name, culprit) AS (
         SELECT 'pg_proc'::regclass::oid, oid, proname, proname FROM code
@@ -40,13 +46,18 @@ const CULPRIT: &str = r"
                 SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
                    AND (mode <> 'AccessShareLock' AND mode !~ '^(Row)?ShareLock' OR class = 'pg_policy'::regclass))))
         END
-    UNION ALL SELECT 'the statement' WHERE $1 ~* '\mmax_parallel_workers\M'
+    UNION ALL SELECT 'the statement' WHERE $2 AND $1 ~* '\mmax_parallel_workers\M'
         OR current_setting('max_parallel_workers') <> '0' OR NOT current_setting('track_counts')::bool
     LIMIT 1";
 
-/// Fails if the statement that has just run, with this text, may have read in another process.
-pub async fn check(connection: &Connection, text: &str) -> Result<(), Trouble> {
-    let Some(row) = connection.query(CULPRIT, &[&text]).await?.pop() else { return Ok(()) };
+/// Fails if the statement that has just run may have read in another process.
+pub async fn check(connection: &Connection, query: Query<'_>) -> Result<(), Trouble> {
+    // In any other, a setting's name is only data.
+    let may_set = query.begins_with(&["do"])
+        || ["set_config", "pg_settings"].iter().any(|it| query.mentions(it));
+    let Some(row) = connection.query(CULPRIT, &[&query.text, &may_set]).await?.pop() else {
+        return Ok(());
+    };
     let why = format!(
         "{} sets max_parallel_workers or track_counts, or opens another session, so what it reads \
          cannot be locked. Change that, or use Sql::unlocked",

@@ -1,48 +1,43 @@
 //! One transaction's part in the database, from its first statement to its end.
 
-use std::{collections::HashSet, sync::Mutex};
+use std::{
+    collections::HashSet,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use amalgam::{Abort, Caller, Error, Lsn, Reason, Vote};
 use futures::FutureExt;
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 use tokio_postgres::error::SqlState;
 
 use crate::{
     Task,
     adapter::Adapter,
+    calls::Calls,
     connection::{Backend, Connection, Trouble, promptly},
+    effects::{self, Effects},
     history, janitor,
     keyed::Rows,
     lock,
-    locking::Locking,
+    locking::{HIDERS, Locking},
+    numbers::Numbers,
+    patience::{COURTESY, Patience},
     pool::Loan,
     query::{Action, Done, Query},
     raw::Step,
     report::Report,
+    restores::Ids,
     scans::Cursors,
-    settings::Settings,
+    settings::Applied,
     tables::Tables,
 };
 
-/// A write to a foreign table gives the transaction no id here.
-const EFFECTS: &str = "
-    SELECT pg_current_xact_id_if_assigned() IS NOT NULL,
-           EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
-               SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation
-               WHERE pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock')),
-           EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable),
-           EXISTS (SELECT FROM pg_class WHERE oid < 16384 AND relkind = 'r' AND 0 <
-               pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
-               + pg_stat_get_xact_tuples_deleted(oid))";
-/// Whether a function, view or rule that it may have used can notify. Parsed code calls `pg_notify` 3036.
-const MAY_HAVE_NOTIFIED: &str = "
-    WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
-    SELECT FROM (
-        SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
-           AND (prorettype <> 'trigger'::regtype OR 'RowExclusiveLock' IN (SELECT mode FROM held))
-        UNION ALL SELECT ev_action::text FROM pg_rewrite
-        WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM held)) AS code (text)
-    WHERE text ~* 'notify|:funcid 3036 ' LIMIT 1";
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
 /// A commit would run the rest of a cursor `WITH HOLD`, whose functions may write.
 const LET_GO: &str = "CLOSE ALL; SET LOCAL synchronous_commit = off; COMMIT";
@@ -55,6 +50,18 @@ pub struct Part {
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
     pub cursors: Mutex<Cursors>,
+    pub calls: Mutex<Calls>,
+    pub numbers: Mutex<Numbers>,
+    pub applied: Mutex<Applied>,
+    /// The tables that its keyed statements have written.
+    pub written: Mutex<Ids>,
+    /// The proxy owns its transaction.
+    pub is_unjoined: AtomicBool,
+    /// When a client of the proxy last left it, which its service may not have answered for yet.
+    pub left_at: Mutex<Option<Instant>>,
+    /// True once its owner has asked to commit, and false if it has ended before that.
+    pub is_asked: watch::Sender<Option<bool>>,
+    calls_begun: AtomicU64,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
@@ -69,13 +76,14 @@ struct State {
     call: Option<Caller>,
     doom: Option<Abort>,
     report: Option<Report>,
-    settings: Settings,
     /// It has begun to vote or to end.
     is_closed: bool,
     /// If not, it has an id only for the rows that it has locked.
     may_have_written: bool,
     /// PostgreSQL gives a transaction no id for a notification.
     may_notify: bool,
+    /// One of its statements may have run SQL that it made as it went.
+    may_hide_sql: bool,
     /// One of its statements may have run a function, a view or a rule.
     may_hide_code: bool,
     /// It may have left a check for the end. True if that may be a trigger of the user's.
@@ -95,24 +103,41 @@ struct State {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Activity {
     pub has_seat: bool,
+    /// That is the pool's spare one.
+    pub has_spare: bool,
     pub backend: Option<Backend>,
     pub statements: u64,
     /// Since when it has been waiting for a seat, or for PostgreSQL to answer.
     pub busy_since: Option<Instant>,
 }
 
-/// What a part has left to commit.
-struct Effects {
-    has_any: bool,
-    /// The database has a check that can be deferred.
-    can_defer: bool,
-    may_change_catalog: bool,
-}
-
 impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
-        let (rows, tables_asked, cursors, state, loan, has_ended) = Default::default();
-        Self { txn, serial, rows, tables_asked, cursors, state, loan, has_ended }
+        let (rows, tables_asked, cursors, calls, numbers, applied, written) = Default::default();
+        let (is_unjoined, left_at, is_asked, calls_begun, state, loan, has_ended) =
+            Default::default();
+        Self {
+            txn,
+            serial,
+            rows,
+            tables_asked,
+            cursors,
+            calls,
+            numbers,
+            applied,
+            written,
+            is_unjoined,
+            left_at,
+            is_asked,
+            calls_begun,
+            state,
+            loan,
+            has_ended,
+        }
+    }
+
+    pub fn next_call(&self) -> u64 {
+        self.calls_begun.fetch_add(1, Relaxed)
     }
 
     /// One that refuses every statement.
@@ -151,13 +176,20 @@ impl Part {
     pub async fn run(
         &self,
         adapter: &Adapter,
-        call: &Caller,
+        (call, number): (&Caller, u64),
         query: Query<'_>,
         action: Action,
     ) -> Result<Done, Abort> {
         let locks_reads = action != Action::Run { locks_reads: false };
         let locks_will_do = locks_reads && !adapter.promises.has_unguarded();
-        let caught_up = if locks_will_do { Ok(()) } else { adapter.catch_up(call).await };
+        let patience = query.relayed.map(|it| Patience::of(it.settings)).unwrap_or_default();
+        let mut caught_up = Ok(());
+        if !locks_will_do {
+            caught_up = Box::pin(patience.wait(adapter.catch_up(call))).await.flatten();
+        } else if !adapter.promises.is_caught_up() && query.is_impatient() {
+            // An owner hears of its commit a moment before PostgreSQL frees the locks.
+            _ = Box::pin(timeout(COURTESY, adapter.promises.catch_up())).await;
+        }
         let mut loan = self.loan.lock().await;
         if lock(&self.state).is_closed {
             return Err(
@@ -172,16 +204,19 @@ impl Part {
                 Some(loan) => loan,
                 none => {
                     let opens_as_keyed = action == Action::Run { locks_reads: true }
-                        && query.relayed.is_none_or(|it| it.settings.0.is_empty())
+                        && query
+                            .relayed
+                            .is_none_or(|it| it.settings.0.is_empty() && !it.is_read_only)
                         && adapter.texts.parse(query.text).shape.is_some();
-                    none.insert(
-                        Box::pin(self.begin(adapter, opens_as_keyed.then_some(query.text))).await?,
-                    )
+                    let keyed = opens_as_keyed.then_some(query.text);
+                    none.insert(Box::pin(self.begin(adapter, keyed, patience)).await?)
                 }
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
+            lock(&self.calls).enter(number, call);
+            lock(&self.numbers).begin_statement(number);
             if let Some(relayed) = query.relayed {
-                self.apply(relayed.settings, connection).await?;
+                locking.apply(number, query, relayed).await?;
             }
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
@@ -190,11 +225,21 @@ impl Part {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
                     locking.describe_statement(query.text, types).await
                 }
+                Action::Consult => Box::pin(query.run(connection))
+                    .await
+                    .map(|it| Done { answer: it.answer, ..Done::default() }),
             };
-            if query.relayed.is_some() {
-                connection.note_client(done.as_ref().is_ok_and(|it| !it.may_hide_code));
-            }
+            connection.note_statement();
             let done = done?;
+            lock(&self.calls).note(number, &done.touched, !query.is_write())?;
+            if done.may_have_written || query.mentions("nextval") {
+                lock(&self.numbers).note_writer(number);
+            }
+            if done.may_hide_code {
+                lock(&self.applied).note_code(query);
+                lock(&self.state).may_hide_sql |=
+                    query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
+            }
             // The two share a round trip.
             let both = tokio::join!(
                 async {
@@ -235,24 +280,6 @@ impl Part {
         .await
     }
 
-    /// Gives it the settings of the client whose statement is next.
-    async fn apply(&self, settings: &Settings, connection: &Connection) -> Result<(), Trouble> {
-        let Some(statement) = settings.statement(&lock(&self.state).settings) else {
-            return Ok(());
-        };
-        if ["role", "client_min_messages"].iter().any(|&it| settings.0.contains_key(it)) {
-            connection.note_unknown_role();
-        }
-        lock(&self.state).settings.clone_from(settings);
-        self.rows.next_epoch();
-        connection.script(&statement).await
-    }
-
-    /// A client's statement has made this setting, so the next one may have to undo it.
-    pub fn note_setting(&self, name: &str, value: Option<String>) {
-        lock(&self.state).settings.0.extend(value.map(|it| (name.to_owned(), it)));
-    }
-
     /// PostgreSQL's own error, if that is why it has failed.
     pub fn report(&self) -> Option<Report> {
         lock(&self.state).report.clone()
@@ -282,8 +309,13 @@ impl Part {
         lock(&self.state).deferred.is_some()
     }
 
+    pub fn has_deferred_trigger(&self) -> bool {
+        lock(&self.state).deferred == Some(true)
+    }
+
     /// Makes the checks that were deferred, as its last statement. They read and lock like any other.
     pub async fn run_deferred(&self, adapter: &Adapter, call: &Caller) -> Result<(), Abort> {
+        self.note_asked(true);
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return self.check() };
         lock(&self.state).call = Some(call.clone());
         let locking = Locking { txn: call, ..self.locking(adapter, connection) };
@@ -305,7 +337,12 @@ impl Part {
             State { is_closed: true, .. } => return Err(Error::veto("it has voted or ended")),
             _ => adapter.watch.waits().lock(call, name),
         };
-        granted.await
+        let mut has_ended = self.has_ended.subscribe();
+        tokio::select! {
+            biased;
+            granted = granted => granted,
+            _ = has_ended.wait_for(|&it| it) => Err(self.fail(ended()).into()),
+        }
     }
 
     /// Whether it may have changed anything. If it has notified, its vote will fail in any case.
@@ -316,10 +353,11 @@ impl Part {
             // It may have run no query yet, and one of ours would take its snapshot too soon.
             return self.check().map(|()| false);
         }
-        Ok(self.attempt(adapter, self.effects(connection)).await?.has_any)
+        Ok(self.has_any(&self.attempt(adapter, self.effects(connection)).await?))
     }
 
     pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {
+        self.note_asked(true);
         self.check()?;
         self.close();
         if lock(&self.state).is_prepared {
@@ -334,21 +372,29 @@ impl Part {
         }
         // In a transaction that has failed, COMMIT and PREPARE would roll back without an error. So each follows
         // another statement in its script.
-        let Effects { has_any, can_defer, may_change_catalog } =
-            self.attempt(adapter, self.effects(connection)).await?;
-        if !has_any {
+        let mut effects = self.attempt(adapter, self.effects(connection)).await?;
+        self.attempt(adapter, adapter.restores.check_used(adapter, effects.used.iter())).await?;
+        if !self.has_any(&effects) && !effects.has_used_sequence {
             self.attempt(adapter, self.let_go(adapter, connection)).await?;
             lock(&self.state).activity.has_seat = false;
-            loan.take().into_iter().for_each(|loan| adapter.pool.give_back(loan));
+            adapter.pool.give_back(loan.take().expect("it has just been used")).await;
             return Ok(Vote::ReadOnly);
         }
-        if self.has_deferred() || can_defer && !adapter.locks_reads {
+        if self.has_deferred() || effects.can_defer && !adapter.locks_reads {
             self.attempt(adapter, self.check_at_vote(adapter, connection)).await?;
+            effects = self.attempt(adapter, self.effects(connection)).await?;
         }
+        let mut tables = std::mem::take(&mut *lock(&self.written));
+        if effects.may_change_catalog {
+            tables =
+                self.attempt(adapter, adapter.restores.changed_by(adapter, connection)).await?;
+        }
+        tables.extend(effects.written);
         let (gid, floor) = self.reserve(adapter);
         let row = [gid.clone().into(), floor.to_string().into()];
         self.attempt(adapter, connection.prepare(Step::Kept(history::ADD_ROW, &row), &gid)).await?;
-        adapter.promises.make(&gid, self.txn.id(), may_change_catalog);
+        adapter.promises.make(&gid, self.txn.id(), effects.may_change_catalog);
+        adapter.restores.note_vote(self.txn.id(), tables);
         lock(&self.state).is_prepared = true;
         // A connection to another server that was checked before this promise knows nothing of it.
         connection.check_server().map_err(|trouble| self.fail(adapter.place.explain(&trouble)))?;
@@ -358,6 +404,7 @@ impl Part {
     /// Applies the outcome. If anything is amiss the connection is closed, never used again, and
     /// the janitor sees to its backend and to what may be prepared.
     pub async fn end(&self, adapter: &Adapter, committed: bool) {
+        self.note_asked(false);
         self.close();
         self.has_ended.send_replace(true);
         if let Activity { backend: Some(backend), busy_since: Some(_), .. } = self.activity() {
@@ -372,9 +419,13 @@ impl Part {
         if !is_idle {
             _ = adapter.control.terminate(connection.backend).await;
         }
+        // Code has deallocated the adapter's own statements.
+        let is_spoiled = self
+            .report()
+            .is_some_and(|it| it.code() == SqlState::INVALID_SQL_STATEMENT_NAME.code());
         match gid {
-            None if is_idle && connection.script("ROLLBACK").await.is_ok() => {
-                return adapter.pool.give_back(loan);
+            None if is_idle && !is_spoiled && connection.script("ROLLBACK").await.is_ok() => {
+                return adapter.pool.give_back(loan).await;
             }
             None => {}
             Some(gid) if is_prepared && connection.finish(&gid, committed).await.is_ok() => {
@@ -384,7 +435,7 @@ impl Part {
                 } else if connection.if_current(|| adapter.promises.kept(&gid)).is_err() {
                     adapter.promises.hand_over(&gid, committed);
                 }
-                return adapter.pool.give_back(loan);
+                return adapter.pool.give_back(loan).await;
             }
             Some(gid) => {
                 if !is_prepared {
@@ -397,9 +448,33 @@ impl Part {
         janitor::dismiss(adapter, connection.backend);
     }
 
-    async fn begin(&self, adapter: &Adapter, keyed: Option<&str>) -> Result<Loan, Trouble> {
-        let seat = adapter.pool.seat(self.txn.id()).await;
-        lock(&self.state).activity.has_seat = true;
+    /// Stops its statement and closes its connection, without a word to the daemon.
+    pub fn abandon(&self, why: Abort) {
+        lock(&self.state).doom.get_or_insert(why);
+        self.note_asked(false);
+        self.close();
+        self.has_ended.send_replace(true);
+        if let Ok(mut loan) = self.loan.try_lock() {
+            *loan = None;
+        }
+    }
+
+    fn note_asked(&self, is_asked: bool) {
+        self.is_asked.send_modify(|it| _ = it.get_or_insert(is_asked));
+    }
+
+    async fn begin(
+        &self,
+        adapter: &Adapter,
+        keyed: Option<&str>,
+        patience: Patience,
+    ) -> Result<Loan, Trouble> {
+        let seat =
+            patience.wait(adapter.pool.seat(self.txn.id(), self.is_unjoined.load(Relaxed))).await?;
+        {
+            let activity = &mut lock(&self.state).activity;
+            (activity.has_seat, activity.has_spare) = (true, seat.is_spare());
+        }
         let loan = adapter.pool.begin(seat, adapter, keyed).await?;
         let (txn, place) = (self.txn.clone(), adapter.place.clone());
         let quit = move |trouble| txn.quit(place.explain(&trouble));
@@ -437,9 +512,9 @@ impl Part {
     /// Ends a transaction that wrote nothing. If it has notified, only PREPARE can tell, by failing.
     async fn let_go(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
         self.rows.let_go();
-        let may_hide_code = lock(&self.state).may_hide_code;
-        if !may_hide_code || connection.query(MAY_HAVE_NOTIFIED, &[]).await?.is_empty() {
-            connection.script(LET_GO).await?;
+        let State { may_hide_code, may_hide_sql, .. } = *lock(&self.state);
+        if !may_hide_code || !effects::may_have_notified(connection, may_hide_sql).await? {
+            promptly(connection.checked_script(LET_GO)).await?;
             return connection.check_server();
         }
         let (gid, _) = self.reserve(adapter);
@@ -455,27 +530,20 @@ impl Part {
     }
 
     fn locking<'a>(&'a self, adapter: &'a Adapter, connection: &'a Connection) -> Locking<'a> {
-        Locking { adapter, txn: &self.txn, connection, part: self }
+        Locking { adapter, txn: &self.txn, connection, part: self, is_nowait: false }
     }
 
     async fn effects(&self, connection: &Connection) -> Result<Effects, Trouble> {
-        {
-            // Keyed statements and settings do nothing that the adapter has not seen.
-            let state = lock(&self.state);
-            if !state.may_hide_code {
-                let has_any = state.may_have_written || state.may_notify;
-                return Ok(Effects { has_any, can_defer: false, may_change_catalog: false });
-            }
+        // Keyed statements and settings do nothing that the adapter has not seen.
+        if !lock(&self.state).may_hide_code {
+            return Ok(Effects { has_id: true, ..Effects::default() });
         }
-        let row = &connection.query(EFFECTS, &[]).await?[0];
-        connection.check_server()?;
-        if row.get(1) {
-            let why = "it wrote to a foreign table, which cannot be prepared";
-            return Err(Trouble::Refused(Reason::Vetoed, why.into()));
-        }
+        Effects::read(connection).await
+    }
+
+    fn has_any(&self, effects: &Effects) -> bool {
         let state = lock(&self.state);
-        let has_any = state.may_have_written && row.get(0) || state.may_notify;
-        Ok(Effects { has_any, can_defer: row.get(2), may_change_catalog: row.get(3) })
+        state.may_have_written && effects.has_id || state.may_notify
     }
 
     /// Does `work` on the connection. Unless it runs to its end and succeeds, the transaction aborts.
@@ -497,7 +565,7 @@ impl Part {
             biased;
             // The part stays busy, so that its backend is ended too.
             _ = has_ended.wait_for(|&it| it) => {
-                return Err(self.fail(Abort::new(Reason::Failure, "it ended during the statement")));
+                return Err(self.fail(ended()));
             }
             done = work => done,
         };
@@ -513,6 +581,10 @@ impl Part {
         (state.activity.busy_since, state.call) = (None, None);
         checked.and(done)
     }
+}
+
+fn ended() -> Abort {
+    Abort::new(Reason::Failure, "it ended during the statement")
 }
 
 /// Aborts a transaction whose statement was dropped: it may be running still, and nobody knows what it did.

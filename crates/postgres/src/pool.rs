@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam::TxnId;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
     adapter::Adapter,
@@ -18,10 +18,16 @@ use crate::{
 /// A connection that has been idle for longer must answer `BEGIN` before a transaction relies on it.
 const FRESH: Duration = Duration::from_millis(10);
 
+/// Work that joins nothing waits this long for a seat before it tries for the spare one too.
+const SPARE_AFTER: Duration = Duration::from_secs(1);
+
 pub struct Pool {
     pub size: usize,
     address: Address,
     seats: Arc<Mutex<Seats>>,
+    /// A driver's pool may test or reset a connection before its service responds. All seats may be held by
+    /// transactions that wait for such responses, which the detector cannot see.
+    spare: Arc<Semaphore>,
     /// Each with the time of its last answer.
     idle: Mutex<Vec<(Connection, Instant)>>,
 }
@@ -32,27 +38,52 @@ struct Seats {
 }
 
 /// The right to one connection, which passes on when this is dropped.
-pub struct Seat(Option<Arc<Mutex<Seats>>>);
+pub struct Seat {
+    seats: Option<Arc<Mutex<Seats>>>,
+    spare: Option<OwnedSemaphorePermit>,
+}
+
+impl Seat {
+    fn among(seats: &Arc<Mutex<Seats>>) -> Self {
+        Self { seats: Some(seats.clone()), spare: None }
+    }
+
+    pub fn is_spare(&self) -> bool {
+        self.spare.is_some()
+    }
+}
 
 /// A connection in use. Dropping it closes the connection, which is always safe.
 pub struct Loan {
     pub connection: Connection,
-    _seat: Seat,
+    seat: Seat,
 }
 
 impl Pool {
     pub fn new(address: Address, size: usize) -> Self {
         let seats = Arc::new(Mutex::new(Seats { free: size, queue: VecDeque::new() }));
-        Self { size, address, seats, idle: Mutex::default() }
+        Self { size, address, seats, spare: Arc::new(Semaphore::new(1)), idle: Mutex::default() }
     }
 
-    pub async fn seat(&self, txn: TxnId) -> Seat {
+    pub async fn seat(&self, txn: TxnId, is_unjoined: bool) -> Seat {
+        let spare = async {
+            tokio::time::sleep(SPARE_AFTER).await;
+            Seat { seats: None, spare: self.spare.clone().acquire_owned().await.ok() }
+        };
+        tokio::select! {
+            biased;
+            seat = self.queue(txn) => seat,
+            seat = spare, if is_unjoined => seat,
+        }
+    }
+
+    async fn queue(&self, txn: TxnId) -> Seat {
         let (sender, seat) = oneshot::channel();
         {
             let mut seats = lock(&self.seats);
             if seats.free > 0 {
                 seats.free -= 1;
-                return Seat(Some(self.seats.clone()));
+                return Seat::among(&self.seats);
             }
             seats.queue.retain(|(_, waiter)| !waiter.is_closed());
             seats.queue.push_back((txn, sender));
@@ -70,16 +101,17 @@ impl Pool {
     /// Begins a transaction of PostgreSQL's. `keyed` is its first statement, if that has the shape of a keyed one.
     pub async fn begin(
         &self,
-        _seat: Seat,
+        seat: Seat,
         adapter: &Adapter,
         keyed: Option<&str>,
     ) -> Result<Loan, Trouble> {
+        lock(&self.idle).retain(|it| it.0.is_up_to_date());
         let idle = lock(&self.idle).pop();
         if let Some((connection, since)) = idle {
             let is_put_off =
                 since.elapsed() < FRESH && keyed.is_some_and(|it| connection.put_off_begin(it));
             if is_put_off || connection.begin(adapter.locks_reads).await.is_ok() {
-                return Ok(Loan { connection, _seat });
+                return Ok(Loan { connection, seat });
             }
             // PostgreSQL has restarted, most likely.
             lock(&self.idle).clear();
@@ -88,25 +120,27 @@ impl Pool {
         adapter.quit_orphans(&connection).await?;
         history::verify(adapter, &connection).await?;
         connection.begin(adapter.locks_reads).await?;
-        Ok(Loan { connection, _seat })
+        Ok(Loan { connection, seat })
     }
 
     /// Keeps a connection that is known to be outside any transaction.
-    pub fn give_back(&self, loan: Loan) {
-        lock(&self.idle).push((loan.connection, Instant::now()));
+    pub async fn give_back(&self, loan: Loan) {
+        if !loan.seat.is_spare() && loan.connection.reset().await {
+            lock(&self.idle).push((loan.connection, Instant::now()));
+        }
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        let Some(shared) = self.0.take() else { return };
+        let Some(shared) = self.seats.take() else { return };
         loop {
             let mut seats = lock(&shared);
             let Some((_, waiter)) = seats.queue.pop_front() else { return seats.free += 1 };
             drop(seats);
-            match waiter.send(Self(Some(shared.clone()))) {
+            match waiter.send(Self::among(&shared)) {
                 Ok(()) => return,
-                Err(mut unwanted) => unwanted.0 = None,
+                Err(mut unwanted) => unwanted.seats = None,
             }
         }
     }

@@ -6,12 +6,16 @@
 //! long PostgreSQL was away, and long after the birth host has forgotten. In a database that has all
 //! the commits listed here, one of ours that is not listed was aborted or never voted for.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::atomic::Ordering::Relaxed};
 
 use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
 use tokio::sync::{Notify, watch};
 
-use crate::{connection::Trouble, names::txn_of};
+use crate::{
+    connection::{Era, Trouble},
+    names::txn_of,
+    restores::Restores,
+};
 
 /// Follows the gid in a record. Earlier versions wrote the gid alone, and no row.
 const HAS_ROW: &str = " row";
@@ -23,6 +27,7 @@ pub struct Promises {
     /// The record that says whose log this is. One copy must stay above the tail.
     header: String,
     state: watch::Sender<State>,
+    pub era: Era,
     /// Wakes the janitor.
     pub chores: Notify,
 }
@@ -93,9 +98,9 @@ impl State {
 }
 
 impl Promises {
-    pub fn new(log: Log, header: String, open: HashMap<String, Promise>) -> Self {
+    pub fn new(log: Log, header: String, open: HashMap<String, Promise>, era: Era) -> Self {
         let state = watch::Sender::new(State { open, ..State::default() });
-        Self { log, header, state, chores: Notify::new() }
+        Self { log, header, state, era, chores: Notify::new() }
     }
 
     /// Names a transaction that is about to be prepared, and keeps the janitor off it. Returns its gid, and the
@@ -145,6 +150,7 @@ impl Promises {
     pub fn kept(&self, gid: &str) {
         self.state.send_if_modified(|state| {
             let Some((gid, promise)) = state.open.remove_entry(gid) else { return false };
+            self.era.fetch_add(promise.is_unguarded.into(), Relaxed);
             state.kept.insert(gid, Promise { keeper: Keeper::Janitor, ..promise });
             true
         });
@@ -204,10 +210,11 @@ impl Promises {
         reserved.contains_key(gid) || open.contains_key(gid) || kept.contains_key(gid)
     }
 
-    /// Whether it has forgotten no promise. A machine that is set back with its memory can force no new
-    /// record, once its host has passed on a vote that it has forgotten.
-    pub async fn prove_current(&self) -> bool {
-        self.log.write(None, self.header.clone()).is_ok() && self.log.force().await.is_ok()
+    /// Forces a record, and gives its number. That shows that it has forgotten no promise: a machine that is rolled
+    /// back with its memory can force none, once its host has passed on a vote that it has forgotten.
+    pub async fn prove_current(&self) -> Result<Lsn> {
+        let lsn = self.log.write(None, self.header.clone())?;
+        self.log.force().await.map(|()| lsn)
     }
 
     pub fn set_away(&self, is_away: bool) {
@@ -240,13 +247,14 @@ impl Promises {
     }
 
     /// The last commits are copied, or they would hold the tail back for as long as no other follows.
-    pub fn checkpoint(&self) -> Result<()> {
+    pub fn checkpoint(&self, restores: &Restores) -> Result<()> {
         let state = self.state.borrow();
         let tail = self.log.next().min(state.oldest());
         for (gid, Promise { lsn, has_row, .. }) in state.kept.iter().filter(|it| it.1.lsn < tail) {
             self.log
                 .write(None, format!("{COPY}{lsn} {gid}{}", if *has_row { HAS_ROW } else { "" }))?;
         }
+        restores.copy();
         self.log.write(None, self.header.clone())?;
         self.log.move_tail(tail);
         Ok(())

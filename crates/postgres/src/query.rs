@@ -6,6 +6,7 @@ use futures::TryStreamExt;
 use tokio_postgres::{Row, Statement, types::Type};
 
 use crate::{
+    calls::Touched,
     connection::{Connection, Parameters, Trouble},
     raw::{Answer, RawStatement, Relayed},
     sql::{first_word, words},
@@ -18,6 +19,8 @@ const SETTINGS: [&str; 4] = ["lock", "reset", "set", "show"];
 const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
 /// PostgreSQL takes no snapshot for these either. The first is the empty statement.
 const SIGNALS: [&str; 5] = ["", "checkpoint", "listen", "notify", "unlisten"];
+/// With these, a statement finds out at once whether a lock is taken.
+const IMPATIENT: [&str; 3] = ["nowait", "skip", "pg_try_advisory"];
 const MOVING_TIMES: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 /// What to do with a statement.
@@ -28,6 +31,8 @@ pub enum Action {
     },
     /// Only say what parameters and columns it has.
     Describe,
+    /// Run it as it is: it is the proxy's own, and reads no table.
+    Consult,
 }
 
 /// A statement that PostgreSQL has parsed on one connection.
@@ -65,16 +70,48 @@ pub struct Done {
     pub may_hide_code: bool,
     /// If not, nothing that it has written can leave a check for the end.
     pub may_have_deferred: bool,
+    pub touched: Touched,
 }
 
 impl Query<'_> {
     /// Whether its text has this word anywhere, in any case.
     pub fn mentions(self, word: &str) -> bool {
-        self.text.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+        self.text.to_ascii_lowercase().contains(word)
+    }
+
+    pub fn begins_with(self, verbs: &[&str]) -> bool {
+        verbs.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
     }
 
     pub fn is_about_savepoint(self) -> bool {
-        SAVEPOINTS.iter().any(|it| it.eq_ignore_ascii_case(first_word(self.text)))
+        self.begins_with(&SAVEPOINTS)
+    }
+
+    pub fn is_write(self) -> bool {
+        self.begins_with(&["insert", "update", "delete", "merge"])
+    }
+
+    pub fn is_impatient(self) -> bool {
+        let text = self.text.to_ascii_lowercase();
+        IMPATIENT.iter().any(|it| text.contains(it) && (*it != "skip" || text.contains("locked")))
+    }
+
+    pub fn is_read_only(self) -> bool {
+        self.relayed.is_some_and(|it| it.is_read_only)
+    }
+
+    /// Whether it may have a locking clause of one of these kinds, by their first words.
+    pub fn locks_for(self, kinds: &[&str]) -> bool {
+        let words = || {
+            self.text
+                .split(|it: char| !it.is_alphanumeric() && it != '_')
+                .filter(|it| !it.is_empty())
+        };
+        let is_kind = |word: &str| kinds.iter().any(|it| it.eq_ignore_ascii_case(word));
+        self.mentions("for")
+            && words()
+                .zip(words().skip(1))
+                .any(|(it, next)| it.eq_ignore_ascii_case("for") && is_kind(next))
     }
 
     pub fn is_setting(self) -> bool {
@@ -84,8 +121,7 @@ impl Query<'_> {
     }
 
     pub fn takes_no_snapshot(self) -> bool {
-        let verb = first_word(self.text);
-        SETTINGS.iter().chain(&SAVEPOINTS).chain(&SIGNALS).any(|it| it.eq_ignore_ascii_case(verb))
+        [&SETTINGS[..], &SAVEPOINTS, &SIGNALS].iter().any(|it| self.begins_with(it))
     }
 
     /// PostgreSQL turns a string such as `'now'` or `'2026-03-01 12:00'` into a time as it parses, by the clock and the
@@ -120,8 +156,11 @@ impl Query<'_> {
 
     /// Runs it as it is.
     pub async fn run(self, connection: &Connection) -> Result<Done, Trouble> {
-        // No stamp shows whether its tables have changed.
-        connection.raw.forget(self.text);
+        // No stamp shows whether its tables have changed, or the label that a string stands for.
+        match self.text.contains('\'') {
+            true => connection.forget_statement(self.text),
+            false => connection.raw.forget(self.text),
+        }
         self.forget_if_it_has_a_time(connection);
         let statement = self.parse(connection).await?;
         if self.is_about_savepoint() {
@@ -158,6 +197,7 @@ impl Query<'_> {
                 may_have_written: true,
                 may_hide_code: true,
                 may_have_deferred: true,
+                touched: Touched::default(),
             })
         };
         // A change to a table can spoil a statement that was parsed before it.

@@ -22,7 +22,7 @@ use crate::{
     connection::{STANDBY_WAIT, Trouble},
     lock,
     report::Report,
-    settings::Settings,
+    settings::{Renewed, Settings},
     socket::RawSender,
 };
 
@@ -38,6 +38,10 @@ pub struct Relayed<'a> {
     pub values: &'a [Parameter],
     pub result_formats: &'a [i16],
     pub settings: &'a Settings,
+    pub renewed: &'a Renewed,
+    pub calls_set_config: bool,
+    /// Its client has said so. PostgreSQL's transaction is not, since it could then lock no rows.
+    pub is_read_only: bool,
 }
 
 /// A value as such a client has encoded it.
@@ -108,8 +112,8 @@ impl Answer {
                 Ok(Some(Backend::ParameterDescription(it))) => self.parameter_types = it.types,
                 Ok(Some(Backend::RowDescription(it))) => self.columns = Some(it.fields),
                 Ok(Some(Backend::CommandComplete(it))) => self.tag = it.tag,
-                Ok(Some(Backend::NoticeResponse(it))) => self.notices.push(Report(it.fields)),
-                Ok(Some(Backend::ErrorResponse(it))) => self.error = Some(Report(it.fields)),
+                Ok(Some(Backend::NoticeResponse(it))) => self.notices.push(it.fields.into()),
+                Ok(Some(Backend::ErrorResponse(it))) => self.error = Some(it.fields.into()),
                 Ok(_) => {}
                 Err(error) => self.error = Some(error.into()),
             },
@@ -124,7 +128,10 @@ impl Answer {
         if self.notices.iter().any(|it| it.routine() == Some(STANDBY_WAIT)) {
             return Err(Trouble::Away("its wait for a standby was cancelled"));
         }
-        self.error.take().map_or(Ok(self), |report| Err(Trouble::Sql(report)))
+        match self.error.take() {
+            Some(report) => Err(Trouble::Sql(Report { notices: self.notices, ..report })),
+            None => Ok(self),
+        }
     }
 
     /// The values of the first row.

@@ -1,10 +1,12 @@
-//! Where a part may have locks. If it loses them unnoticed, only a writer in the same place can get past them.
+//! A set of rows, as far as the adapter can tell them apart.
+//!
+//! A part has one for its locks. If it loses them unnoticed, only a writer in the same place can get past them.
 
 use std::collections::HashMap;
 
 use crate::keys::Keys;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reach {
     is_anywhere: bool,
     /// By id. Nothing for a table in which it may have any row.
@@ -28,8 +30,31 @@ impl Reach {
         }
     }
 
-    /// Its transaction in PostgreSQL may not even have begun.
-    fn is_empty(&self) -> bool {
+    pub fn merge(&mut self, other: &Self) {
+        self.is_anywhere |= other.is_anywhere;
+        other.tables.iter().for_each(|(&table, keys)| self.add(table, keys.clone()));
+    }
+
+    /// If it has this table, then only with these keys.
+    pub fn narrow(&mut self, table: u32, keys: &Keys) {
+        if self.tables.remove(&table).is_some() || std::mem::take(&mut self.is_anywhere) {
+            self.add(table, Some(keys.clone()));
+        }
+    }
+
+    /// Whether it has each of those rows by its key.
+    pub fn names_all_of(&self, other: &Self) -> bool {
+        let is_named = |(table, keys): (&u32, &Option<Keys>)| match (self.tables.get(table), keys) {
+            (Some(Some(ours)), Some(theirs)) => {
+                ours.columns == theirs.columns && ours.values.is_superset(&theirs.values)
+            }
+            _ => false,
+        };
+        !other.is_anywhere && other.tables.iter().all(is_named)
+    }
+
+    /// If a part's is, its transaction in PostgreSQL may not even have begun.
+    pub fn is_empty(&self) -> bool {
         !self.is_anywhere && self.tables.is_empty()
     }
 

@@ -19,6 +19,7 @@ use crate::{
     pool::Pool,
     promises::{Promise, Promises},
     reasons::{Place, reason},
+    restores::{Known, Restores},
     succession::{self, Warrant},
     watch::Watch,
 };
@@ -44,6 +45,7 @@ struct Logged {
     known: Option<(String, String)>,
     is_of_this_format: bool,
     promises: HashMap<String, Promise>,
+    tables: Known,
     told: HashSet<u64>,
     /// A successor's mark for which no word has been given yet, and that one's host.
     mark: Option<(Lsn, HostId)>,
@@ -66,7 +68,7 @@ impl Logged {
                 logged.is_released = true;
             } else if let Some(Ok(subject)) = text.strip_prefix(TOLD).map(str::parse) {
                 logged.told.insert(subject);
-            } else if !record.aborted {
+            } else if !record.aborted && logged.tables.read(&text, in_doubt).is_none() {
                 logged.promises.extend(Promise::read(&record, in_doubt));
             }
         }
@@ -125,7 +127,7 @@ async fn resume(
 ) -> Result<Adapter> {
     let Start { host, log, waits, .. } = start;
     logged.check_format(&names::place(host, service), database)?;
-    let Logged { known, promises, told, mark, .. } = logged;
+    let Logged { known, promises, tables, told, mark, .. } = logged;
     if known.is_none() && log.next() > log.tail() {
         return Err(Error::Unrecoverable(format!("{service:?} has another kind of server's log")));
     }
@@ -144,24 +146,36 @@ async fn resume(
         identity: identity.clone().unwrap_or_default(),
         application: None,
         latest_server: Default::default(),
+        era: Default::default(),
+        // A new table would be in the way of a dump that is about to bring the right one.
+        needs_table: history::lacking(
+            promises.iter().filter(|(_, it)| it.is_committed() && it.has_row),
+        )
+        .filter(|_| database.lost.is_none()),
     };
-    let (origin, drawn) = persist(|| introduce(&address, &warrant)).await?;
+    let (origin, drawn) = persist(|| introduce(&address, &warrant, log.next())).await?;
     let identity = identity.unwrap_or(drawn);
     let header = format!("{HEADER}{identity} {origin}");
-    let names = Names::new(identity.clone(), log.write(None, header.clone())?, host, service);
+    let run = log.write(None, header.clone())?;
+    let names = Names::new(identity.clone(), run, host, service);
     log.force().await?;
 
     address = Address {
         origin: Some(origin),
         identity,
         application: Some(names.application()),
+        needs_table: Some(
+            "public.amalgam_commits has gone. Restore the database, or start the service again"
+                .into(),
+        ),
         ..address
     };
     let adapter = Adapter {
         place: Place { host, service: service.to_owned() },
         locks_reads: database.locks_reads,
         names,
-        promises: Promises::new(log.clone(), header, promises),
+        promises: Promises::new(log.clone(), header, promises, address.era.clone()),
+        restores: Restores::new(log.clone(), tables),
         pool: Pool::new(address.clone(), database.connections),
         control: Control::new(address.clone()),
         janitor: Janitor::new(Control::new(address)),
@@ -180,9 +194,10 @@ async fn resume(
     }
     log.force().await?;
     persist(|| janitor::sweep(&adapter)).await?;
+    persist(|| janitor::leave_bookmark(&adapter, Some(run))).await?;
     // Only now, or the tail would pass a mark that has had no word, or be held back by a commit that is still open.
     if database.lost.is_some() {
-        adapter.promises.checkpoint()?;
+        adapter.promises.checkpoint(&adapter.restores)?;
         log.force().await?;
     }
     persist(|| async {
@@ -193,13 +208,19 @@ async fn resume(
 }
 
 /// The database's origin, and an identity for a service that has none yet. Such a newcomer is refused before
-/// it writes to its log, so that it is still one at its next start.
-async fn introduce(address: &Address, warrant: &Warrant<'_>) -> Result<(String, String), Trouble> {
+/// it writes to its log, so that it is still one at its next start. So is a service whose log is too short.
+async fn introduce(
+    address: &Address,
+    warrant: &Warrant<'_>,
+    end: Lsn,
+) -> Result<(String, String), Trouble> {
     let connection = address.connect().await?;
     let draw = "SELECT replace(gen_random_uuid()::text, '-', '')";
     let drawn: String = connection.client.query_typed_one(draw, &[]).await?.get(0);
     if address.identity.is_empty() {
         warrant.check(&connection, &drawn, true).await?;
+    } else {
+        history::check_bookmark(&connection, &address.identity, end).await?;
     }
     Ok((connection.origin, drawn))
 }

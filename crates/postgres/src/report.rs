@@ -4,19 +4,37 @@ use std::fmt;
 
 use tokio_postgres::error::DbError;
 
-/// Its fields, each under the letter that the protocol gives it.
 #[derive(Clone, Debug)]
-pub struct Report(pub Vec<(u8, String)>);
+pub struct Report {
+    /// Each under the letter that the protocol gives it.
+    pub fields: Vec<(u8, String)>,
+    /// Those that its statement raised before it.
+    pub notices: Vec<Report>,
+}
+
+impl From<Vec<(u8, String)>> for Report {
+    fn from(fields: Vec<(u8, String)>) -> Self {
+        Self { fields, notices: Vec::new() }
+    }
+}
 
 impl Report {
     pub fn new(code: &str, message: impl fmt::Display) -> Self {
         let fields = [(b'S', "ERROR"), (b'V', "ERROR"), (b'C', code), (b'M', &message.to_string())];
-        Self(fields.map(|(letter, text)| (letter, text.replace('\0', "\\0"))).into())
+        Vec::from(fields.map(|(letter, text)| (letter, text.replace('\0', "\\0")))).into()
     }
 
     pub fn with_severity(mut self, severity: &str) -> Self {
-        for (_, text) in self.0.iter_mut().filter(|it| matches!(it.0, b'S' | b'V')) {
+        for (_, text) in self.fields.iter_mut().filter(|it| matches!(it.0, b'S' | b'V')) {
             *text = severity.to_owned();
+        }
+        self
+    }
+
+    /// Moves the place in the statement at which it points, by this many characters.
+    pub fn shifted(mut self, by: isize) -> Self {
+        for (_, text) in self.fields.iter_mut().filter(|it| it.0 == b'P') {
+            *text = (text.parse().unwrap_or(0) + by).to_string();
         }
         self
     }
@@ -36,7 +54,7 @@ impl Report {
     }
 
     fn field(&self, letter: u8) -> Option<&str> {
-        self.0.iter().find(|it| it.0 == letter).map(|it| &*it.1)
+        self.fields.iter().find(|it| it.0 == letter).map(|it| &*it.1)
     }
 }
 
@@ -52,7 +70,9 @@ impl From<&DbError> for Report {
             (b'n', error.constraint()),
             (b'R', error.routine()),
         ];
-        report.0.extend(more.into_iter().filter_map(|(letter, text)| Some((letter, text?.into()))));
+        report
+            .fields
+            .extend(more.into_iter().filter_map(|(letter, text)| Some((letter, text?.into()))));
         report
     }
 }

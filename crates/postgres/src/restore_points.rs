@@ -9,10 +9,15 @@ use std::time::Duration;
 use amalgam::{Error, Result};
 use tokio::{sync::watch, time::timeout};
 
-use crate::control::Control;
+use crate::{adapter::Adapter, janitor};
 
 /// Commits wait for a point for no longer than this.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// PostgreSQL leaves a restore point in memory. The commit of a transaction with an id puts it on the disk.
+const CREATE: &str = "
+    SELECT pg_catalog.pg_create_restore_point($1), pg_catalog.pg_current_xact_id()::text,
+           pg_catalog.set_config('synchronous_commit', 'local', true)";
 
 /// How many points are being made.
 #[derive(Default)]
@@ -20,14 +25,16 @@ pub struct RestorePoints(watch::Sender<usize>);
 
 impl RestorePoints {
     /// Holds commits back from this call on, and not only from when the future is polled.
-    pub fn make(&self, control: &Control, name: String) -> impl Future<Output = Result<()>> {
+    pub fn make(&self, adapter: &Adapter, name: String) -> impl Future<Output = Result<()>> {
         self.0.send_modify(|count| *count += 1);
         async move {
-            let create = "SELECT pg_catalog.pg_create_restore_point($1)";
-            let made = timeout(PATIENCE, control.query(create, &[&name])).await;
+            let made = timeout(PATIENCE, adapter.control.query(CREATE, &[&name])).await;
             self.0.send_modify(|count| *count -= 1);
+            // After the point, so that only a database which is recovered to it is not ahead of the cut.
+            let position = adapter.promises.prove_current().await?;
+            let marked = janitor::leave_bookmark(adapter, Some(position)).await;
             let made = made.map_err(|_| Error::rejected("PostgreSQL does not answer"))?;
-            made.map(drop).map_err(Error::rejected)
+            made.and(marked).map_err(Error::rejected)
         }
     }
 

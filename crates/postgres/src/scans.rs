@@ -4,38 +4,48 @@
 //! those whose locks went with an error. An insert is no scan, but one whose error is caught tells
 //! that a row is there. Nor is a read by a row's address, which shows only in the count of blocks.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
 use amalgam::Reason;
 
 use crate::{
+    calls::Touched,
     connection::{Connection, Trouble},
     control::Control,
+    locking::HIDERS,
+    query::Query,
+    tables::{Need, Tables},
 };
 
+pub const LARGE_OBJECTS: &str = "pg_catalog.pg_largeobject";
+
 /// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own. What the
-/// transaction has dropped shows only by its lock, and has no name.
+/// transaction has dropped shows only by its lock, and has no name. Large objects are in two tables, each with an index.
 const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     tables AS MATERIALIZED (
-        SELECT oid, relkind = 'f' AS is_foreign,
+        SELECT oid, relkind::text AS kind, relname::text,
                ARRAY(SELECT mode FROM held WHERE relation = t.oid) AS modes,
                pg_stat_get_xact_numscans(oid) + coalesce((
                    SELECT sum(pg_stat_get_xact_numscans(indexrelid))
                    FROM pg_index WHERE indrelid = t.oid), 0)::bigint AS scans,
                pg_stat_get_xact_tuples_inserted(oid) AS inserts, pg_stat_get_xact_tuples_updated(oid) AS updates,
-               pg_stat_get_xact_blocks_fetched(oid) AS blocks
-        FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f') AND relpersistence <> 't'
-        UNION ALL SELECT relation, false, ARRAY[mode], 0, 0, 0, 0 FROM held
+               pg_stat_get_xact_tuples_deleted(oid) AS deletes, pg_stat_get_xact_blocks_fetched(oid) AS blocks
+        FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm') AND relpersistence <> 't'
+        UNION ALL SELECT relation, 'r', '', ARRAY[mode], 0, 0, 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
-    SELECT ids, current_setting('transaction_isolation') AS isolation, cursors, t.*, (
+    SELECT whole.*, large_objects.*, current_setting('transaction_isolation') AS isolation, t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids, ARRAY(
               SELECT concat(name, extract(epoch FROM creation_time)) FROM pg_cursors WHERE name <> '') AS cursors
           FROM held WHERE locktype = 'transactionid') AS whole
+    CROSS JOIN (SELECT sum(pg_stat_get_xact_numscans(id))::bigint AS object_scans,
+                       sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
+                           + pg_stat_get_xact_tuples_deleted(id))::bigint AS object_writes
+                FROM unnest('{2613, 2683, 2995, 2996}'::oid[]) AS id) AS large_objects
     LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}'";
 /// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
 /// 12 to 14 cannot. Or a function, view, rule, default, check or policy may read by address, or run SQL that is made
@@ -62,7 +72,9 @@ const NAME: &str = "SELECT format('%s.%I', relnamespace::regnamespace, relname) 
 const WRITTEN: &str = "
     SELECT DISTINCT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_locks, pg_class t
     WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation >= 16384
-      AND t.oid = coalesce(pg_partition_root(relation), relation) AND relkind IN ('r', 'p')";
+      AND t.oid = coalesce(pg_partition_root(relation), relation) AND relkind IN ('r', 'p')
+    UNION SELECT 'pg_catalog.pg_largeobject' FROM unnest('{2613, 2995}'::oid[]) AS id WHERE 0 <
+        pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)";
 
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
@@ -85,6 +97,8 @@ pub struct Scans {
     pub has_written_in_savepoint: bool,
     /// Each by its name and the time at which it was opened.
     cursors: Vec<String>,
+    object_scans: i64,
+    object_writes: i64,
 }
 
 /// For each cursor, the tables that were locked when it took its snapshot. A later lock comes too late for it.
@@ -94,12 +108,16 @@ pub type Cursors = HashMap<String, HashSet<u32>>;
 struct Table {
     /// Nothing if it has been dropped.
     name: Option<String>,
-    is_foreign: bool,
+    /// Without its schema.
+    short_name: String,
+    /// As `pg_class` spells it.
+    kind: String,
     modes: Vec<String>,
     scans: i64,
     /// Those that failed count too.
     inserts: i64,
     updates: i64,
+    deletes: i64,
     blocks: i64,
 }
 
@@ -122,10 +140,12 @@ impl Scans {
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
         let tables = rows.iter().filter_map(|row| {
-            let id = row.get::<_, Option<_>>("oid")?;
+            let id = row.get::<_, Option<u32>>("oid").filter(|&it| it != connection.file.table)?;
             let table = Table {
                 name: row.get("name"),
-                is_foreign: row.get("is_foreign"),
+                short_name: row.get("relname"),
+                kind: row.get("kind"),
+                deletes: row.get("deletes"),
                 modes: row.get("modes"),
                 scans: row.get("scans"),
                 inserts: row.get("inserts"),
@@ -136,7 +156,15 @@ impl Scans {
         });
         let has_written_in_savepoint = rows.iter().any(|row| row.get::<_, i64>("ids") > 1);
         let cursors = rows.first().map_or_else(Vec::new, |row| row.get("cursors"));
-        Ok(Self { tables: tables.collect(), has_written_in_savepoint, cursors })
+        let (object_scans, object_writes) =
+            (rows[0].get("object_scans"), rows[0].get("object_writes"));
+        Ok(Self {
+            tables: tables.collect(),
+            has_written_in_savepoint,
+            cursors,
+            object_scans,
+            object_writes,
+        })
     }
 
     /// Whether no other session can write this table.
@@ -146,10 +174,37 @@ impl Scans {
 
     /// The tables in which a row may have got a key since `before`.
     pub fn changed_since(&self, before: &Self) -> impl Iterator<Item = &str> {
-        self.tables.iter().filter_map(|(id, table)| {
+        let tables = self.tables.iter().filter_map(|(id, table)| {
             let counts = before.tables.get(id).map_or((0, 0), |it| (it.inserts, it.updates));
             table.name.as_deref().filter(|_| (table.inserts, table.updates) != counts)
-        })
+        });
+        tables.chain((self.object_writes != before.object_writes).then_some(LARGE_OBJECTS))
+    }
+
+    pub fn large_objects_since(&self, before: &Self) -> Option<Need> {
+        let need =
+            if self.object_writes == before.object_writes { Need::Read } else { Need::Write };
+        (self.object_scans != before.object_scans).then_some(need)
+    }
+
+    pub fn touched_since(&self, before: &Self) -> Touched {
+        let (mut touched, unused) = (Touched::default(), Table::default());
+        for (&id, table) in &self.tables {
+            let before = before.tables.get(&id).unwrap_or(&unused);
+            for (reach, is_touched) in [
+                (&mut touched.read, table.scans != before.scans),
+                (
+                    &mut touched.changed,
+                    (table.updates, table.deletes) != (before.updates, before.deletes),
+                ),
+                (&mut touched.inserted, table.inserts != before.inserts),
+            ] {
+                if is_touched {
+                    reach.add(id, None);
+                }
+            }
+        }
+        touched
     }
 
     /// Notes the cursors that have been opened since `before`.
@@ -175,19 +230,20 @@ impl Scans {
         Some(table.name.as_deref().unwrap_or("a table"))
     }
 
-    /// The tables that were read since `before`, and that others could write then. True for each that
-    /// the transaction writes too. `may_hide_read` says that the statement has code of its own, or an address.
+    /// The tables that this statement has read since `before`, and that others could write then.
     pub async fn unlocked_since(
         &self,
         before: &Self,
-        may_hide_read: bool,
+        query: Query<'_>,
         connection: &Connection,
         outside: &Control,
-    ) -> Result<BTreeMap<String, bool>, Trouble> {
-        let (mut unlocked, unused) = (BTreeMap::new(), Table::default());
+    ) -> Result<Tables, Trouble> {
+        let may_hide_read =
+            query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
+        let (mut unlocked, unused) = (Tables::new(), Table::default());
         for (id, table) in &self.tables {
             let before = before.tables.get(id).unwrap_or(&unused);
-            if table.is_foreign && !table.modes.is_empty() {
+            if table.kind == "f" && !table.modes.is_empty() {
                 let why = format!(
                     "{} is a foreign table, so it can be read only by Sql::unlocked, and not written",
                     table.name.as_deref().unwrap_or("it")
@@ -195,6 +251,13 @@ impl Scans {
                 return Err(Trouble::Refused(Reason::Vetoed, why));
             }
             if before.is_covered() {
+                continue;
+            }
+            if table.kind == "m" {
+                // Its lock has gone with an error that was caught.
+                if table.modes.is_empty() && table.scans != before.scans {
+                    unlocked.extend(table.name.clone().map(|it| (it, Need::View)));
+                }
                 continue;
             }
             let is_new = |mode| table.has(mode) && !before.has(mode);
@@ -206,6 +269,8 @@ impl Scans {
                 || table.blocks != before.blocks && !has_inserted
                 || is_new("AccessShareLock")
                 || is_new("RowShareLock")
+                // If no partition can have its rows, it scans nothing.
+                || table.kind == "p" && !table.modes.is_empty() && !query.begins_with(&["insert"]) && query.mentions(&table.short_name.to_ascii_lowercase())
                 || has_inserted
                     && (may_hide_read || !connection.query(HIDES_READS, &[]).await?.is_empty());
             if !was_read {
@@ -218,8 +283,11 @@ impl Scans {
                 false => table.name.clone(),
             };
             if let Some(name) = name {
-                *unlocked.entry(name).or_default() |=
-                    is_altered || has_inserted || table.has("RowExclusiveLock");
+                let will_write = table.has("RowShareLock") && query.locks_for(&["update", "no"]);
+                let is_written =
+                    is_altered || has_inserted || table.has("RowExclusiveLock") || will_write;
+                let need = unlocked.entry(name).or_insert(Need::Read);
+                *need = if is_written { Need::Write } else { *need };
             }
         }
         Ok(unlocked)

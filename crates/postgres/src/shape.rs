@@ -13,14 +13,23 @@ use sqlparser::{
         Visit, Visitor,
     },
     dialect::PostgreSqlDialect,
+    keywords::Keyword,
     parser::Parser,
     tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
 };
 
-use crate::values::{Class, Source, Term};
+use crate::{
+    lexer::{self, Kind},
+    values::{Class, Source, Term},
+};
 
 /// Each word or operator may make the parser's tree deeper, and a tree is dropped by recursion.
 const OPERATORS_MAX: usize = 4000;
+/// The parser takes over 100 bytes for each one of a text, and no other statement runs meanwhile.
+const BYTES_MAX: usize = 256 << 10;
+/// Before a bracket, these are not the names of functions, or the parser reads them as such.
+const NO_CALLS: [&str; 9] =
+    ["and", "any", "conflict", "in", "not", "or", "select", "values", "where"];
 /// These look like columns to the parser, and are not.
 const NO_COLUMNS: [&str; 7] = [
     "current_catalog",
@@ -69,6 +78,7 @@ pub struct Shape {
     pub fields: Vec<String>,
     /// It names a type that may be the user's, with casts or checks of its own.
     pub has_other_types: bool,
+    has_backslash: bool,
 }
 
 /// These columns have one of these sets of values.
@@ -120,6 +130,7 @@ impl Shape {
         if tokens.iter().skip(1).any(is_subquery) {
             return None;
         }
+        let calls = keywords_called(&tokens);
         let statement = parse(tokens)?;
         let mut shape = match &statement {
             Statement::Query(query) => Self::of_select(query)?,
@@ -138,7 +149,20 @@ impl Shape {
             shape.sharing_text = clause.is_none().then(|| format!("{text}\nFOR SHARE"));
             (shape.strength, shape.is_nowait) = (clause.unwrap_or(Strength::Share), is_nowait);
         }
-        shape.note_names(&statement)
+        Self { calls, has_backslash: text.contains('\\'), ..shape }.note_names(&statement)
+    }
+
+    pub fn draws_numbers(&self) -> bool {
+        self.calls.iter().any(|it| it == "nextval")
+    }
+
+    /// The condition, in SQL, under which PostgreSQL reads its strings as the parser has.
+    pub fn strings_are_read_alike(&self) -> &'static str {
+        if self.has_backslash {
+            "current_setting('standard_conforming_strings') = 'on'"
+        } else {
+            "true"
+        }
     }
 
     /// The inner statement of `UPDATE .. FROM (SELECT .. FOR UPDATE) old WHERE ..`, which is how to get a row's
@@ -187,6 +211,7 @@ impl Shape {
             calls,
             fields,
             has_other_types: false,
+            has_backslash: false,
         }
     }
 
@@ -282,6 +307,10 @@ impl Shape {
             }
             ControlFlow::Continue(())
         });
+        // The catalog has these aggregates under other names.
+        if self.calls.iter().any(|it| it == "json_arrayagg" || it == "json_objectagg") {
+            self.calls.push("json_agg".into());
+        }
         self.calls.sort();
         self.calls.dedup();
         walk.is_continue().then_some(self)
@@ -350,13 +379,17 @@ impl Visitor for LooseOr {
 
 /// The tokens of one statement, and its text without the semicolons that trail it.
 fn tokenize(text: &str) -> Option<(Vec<TokenWithSpan>, &str)> {
-    // What a backslash means depends on a setting. The parser also takes more for white space than PostgreSQL.
-    let is_odd = |it: char| it == '\\' || it.is_whitespace() && !it.is_ascii_whitespace();
-    if text.contains(is_odd) || text.contains("u&") || text.contains("U&") {
+    // The parser takes more for white space than PostgreSQL.
+    let is_odd = |it: char| it.is_whitespace() && !it.is_ascii_whitespace();
+    if text.len() > BYTES_MAX || text.contains(is_odd) || text.contains("u&") || text.contains("U&")
+    {
         return None;
     }
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().ok()?;
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    if !is_read_alike(text, &tokens) {
+        return None;
+    }
     let mut end = text.len();
     while let Some(semicolon) = tokens.pop_if(|it| it.token == Token::SemiColon) {
         end = offset(text, semicolon.span.start)?;
@@ -370,6 +403,35 @@ fn tokenize(text: &str) -> Option<(Vec<TokenWithSpan>, &str)> {
     };
     (tokens.iter().filter(|it| !is_flat(it)).count() <= OPERATORS_MAX)
         .then_some((tokens, &text[..end]))
+}
+
+/// Whether PostgreSQL finds the same strings and comments. Of escapes, only a doubled backslash is sure to mean the same.
+fn is_read_alike(text: &str, tokens: &[TokenWithSpan]) -> bool {
+    let hides_comment = |it: &TokenWithSpan| matches!(&it.token, Token::CustomBinaryOperator(it) if it.contains("--") || it.contains("/*"));
+    let found = tokens.iter().filter_map(|it| match &it.token {
+        Token::SingleQuotedString(it) | Token::EscapedStringLiteral(it) => Some(Some(it.clone())),
+        Token::DollarQuotedString(it) => Some(Some(it.value.clone())),
+        _ => None,
+    });
+    let strings = lexer::lex(text).filter(|it| it.kind == Kind::String).map(|it| {
+        let is_plain =
+            !it.source.starts_with(['e', 'E']) || !it.source.replace(r"\\", "").contains('\\');
+        it.string().filter(|_| is_plain)
+    });
+    !tokens.iter().any(hides_comment) && (!text.contains('\\') || found.eq(strings))
+}
+
+/// The parser has forms of its own for some calls, such as `convert(..)`, which may be of the user's functions.
+fn keywords_called(tokens: &[TokenWithSpan]) -> Vec<String> {
+    let called = tokens.windows(3).filter_map(|it| match (&it[1].token, &it[2].token) {
+        (Token::Word(word), Token::LParen)
+            if word.keyword != Keyword::NoKeyword && !is_word(&it[0], "into") =>
+        {
+            Some(word.value.to_ascii_lowercase())
+        }
+        _ => None,
+    });
+    called.filter(|it| !NO_CALLS.contains(&&**it)).collect()
 }
 
 fn offset(text: &str, Location { line, column }: Location) -> Option<usize> {
@@ -514,7 +576,9 @@ fn term(expr: &Expr) -> Term {
             ast::Value::Number(digits, false) => {
                 digits.parse().map_or(Source::Unknown, Source::Integer)
             }
-            ast::Value::SingleQuotedString(text) => Source::Text(text.clone()),
+            ast::Value::SingleQuotedString(text) | ast::Value::EscapedStringLiteral(text) => {
+                Source::Text(text.clone())
+            }
             ast::Value::Null => Source::Null,
             ast::Value::Placeholder(it) => match it.strip_prefix('$').map(str::parse::<usize>) {
                 Some(Ok(number @ 1..)) => Source::Parameter(number - 1),

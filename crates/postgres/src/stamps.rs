@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL parses a prepared statement again whenever a table that it names changes in any way, or the search path
 //! does. It works out `'now'::timestamptz` as it parses. So a statement with both gives a *stamp*, which is new after
-//! every such change, and costs almost nothing. Changes to functions, casts and domains do not count for that, so
+//! every such change, and costs almost nothing. Changes to functions, casts, domains and labels do not count for that, so
 //! the stamp adds up the versions of those that matter.
 
 use std::{
@@ -25,7 +25,7 @@ const TEXTS_MAX: usize = 512;
 const ALL_CODE: &str = "
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
     UNION ALL SELECT xmin FROM pg_constraint WHERE contypid >= 16384
-    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'd'";
+    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'd' UNION ALL SELECT xmin FROM pg_enum";
 
 /// One connection's memory, by the text of a handler's statement.
 #[derive(Default)]
@@ -67,7 +67,8 @@ impl Known {
         let question = format!(
             "SELECT 'now'::timestamptz, now(), {code}, coalesce({name}::regclass = {id} AND to_regclass({name}) = {id}
                 AND current_setting('transaction_isolation') = 'read committed'
-                AND current_setting('transaction_read_only') = 'off', false)",
+                AND current_setting('transaction_read_only') = 'off' AND {strings}, false)",
+            strings = shape.strings_are_read_alike(),
             id = format_args!("{}::oid", table.id)
         );
         Self { table, question: question.into(), stamp: None }
@@ -121,7 +122,8 @@ impl Tables {
         [text]
             .into_iter()
             .chain(shape.sharing_text.as_deref())
-            .for_each(|it| connection.raw.forget(it));
+            .for_each(|it| connection.forget_statement(it));
+        connection.checked_script("").await?;
         let is_true = Table::of(shape, connection).await?.as_ref() == Some(&*known.table);
         let mut all = lock(&self.0);
         if all.len() >= TEXTS_MAX {

@@ -35,10 +35,11 @@ pub const HEIR: &str = "heir:";
 const GONE: &str = "gone:";
 const MARK_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Another service's row as the heir, or else the latest row. Earlier versions took over and left no heir.
+/// Another service's row as the heir, or else the latest that is no bookmark. Earlier versions took over and left no heir.
 /// All rows are of one age once a dump has been loaded. Then the heir counts, or else any other service.
 const LAST: &str = "
     SELECT gid FROM public.amalgam_commits WHERE gid NOT LIKE 'gone:%'
+       AND NOT (split_part(gid, ':', 4) LIKE '%-1' AND gid LIKE '%.0.0')
     ORDER BY gid LIKE 'heir:%' AND split_part(gid, ':', 3) <> $1 DESC, age(xmin)::bigint & 4294967295,
              gid LIKE 'heir:%' DESC, split_part(gid, ':', 2) = $1
     LIMIT 1";

@@ -12,7 +12,10 @@ use std::{
 
 use tokio::time::{Instant, sleep};
 
-use crate::{claims::Claim, connection::Trouble, lock, locking::Locking, part::Part, query::Query};
+use crate::{
+    claims::Claim, connection::Trouble, lock, locking::Locking, part::Part, query::Query,
+    scans::LARGE_OBJECTS,
+};
 
 const METRIC: &str = "amalgam_postgres_table_locks_total";
 
@@ -24,8 +27,17 @@ const PAUSE: Duration = Duration::from_millis(1);
 const IS_IN_ITS_WAY: &str =
     "SELECT bool_or(pid = pg_backend_pid()) FROM unnest(pg_blocking_pids($1)) pid";
 
-/// By name. True for those that the transaction writes.
-pub type Tables = BTreeMap<String, bool>;
+/// By name.
+pub type Tables = BTreeMap<String, Need>;
+
+/// What a transaction does with a table.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    /// It reads a materialized view. `LOCK` takes none, but any query's own lock keeps a refresh out.
+    View,
+    Read,
+    Write,
+}
 
 impl Locking<'_> {
     /// Undoes the savepoint and ends it. Then takes these locks, which stay.
@@ -38,15 +50,28 @@ impl Locking<'_> {
         // A reader that has found a key absent may be about to insert it, and would then wait for this lock.
         if self.adapter.claims.has_absences() {
             self.command("ROLLBACK TO amalgam").await?;
-            let written = tables.iter().filter(|it| *it.1).map(|it| Claim::any(it.0));
-            self.claimant().wait_for(written.collect()).await;
+            let written =
+                tables.iter().filter(|it| *it.1 == Need::Write).map(|it| Claim::any(it.0));
+            let written = written.collect();
+            self.wait(self.claimant().wait_for(written)).await?;
         }
         lock(&self.part.tables_asked).clone_from(tables);
         let mut opening = "ROLLBACK TO amalgam";
-        for (table, &is_written) in tables {
-            // Two writers that each took SHARE would then wait for each other.
-            let mode = if is_written { "SHARE ROW EXCLUSIVE" } else { "SHARE" };
-            let take = format!("LOCK {table} IN {mode} MODE");
+        for (table, &need) in tables {
+            let take = match need {
+                // Only a superuser may lock their table, so all of them go by one key that no row has.
+                _ if table == LARGE_OBJECTS => {
+                    self.command(opening).await?;
+                    let all = Claim::absence(table, std::iter::empty(), need == Need::Write);
+                    self.claim_absences(vec![all]).await?;
+                    lock(&self.part.tables_asked).remove(table);
+                    continue;
+                }
+                Need::View => format!("EXPLAIN SELECT FROM {table}"),
+                Need::Read => format!("LOCK {table} IN SHARE MODE"),
+                // Two writers that each took SHARE would then wait for each other.
+                Need::Write => format!("LOCK {table} IN SHARE ROW EXCLUSIVE MODE"),
+            };
             self.command(&format!("{opening}; {take}")).await?;
             // Only once, since it may also be in the way by a lock that it had before.
             if self.has_passed_a_writer(table).await? {
@@ -79,7 +104,7 @@ impl Locking<'_> {
     async fn has_passed_a_writer(&self, table: &str) -> Result<bool, Trouble> {
         let (began, until) = (self.part.activity().busy_since, Instant::now() + PATIENCE);
         let is_asking = |part: &Arc<Part>| {
-            lock(&part.tables_asked).get(table) == Some(&true)
+            lock(&part.tables_asked).get(table) == Some(&Need::Write)
                 && part.activity().busy_since.is_some_and(|it| Some(it) < began)
         };
         let parts = Vec::from_iter(lock(&self.adapter.parts).values().cloned());

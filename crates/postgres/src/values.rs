@@ -89,6 +89,21 @@ impl Term {
         matches!(self.source, Source::Integer(_) | Source::Text(_) | Source::Parameter(_))
     }
 
+    /// Whether a column of this type is compared with it as that column's index does. To compare it with a float, for
+    /// one, PostgreSQL rounds the column, and several of its values may then be equal.
+    pub fn equals_one_at_most(&self, column: u32, arguments: Arguments) -> bool {
+        let (Source::Parameter(index), None, Some(types)) =
+            (&self.source, self.cast, arguments.types)
+        else {
+            return true;
+        };
+        let fits =
+            |it: &Type| it.oid() == column || *it == Type::NUMERIC || Class::of(it).is_some();
+        types
+            .get(*index)
+            .is_some_and(|it| fits(it) || matches!(it.kind(), Kind::Array(member) if fits(member)))
+    }
+
     /// What it is for a column of this class.
     pub fn value(&self, class: Option<Class>, arguments: Arguments) -> Value {
         if self.cast.is_some_and(|cast| Some(cast) != class) {

@@ -155,6 +155,23 @@ impl Watch {
     }
 }
 
+/// The transactions that this one waits for here, also by way of others.
+pub async fn blockers_of(adapter: &Adapter, txn: TxnId) -> Vec<TxnId> {
+    let blocked = find_blocked(adapter).await.unwrap_or_default().into_iter();
+    let mut waits: HashMap<_, _> = blocked.map(|it| (it.waiter.0.txn.id(), it.blockers)).collect();
+    waits.extend(adapter.claims.waits());
+    for (part, _) in parts(adapter) {
+        waits.extend(lock(&part.rows.is_behind).map(|writer| (part.txn.id(), vec![writer])));
+    }
+    let (mut found, mut rest) = (Vec::new(), vec![txn]);
+    while let Some(waiter) = rest.pop() {
+        let blockers = waits.remove(&waiter).unwrap_or_default();
+        found.extend(&blockers);
+        rest.extend(blockers);
+    }
+    found
+}
+
 impl Reported {
     fn is_empty(&self) -> bool {
         self.locks.is_empty() && self.queued.is_empty()
@@ -176,8 +193,10 @@ impl Reported {
 
     /// A pool whose seats still change hands is not stuck, and not worth a report.
     fn show_pool(&mut self, waits: &Waits, adapter: &Adapter) {
-        let (holders, others): (Vec<_>, Vec<_>) =
-            parts(adapter).into_iter().partition(|(_, activity)| activity.has_seat);
+        let (holders, others): (Vec<_>, Vec<_>) = parts(adapter)
+            .into_iter()
+            .filter(|(_, activity)| !activity.has_spare)
+            .partition(|(_, activity)| activity.has_seat);
         let seated = holders.iter().map(|(part, _)| part.serial).collect();
         let mut former = std::mem::take(&mut self.queued);
         if std::mem::replace(&mut self.seated, seated) != self.seated
@@ -237,6 +256,20 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         {
             let others = before.keys().filter(|&&it| it != pid).filter_map(part_at);
             blockers.extend(others.filter(|part| part.rows.shares(row)));
+        }
+        match &wanted {
+            Some(Wanted { row, mode: Mode::Exclusive, .. }) if is_for_row => {
+                waiter.0.rows.note_stall(
+                    waiter.1.activity,
+                    [row.clone()].into(),
+                    blockers.iter().any(|it| it.rows.shares(row)),
+                );
+            }
+            None if is_for_row => {
+                let shared = blockers.iter().flat_map(|it| it.rows.shared()).collect();
+                waiter.0.rows.note_stall(waiter.1.activity, shared, false);
+            }
+            _ => {}
         }
         let key = wanted.filter(|_| is_for_row).map_or_else(|| lock.clone(), |it| it.row);
         let prepared = row.get::<_, Vec<&str>>(2).into_iter();

@@ -200,6 +200,18 @@ impl Fleet {
         self.hosts[0].begin().await.unwrap()
     }
 
+    /// Runs these lines at the first bank, in a transaction of their own, which is tried once.
+    pub async fn commit(&self, lines: &str) -> Result<String> {
+        let txn = self.begin().await;
+        let reply = sql(&txn, 1, lines).await?;
+        txn.commit().await.map(|()| reply)
+    }
+
+    /// Runs a script at the first bank, past the adapter.
+    pub async fn alter(&self, script: &str) {
+        self.bypass(1).await.batch_execute(script).await.expect(script);
+    }
+
     /// A cell, in a transaction of its own.
     pub async fn read(&self, bank: HostId, cell: u32) -> u64 {
         let read = |txn| async move { sql(&txn, bank, &get(cell)).await };

@@ -396,7 +396,7 @@ async fn a_deferred_constraint_sees_an_acknowledged_commit() {
 }
 
 /// Commits these lines at the first bank, and runs `next` while that bank's COMMIT PREPARED is late.
-async fn just_after<T>(fleet: &Fleet, lines: &str, next: impl Future<Output = T>) -> T {
+pub async fn just_after<T>(fleet: &Fleet, lines: &str, next: impl Future<Output = T>) -> T {
     let txn = fleet.begin().await;
     let pid = sql(&txn, 1, &format!("{lines}\nSELECT pg_backend_pid()::text")).await.unwrap();
     let (ballot, commit) = (fleet.wire(1).hold("Ballot"), tokio::spawn(txn.commit()));

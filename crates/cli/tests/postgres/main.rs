@@ -1,6 +1,8 @@
 //! PostgreSQL as a participant: real servers, on a real cluster.
 
 mod crashes;
+mod dumps;
+mod effects;
 mod example;
 mod failover;
 mod fleet;
@@ -12,7 +14,9 @@ mod lost_locks;
 mod mixed_trees;
 mod moves;
 mod outsiders;
+mod pairs;
 mod proxy;
+mod queues;
 mod restore_points;
 mod restored_log;
 mod rivals;

@@ -84,6 +84,53 @@ async fn a_database_that_is_recovered_to_its_restore_point_agrees_with_the_resto
 }
 
 #[tokio::test]
+async fn a_restore_point_is_on_disk_when_the_backup_ends() {
+    let fleet = Fleet::start(2).await;
+    for bank in [1, 2] {
+        fleet.session(bank, "postgres").await.batch_execute(GRANT).await.unwrap();
+    }
+    for _ in 0..5 {
+        let before = fleet.peek(1, "SELECT pg_current_wal_insert_lsn()::text").await.remove(0);
+        assert!(amalgam(&fleet, "backup --dir . --to vault").await.0);
+        let is_flushed = format!("SELECT (pg_current_wal_flush_lsn() > '{before}')::text");
+        assert_eq!(fleet.peek(1, &is_flushed).await, ["true"]);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_drill_cannot_take_over_the_live_database() {
+    let fleet = Fleet::start(2).await;
+    for bank in [1, 2] {
+        fleet.session(bank, "postgres").await.batch_execute(GRANT).await.unwrap();
+    }
+    order(&fleet.hosts[0]).await;
+    assert!(amalgam(&fleet, "backup --dir . --to vault").await.0);
+    assert_a_drill_is_refused(&fleet).await;
+    order(&fleet.hosts[0]).await;
+    assert_eq!(fleet.read(1, 0).await, 2);
+}
+
+async fn assert_a_drill_is_refused(fleet: &Fleet) {
+    amalgam(fleet, "restore vault --dir new").await;
+    let spec = Spec::new(BINARY, fleet.cluster.directory().join("new"), 0);
+    let new =
+        LocalCluster::start(Spec { hosts: Hosts::Existing(vec![0, 1, 2, 3]), ..spec }).unwrap();
+    let host = Host::connect(new.socket(1)).await.unwrap().with_patience(LIMIT);
+    // Each try might make its log longer.
+    for _ in 0..4 {
+        tokio::select! {
+            Err(why) = amalgam_postgres::serve(new.socket(1), "db", fleet.database(1), obey) => {
+                assert!(why.to_string().contains("restored from a backup"), "{why}");
+            }
+            done = host.transact(|txn| async move { sql(&txn, 1, &bump(0)).await }) => {
+                panic!("the drill has used the live database: {done:?}");
+            }
+        }
+        eventually(async || host.status().await.unwrap().servers.is_empty()).await;
+    }
+}
+
+#[tokio::test]
 async fn a_backup_fails_and_says_why_when_a_database_gets_no_restore_point() {
     let mut fleet = Fleet::start(2).await;
     fleet.stop_service(2).await;

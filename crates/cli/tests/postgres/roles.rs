@@ -105,7 +105,7 @@ async fn a_table_of_commits_that_a_stranger_has_made_is_refused() {
     let admin = fleet.session(1, "postgres").await;
     let forge =
         "DROP TABLE amalgam_commits; CREATE ROLE guest; GRANT ALL ON SCHEMA public TO guest;
-                 SET LOCAL ROLE guest; CREATE TABLE amalgam_commits (gid text, floor bigint);
+                 SET LOCAL ROLE guest; CREATE TABLE amalgam_commits (gid text PRIMARY KEY, floor bigint);
                  GRANT ALL ON amalgam_commits TO PUBLIC";
     admin.batch_execute(forge).await.unwrap();
     let error = timeout(PATIENCE, fleet.serve(1, fleet.database(1))).await.expect("it was used");

@@ -3,10 +3,12 @@
 use bytes::{Buf, BytesMut};
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Frontend, ProtocolVersion,
-    SslNegotiationMetaMessage, response::ErrorResponse,
+    SslNegotiationMetaMessage,
+    response::{ErrorResponse, NoticeResponse},
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::commands::unsupported;
 use crate::{
     report::Report,
     socket::{Stream, whole_message},
@@ -70,6 +72,11 @@ impl Client {
                 format!("a message is over {} MiB", MESSAGE_BYTES_MAX >> 20),
             ));
         }
+        if self.input.first() == Some(&b'F') {
+            return unsupported(
+                "a driver's own calls for large objects. Use lo_get, lo_put and the like in SQL",
+            );
+        }
         if let Some(length) = whole_message(&self.input)
             && matches!(self.input[0], b'Q' | b'P')
             && self.input[5..length]
@@ -108,8 +115,13 @@ impl Client {
         }
     }
 
-    pub fn send_error(&mut self, report: Report) {
-        self.send(ErrorResponse::new(report.0));
+    pub fn send_error(&mut self, mut report: Report) {
+        self.send_notices(&mut report.notices);
+        self.send(ErrorResponse::new(report.fields));
+    }
+
+    pub fn send_notices(&mut self, notices: &mut Vec<Report>) {
+        notices.drain(..).for_each(|it| self.send(NoticeResponse::new(it.fields)));
     }
 
     pub fn send_bytes(&mut self, messages: BytesMut) {

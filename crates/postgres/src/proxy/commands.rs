@@ -1,12 +1,11 @@
 //! Splits a client's text into statements, and picks out those that the proxy carries out itself.
 
-use sqlparser::{
-    dialect::PostgreSqlDialect,
-    tokenizer::{Token, Tokenizer},
-};
-
 use super::set_config::SetConfig;
-use crate::{report::Report, sql::words};
+use crate::{
+    lexer::{Kind, Lexeme, lex},
+    report::Report,
+    sql::words,
+};
 
 #[derive(Debug, PartialEq)]
 pub enum Command {
@@ -14,13 +13,13 @@ pub enum Command {
     Sql,
     /// The same, and it calls `set_config`.
     Configure(Vec<SetConfig>),
+    /// The same, unless the client has no transaction. Pools send these as they take a connection back.
+    CloseAll,
+    UnlockAll,
     Empty,
-    Begin {
-        is_read_only: Option<bool>,
-    },
-    SetTransaction {
-        is_read_only: Option<bool>,
-    },
+    Begin(Modes),
+    SetTransaction(Modes),
+    SetCharacteristics(Modes),
     Commit,
     Rollback,
     /// With its tag. Any error aborts the whole transaction, so a savepoint is of no use. And nobody listens.
@@ -42,6 +41,13 @@ pub enum Command {
     },
 }
 
+/// What a client has said of a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Modes {
+    pub is_read_only: Option<bool>,
+    pub isolation: Option<&'static str>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Function {
     Join,
@@ -56,9 +62,10 @@ pub enum Argument {
 }
 
 /// The first words of all commands but calls.
-const VERBS: [&str; 16] = [
+const VERBS: [&str; 18] = [
     "abort",
     "begin",
+    "close",
     "commit",
     "copy",
     "deallocate",
@@ -73,6 +80,7 @@ const VERBS: [&str; 16] = [
     "savepoint",
     "set",
     "start",
+    "unlisten",
 ];
 /// Their locks would stay with a connection of the pool, and pass to its next client.
 const SESSION_LOCKS: [&str; 4] = [
@@ -82,59 +90,35 @@ const SESSION_LOCKS: [&str; 4] = [
     "pg_try_advisory_lock_shared",
 ];
 
-/// A token that is neither space nor comment.
-pub struct Lexeme {
-    pub token: Token,
-    /// A name as PostgreSQL folds it, and anything else as SQL.
-    pub text: String,
-    /// In bytes.
-    start: usize,
-}
-
-fn lex(text: &str) -> Result<Vec<Lexeme>, Report> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
-    let (mut characters, mut place, mut lexemes) = (text.char_indices(), (1, 1), Vec::new());
-    for spanned in tokens.map_err(|error| Report::new("42601", error))? {
-        while place < (spanned.span.start.line, spanned.span.start.column)
-            && let Some((_, character)) = characters.next()
-        {
-            place = if character == '\n' { (place.0 + 1, 1) } else { (place.0, place.1 + 1) };
-        }
-        let text = match &spanned.token {
-            Token::Whitespace(_) => continue,
-            Token::Word(word) if word.quote_style.is_some() => word.value.clone(),
-            Token::Word(word) => word.value.to_ascii_lowercase(),
-            other => other.to_string(),
-        };
-        lexemes.push(Lexeme { token: spanned.token, text, start: characters.offset() });
+/// At least one, each with its place in bytes. PostgreSQL is sent each in a way that allows only one statement, so none
+/// can hide in another.
+pub fn split(text: &str) -> Vec<(usize, &str)> {
+    if !text.trim_end().trim_end_matches(';').contains(';') {
+        return vec![(0, text)];
     }
-    Ok(lexemes)
-}
-
-/// At least one. PostgreSQL is sent each in a way that allows only one statement, so none can hide in another.
-pub fn split(text: &str) -> Vec<&str> {
-    let may_be_several = text.trim_end().trim_end_matches(';').contains(';');
-    let Some(Ok(lexemes)) = may_be_several.then(|| lex(text)) else { return vec![text] };
-    let (mut statements, mut start, mut brackets, mut bodies, mut last) =
-        (Vec::new(), None, 0, 0, "");
-    for lexeme in &lexemes {
-        match &*lexeme.text {
+    let (mut statements, mut start, mut brackets, mut bodies, mut follows_begin) =
+        (Vec::new(), None, 0, 0, false);
+    for lexeme in lex(text) {
+        match lexeme.source {
+            _ if lexeme.kind == Kind::Unfinished => return vec![(0, text)],
             ";" if brackets <= 0 && bodies == 0 => {
-                statements.extend(start.take().map(|start| &text[start..lexeme.start]));
+                statements.extend(start.take().map(|start| (start, &text[start..lexeme.start])));
+                follows_begin = false;
                 continue;
             }
             "(" => brackets += 1,
             ")" => brackets -= 1,
-            "atomic" if last == "begin" => bodies += 1,
-            "case" if bodies > 0 => bodies += 1,
-            "end" if bodies > 0 => bodies -= 1,
+            _ if follows_begin && lexeme.is("atomic") || bodies > 0 && lexeme.is("case") => {
+                bodies += 1
+            }
+            _ if bodies > 0 && lexeme.is("end") => bodies -= 1,
             _ => {}
         }
         start.get_or_insert(lexeme.start);
-        last = &lexeme.text;
+        follows_begin = lexeme.is("begin");
     }
-    statements.extend(start.map(|start| &text[start..]));
-    if statements.is_empty() { vec![""] } else { statements }
+    statements.extend(start.map(|start| (start, &text[start..])));
+    if statements.is_empty() { vec![(0, "")] } else { statements }
 }
 
 pub fn unsupported<T>(what: &str) -> Result<T, Report> {
@@ -148,14 +132,17 @@ impl Command {
             || opening.next().is_some_and(|it| it == "amalgam");
         let lower_case = text.to_ascii_lowercase();
         if !may_be_ours
-            && !lower_case.contains("advisory_lock")
-            && !lower_case.contains("set_config")
+            && !["_advisory_", "set_config", "pg_settings"].iter().any(|it| lower_case.contains(it))
         {
             return Ok(Self::Sql);
         }
-        let mut lexemes = lex(text)?;
-        while lexemes.pop_if(|it| it.token == Token::SemiColon).is_some() {}
-        let texts = Vec::from_iter(lexemes.iter().map(|it| &*it.text));
+        let mut lexemes = Vec::from_iter(lex(text).skip_while(|it| it.is(";")));
+        while lexemes.pop_if(|it| it.is(";")).is_some() {}
+        if lexemes.last().is_some_and(|it| it.kind == Kind::Unfinished) {
+            return Err(Report::new("42601", "a string, a quoted name or a comment does not end"));
+        }
+        let texts = Vec::from_iter(lexemes.iter().map(|it| it.text()));
+        let texts = Vec::from_iter(texts.iter().map(|it| &**it));
         if may_be_ours && texts.contains(&";") {
             return Err(Report::new(
                 "42601",
@@ -165,7 +152,7 @@ impl Command {
         Ok(match texts[..] {
             [] => Self::Empty,
             ["begin", ref modes @ ..] | ["start", "transaction", ref modes @ ..] => {
-                Self::Begin { is_read_only: access(modes)? }
+                Self::Begin(Modes::of(modes)?)
             }
             ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Self::Commit,
             ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => {
@@ -184,103 +171,128 @@ impl Command {
                 return unsupported(&texts[0].to_uppercase());
             }
             ["deallocate", name] | ["deallocate", "prepare", name] => {
-                Self::Deallocate((name != "all").then(|| name.to_owned()))
+                Self::Deallocate((name != "all").then(|| lexemes[texts.len() - 1].name().into()))
             }
             ["discard", "all"] => Self::DiscardAll,
+            ["close", "all"] => Self::CloseAll,
+            ["select", "pg_advisory_unlock_all", "(", ")"]
+            | ["select", "pg_catalog", ".", "pg_advisory_unlock_all", "(", ")"] => Self::UnlockAll,
             ["reset", "all"] => Self::ResetAll,
-            ["reset", ref rest @ ..] => {
-                Self::Set { name: setting(rest).0, clause: None, is_local: false }
+            ["reset", ..] => {
+                Self::Set { name: setting(&lexemes[1..]).0, clause: None, is_local: false }
             }
-            ["set", "constraints", ..] => Self::Sql,
-            ["set", "transaction", ref modes @ ..] => {
-                Self::SetTransaction { is_read_only: access(modes)? }
+            ["set", "constraints", next, ..] if next != "." => Self::Sql,
+            ["set", "transaction", next, ..] if next != "." => {
+                Self::SetTransaction(Modes::of(&texts[2..])?)
             }
-            ["set", "session", "characteristics", "as", ref modes @ ..] => match access(modes)? {
-                None => Self::SetTransaction { is_read_only: None },
-                Some(is_read_only) => {
-                    let name = "default_transaction_read_only".to_owned();
-                    Self::Set {
-                        clause: Some(format!("{name} = {is_read_only}")),
-                        name,
-                        is_local: false,
-                    }
-                }
-            },
-            ["set", scope, _, ..] => {
+            ["set", "session", "characteristics", "as", ref modes @ ..] => {
+                Self::SetCharacteristics(Modes::of(modes)?)
+            }
+            ["set", scope, next, ..] => {
                 let has_scope =
-                    scope == "local" || scope == "session" && texts[2] != "authorization";
+                    matches!(scope, "local" | "session") && !matches!(next, "authorization" | ".");
                 let first = 1 + usize::from(has_scope);
-                let (name, is_default) = setting(&texts[first..]);
+                let (name, is_default) = setting(&lexemes[first..]);
                 let clause = (!is_default).then(|| text[lexemes[first].start..].to_owned());
-                Self::Set { name, clause, is_local: scope == "local" }
+                Self::Set { name, clause, is_local: has_scope && scope == "local" }
             }
-            _ if texts.windows(2).any(|it| SESSION_LOCKS.contains(&it[0]) && it[1] == "(") => {
+            _ if lexemes
+                .windows(2)
+                .any(|it| it[1].is("(") && SESSION_LOCKS.contains(&&*it[0].name())) =>
+            {
                 return unsupported("a session's advisory locks. Use pg_advisory_xact_lock");
             }
-            [verb, ..] if verb != "create" && texts.contains(&"set_config") => {
-                let calls = SetConfig::all_in(&lexemes)?;
-                if calls.is_empty() { Self::Sql } else { Self::Configure(calls) }
+            ["update", ..]
+                if lexemes
+                    .iter()
+                    .take_while(|it| !it.is("set"))
+                    .any(|it| it.name() == "pg_settings") =>
+            {
+                return unsupported("UPDATE of pg_settings. Use SET");
             }
-            _ => call(&lexemes, &texts).unwrap_or(Self::Sql),
+            [verb, ..]
+                if verb != "create" && lexemes.iter().any(|it| it.name() == "set_config") =>
+            {
+                Self::Configure(SetConfig::all_in(&lexemes)?)
+            }
+            _ => call(&lexemes).unwrap_or(Self::Sql),
         })
     }
 }
 
-/// Whether these modes say read only, or read write. Every isolation level is met, since reads are locked.
-fn access(modes: &[&str]) -> Result<Option<bool>, Report> {
-    let known = "work transaction isolation level serializable repeatable read committed uncommitted only write not deferrable ,";
-    match modes.iter().find(|word| !known.split(' ').any(|it| it == **word)) {
-        Some(word) => Err(Report::new("42601", format!("syntax error at or near {word:?}"))),
-        None => {
-            Ok(modes.iter().rfind(|it| matches!(**it, "only" | "write")).map(|it| *it == "only"))
+impl Modes {
+    fn of(words: &[&str]) -> Result<Self, Report> {
+        let mut modes = Self::default();
+        for &word in words {
+            match word {
+                "only" | "write" => modes.is_read_only = Some(word == "only"),
+                "serializable" => modes.isolation = Some("serializable"),
+                "repeatable" => modes.isolation = Some("repeatable read"),
+                "committed" | "uncommitted" => modes.isolation = Some("read committed"),
+                "work" | "transaction" | "isolation" | "level" | "read" | "not" | "deferrable"
+                | "," => {}
+                _ => return Err(Report::new("42601", format!("syntax error at or near {word:?}"))),
+            }
         }
+        Ok(modes)
     }
 }
 
 /// The name of the setting at the start of a clause, and whether the clause gives it its default.
-fn setting(clause: &[&str]) -> (String, bool) {
-    let (name, value) = match clause {
+fn setting(clause: &[Lexeme]) -> (String, bool) {
+    let texts = Vec::from_iter(clause.iter().map(|it| it.text()));
+    let texts = Vec::from_iter(texts.iter().map(|it| &**it));
+    let dots = texts.iter().skip(1).step_by(2).take_while(|it| **it == ".").count();
+    let (name, value) = match &texts[..] {
         ["time", "zone", "local"] => return ("timezone".into(), true),
         ["time", "zone", value @ ..] => ("timezone".into(), value),
         ["session", "authorization", value @ ..] => ("session_authorization".into(), value),
         ["xml", "option", value @ ..] => ("xmloption".into(), value),
-        ["names", value @ ..] => ("client_encoding".into(), value),
-        ["schema", value @ ..] => ("search_path".into(), value),
+        ["names", value @ ..] if dots == 0 => ("client_encoding".into(), value),
+        ["schema", value @ ..] if dots == 0 => ("search_path".into(), value),
         _ => {
-            let dots = clause.iter().skip(1).step_by(2).take_while(|it| **it == ".").count();
-            let (name, value) = clause.split_at(clause.len().min(1 + 2 * dots));
-            (name.concat().to_lowercase(), value)
+            let length = clause.len().min(1 + 2 * dots);
+            (
+                String::from_iter(clause[..length].iter().map(|it| it.name())).to_ascii_lowercase(),
+                &texts[length..],
+            )
         }
     };
     (name, matches!(value, ["default"] | ["to" | "=", "default"]))
 }
 
-/// Reads `SELECT amalgam_join($1::text) AS name`, in which the cast and the name may be left out.
-fn call(lexemes: &[Lexeme], texts: &[&str]) -> Option<Command> {
-    let (["select", name, "(", _, ")", rest @ ..]
-    | ["select", name, "(", _, "::", _, ")", rest @ ..]) = texts
-    else {
-        return None;
-    };
-    let function = match *name {
+/// Reads `SELECT amalgam_join($1::text) AS name`. The cast and the name may be left out, and brackets added.
+fn call(lexemes: &[Lexeme]) -> Option<Command> {
+    let (call, alias) = lexemes.split_at(lexemes.iter().rposition(|it| it.is(")"))?);
+    let [select, name, open, inside @ ..] = call else { return None };
+    let count = |sign| inside.iter().filter(|it| it.is(sign)).count();
+    let function = match &*name.name() {
+        _ if !select.is("select") || !open.is("(") || count("(") != count(")") => return None,
         "amalgam_join" => Function::Join,
         "amalgam_lock" => Function::Lock,
         "amalgam_digest" => Function::Digest,
         _ => return None,
     };
-    let argument = match &lexemes[3].token {
-        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => {
-            Argument::Literal(text.clone())
-        }
-        Token::Placeholder(number) if number == "$1" => Argument::Parameter,
+    let value = operand(inside)?;
+    let argument =
+        if value.is("$1") { Argument::Parameter } else { Argument::Literal(value.string()?) };
+    let column = match alias {
+        [_] => name,
+        [_, alias] => alias,
+        [_, word, alias] if word.is("as") => alias,
         _ => return None,
     };
-    let column = match rest {
-        [] => name,
-        [alias] | ["as", alias] => alias,
-        _ => return None,
-    };
-    Some(Command::Call { function, argument, column: (*column).to_owned() })
+    Some(Command::Call { function, argument, column: column.name().into() })
+}
+
+/// The single value of an argument, which may be in brackets, and have a cast.
+pub fn operand<'a>(lexemes: &[Lexeme<'a>]) -> Option<Lexeme<'a>> {
+    let is_plain = |it: &&Lexeme| !["(", ")", "cast"].iter().any(|word| it.is(word));
+    match Vec::from_iter(lexemes.iter().filter(is_plain))[..] {
+        [value] => Some(*value),
+        [value, cast, _] if cast.is("::") || cast.is("as") => Some(*value),
+        _ => None,
+    }
 }
 
 #[cfg(test)]
@@ -296,8 +308,11 @@ mod tests {
             "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END",
             "COMMIT",
         ];
-        assert_eq!(split(&statements.join(";\n;")), statements);
-        assert_eq!(split("; -- nothing"), [""]);
+        assert_eq!(
+            Vec::from_iter(split(&statements.join(";\n;")).into_iter().map(|it| it.1)),
+            statements
+        );
+        assert_eq!(split("; -- nothing"), [(0, "")]);
     }
 
     #[test]

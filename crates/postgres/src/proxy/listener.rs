@@ -6,11 +6,17 @@ use std::{
     os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
 
 use crate::socket::Stream;
+
+/// A client whose machine has gone would otherwise keep its place for ever.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 
 /// A socket for the proxy's clients. Whoever gets in acts as the database's login role.
 pub struct Listener(Kind);
@@ -48,6 +54,7 @@ impl Listener {
             Kind::Tcp { socket, password } => {
                 let (stream, _) = socket.accept().await?;
                 stream.set_nodelay(true)?;
+                SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
                 Ok((Box::new(stream), Pass::Password(password.clone())))
             }
             Kind::Unix { socket, password, user } => {

@@ -12,6 +12,7 @@
 //! | `commands`, `session` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
 //! | `variables`, `set_config` | check and keep a client's settings |
 //! | `work` | the call in which a client's statements run |
+//! | `unjoined` | keeps the rest of a request from committing by itself |
 
 mod client;
 mod commands;
@@ -20,6 +21,7 @@ mod login;
 mod protocol;
 mod session;
 mod set_config;
+mod unjoined;
 mod variables;
 mod work;
 
@@ -43,6 +45,7 @@ use crate::{
     Database, Door, Postgres,
     adapter::{Adapter, Handler},
     lock, recovery,
+    report::Report,
 };
 
 const CLIENTS_MAX: usize = 900;
@@ -60,6 +63,15 @@ struct Proxy {
     adapter: Mutex<Weak<Adapter>>,
     /// By the two numbers that a request to cancel must show.
     cancellations: Mutex<HashMap<(i32, i32), Weak<Notify>>>,
+}
+
+impl Proxy {
+    fn adapter(&self) -> Result<Arc<Adapter>, Report> {
+        let adapter = lock(&self.adapter).upgrade().filter(|_| self.door.is_open());
+        adapter.ok_or_else(|| {
+            Report::new("57P03", "the proxy is waiting for its daemon or for PostgreSQL")
+        })
+    }
 }
 
 /// Runs the service `name` for the clients of `listener`, and returns as [`crate::serve`] does. A client's

@@ -14,9 +14,7 @@ use pgwire::messages::{
     extendedquery::{
         Bind, BindComplete, CloseComplete, Execute, Parse, ParseComplete, PortalSuspended,
     },
-    response::{
-        CommandComplete, EmptyQueryResponse, NoticeResponse, ReadyForQuery, TransactionStatus,
-    },
+    response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus},
     startup::ParameterStatus,
 };
 
@@ -26,10 +24,12 @@ use super::{
     session::{Binding, Session, Statement},
 };
 use crate::{
+    lexer::{Lexeme, lex},
     raw::{Answer, Parameter},
     report::Report,
     shape::quote,
     socket::whole_message,
+    sql::first_word,
 };
 
 /// Nothing for the unnamed one.
@@ -50,8 +50,9 @@ struct Prepared {
     statement: Statement,
     /// The same with the types that the client was told its parameters have. It encodes them by those.
     described: OnceLock<Statement>,
-    /// Those of its columns, when it was first described or run. The client decodes rows by them.
-    column_types: OnceLock<Vec<u32>>,
+    /// The names, types and type modifiers of its columns, when it was first described or run. The client reads
+    /// rows by them.
+    columns: OnceLock<Vec<(String, u32, i32)>>,
 }
 
 struct Portal {
@@ -66,14 +67,31 @@ impl Prepared {
         self.described.get().unwrap_or(&self.statement)
     }
 
+    fn is_query(&self) -> bool {
+        let Statement { text, command, .. } = &self.statement;
+        let mut pairs = lex(text).zip(lex(text).skip(1));
+        let writes = |(before, word): (Lexeme, Lexeme)| {
+            (before.is("(") || before.is(")"))
+                && ["insert", "update", "delete", "merge"].iter().any(|it| word.is(it))
+        };
+        matches!(command, Command::Sql | Command::Configure(_))
+            && ["select", "table", "values", "with"]
+                .iter()
+                .any(|it| it.eq_ignore_ascii_case(first_word(text)))
+            && !pairs.any(writes)
+    }
+
     fn check_columns(&self, answer: Answer) -> Result<Answer, Report> {
-        let types = || answer.columns.iter().flatten().map(|it| it.type_id);
-        if self.column_types.get_or_init(|| types().collect()).iter().copied().eq(types()) {
+        let columns =
+            || answer.columns.iter().flatten().map(|it| (&it.name, it.type_id, it.type_modifier));
+        let first =
+            self.columns.get_or_init(|| columns().map(|it| (it.0.clone(), it.1, it.2)).collect());
+        if first.iter().map(|it| (&it.0, it.1, it.2)).eq(columns()) {
             return Ok(answer);
         }
         // Drivers know this error by its routine, and then prepare the statement again.
         let mut report = Report::new("0A000", "cached plan must not change result type");
-        report.0.push((b'R', "RevalidateCachedQuery".into()));
+        report.fields.push((b'R', "RevalidateCachedQuery".into()));
         Err(report)
     }
 }
@@ -141,7 +159,7 @@ impl<'a> Conversation<'a> {
                 }
                 self.client.send(CloseComplete::new());
             }
-            Frontend::Sync(_) => self.session.commit_implicitly().await?,
+            Frontend::Sync(_) => self.session.commit_implicitly(self.client).await?,
             Frontend::Flush(_) => {}
             _ => return Err(Report::new("08P01", "unexpected message")),
         }
@@ -149,12 +167,22 @@ impl<'a> Conversation<'a> {
     }
 
     async fn query(&mut self, text: &str) -> Result<(), Report> {
-        let mut texts = commands::split(text).into_iter().peekable();
-        while let Some(text) = texts.next() {
-            let statement = Statement::new(text.to_owned(), Vec::new())?;
-            let mut answer = self.perform(&statement, &Binding::default()).await?;
+        self.portals.remove(&None);
+        let texts = commands::split(text);
+        let commits = |it: &(usize, &str)| {
+            ["commit", "end"].iter().any(|verb| verb.eq_ignore_ascii_case(first_word(it.1)))
+        };
+        if texts[..texts.len() - 1].iter().any(commits) {
+            self.session.check_syntax(text).await?;
+        }
+        let mut texts = texts.into_iter().peekable();
+        while let Some((start, part)) = texts.next() {
+            let statement = Statement::new(part.to_owned(), Vec::new())?;
+            let answer = self.perform(&statement, &Binding::default()).await;
+            let mut answer =
+                answer.map_err(|it| it.shifted(text[..start].chars().count() as isize))?;
             if texts.peek().is_none() {
-                self.session.commit_implicitly().await?;
+                self.session.commit_implicitly(self.client).await?;
             }
             if let Some(columns) = answer.columns.take() {
                 self.client.send(RowDescription::new(columns));
@@ -171,10 +199,10 @@ impl<'a> Conversation<'a> {
                 format!("prepared statement {taken:?} already exists"),
             ));
         }
-        let (statement, (described, column_types)) =
+        let (statement, (described, columns)) =
             (Statement::new(query, type_oids)?, Default::default());
         self.session.check_not_failed(&statement.command)?;
-        self.statements.insert(name, Arc::new(Prepared { statement, described, column_types }));
+        self.statements.insert(name, Arc::new(Prepared { statement, described, columns }));
         self.client.send(ParseComplete::new());
         Ok(())
     }
@@ -266,16 +294,47 @@ impl<'a> Conversation<'a> {
         statement: &Statement,
         binding: &Binding,
     ) -> Result<Answer, Report> {
+        if !matches!(
+            statement.command,
+            Command::Commit
+                | Command::Rollback
+                | Command::Call { .. }
+                | Command::Begin(_)
+                | Command::Empty
+        ) {
+            self.session.check_not_failed(&statement.command)?;
+            self.run_bound_queries().await?;
+        }
         let mut answer = self.session.execute(statement, binding, self.client).await?;
         match &statement.command {
+            Command::Commit | Command::Rollback | Command::CloseAll => self.portals.clear(),
             Command::Deallocate(None) | Command::DiscardAll => {
                 self.statements.retain(|name, _| name.is_none())
             }
             Command::Deallocate(name) => drop(self.statements.remove(name)),
             _ => {}
         }
-        answer.notices.drain(..).for_each(|it| self.client.send(NoticeResponse::new(it.0)));
+        self.client.send_notices(&mut answer.notices);
         Ok(answer)
+    }
+
+    /// In PostgreSQL, a query sees the rows as they were at its `Bind`. Any other statement begins at its `Execute`.
+    async fn run_bound_queries(&mut self) -> Result<(), Report> {
+        for portal in
+            self.portals.values_mut().filter(|it| it.answer.is_none() && it.prepared.is_query())
+        {
+            let (statement, binding) = (portal.prepared.statement(), &portal.binding);
+            if statement.command != Command::Sql {
+                return commands::unsupported(
+                    "another statement between the Bind of a call of set_config and its Execute",
+                );
+            }
+            let mut answer =
+                Box::pin(self.session.run_ahead(statement, binding, self.client)).await?;
+            self.client.send_notices(&mut answer.notices);
+            portal.answer = Some(portal.prepared.check_columns(answer)?);
+        }
+        Ok(())
     }
 
     /// Sends up to `limit` rows, or all if that is 0.

@@ -1,6 +1,6 @@
 //! What a client's statements mean: its transaction blocks, and the proxy's own commands.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use amalgam::{Abort, Error, Reason};
 use bytes::{BufMut, BytesMut};
@@ -15,29 +15,32 @@ use tokio_postgres::types::{ToSql, Type};
 use super::{
     Proxy,
     client::Client,
-    commands::{Argument, Command, Function},
+    commands::{Argument, Command, Function, Modes, unsupported},
     set_config::SetConfig,
-    variables::Variables,
+    unjoined::{self, LastJoin},
+    variables::{self, Variables},
     work::{Work, client_has_gone},
 };
 use crate::{
     Sql,
+    connection::{Trouble, promptly},
+    lock,
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
     report::Report,
+    values::literal,
 };
-
-/// The tags of the statements that a read-only transaction may run.
-const READING: [&str; 9] =
-    ["CLOSE", "DECLARE", "EXPLAIN", "FETCH", "LOCK", "MOVE", "SELECT", "SET", "SHOW"];
 
 pub struct Session {
     proxy: Arc<Proxy>,
     pub variables: Variables,
     /// Idle outside a block, where statements form one transaction up to the next `ReadyForQuery`.
     pub status: TransactionStatus,
-    is_read_only: Option<bool>,
+    modes: Modes,
+    /// Its block has failed where PostgreSQL's would have gone on, so its driver may expect a commit.
+    is_spoiled: bool,
     work: Option<Work>,
+    last_join: Option<LastJoin>,
     cancelled: Arc<Notify>,
 }
 
@@ -67,8 +70,10 @@ impl Session {
             proxy,
             variables,
             status: TransactionStatus::Idle,
-            is_read_only: None,
+            modes: Modes::default(),
+            is_spoiled: false,
             work: None,
+            last_join: None,
             cancelled,
         }
     }
@@ -81,6 +86,20 @@ impl Session {
             return Err(Report::new("25P02", why));
         }
         Ok(())
+    }
+
+    /// PostgreSQL runs nothing of a text that has a syntax error anywhere.
+    pub async fn check_syntax(&mut self, text: &str) -> Result<(), Report> {
+        // It refuses to prepare several statements, as soon as it has parsed them.
+        const FIRST: &str = "SELECT;";
+        let connection =
+            self.proxy.adapter()?.control.connection().await.map_err(variables::report)?;
+        match promptly(connection.raw.describe(&format!("{FIRST}{text}"), &[])).await {
+            Err(Trouble::Sql(it)) if it.routine() == Some("exec_parse_message") => Ok(()),
+            other => {
+                other.map(drop).map_err(|it| variables::report(it).shifted(-(FIRST.len() as isize)))
+            }
+        }
     }
 
     pub async fn describe(
@@ -109,6 +128,11 @@ impl Session {
                 answer.columns =
                     Some(vec![FieldDescription::new(column.clone(), 0, 0, text, -1, -1, 0)]);
             }
+            Command::UnlockAll => {
+                let name = "pg_advisory_unlock_all".into();
+                answer.columns =
+                    Some(vec![FieldDescription::new(name, 0, 0, Type::VOID.oid(), 4, -1, 0)]);
+            }
             _ => {}
         }
         Ok(answer)
@@ -125,22 +149,41 @@ impl Session {
         let tag = match &statement.command {
             Command::Sql => return self.run(statement, binding, client).await,
             Command::Configure(calls) => {
-                let answer = self.run(statement, binding, client).await?;
-                self.keep_settings(calls, &binding.values, client).await?;
-                return Ok(answer);
+                return self.configure(calls, statement, binding, client).await;
             }
+            Command::CloseAll | Command::UnlockAll if self.work.is_some() => {
+                return self.run(statement, binding, client).await;
+            }
+            Command::CloseAll => "CLOSE CURSOR ALL",
+            Command::UnlockAll => return self.one_value(statement, "", client).await,
             Command::Empty => "",
-            Command::Begin { is_read_only } => {
+            Command::Begin(modes) => {
                 self.status = TransactionStatus::Transaction;
-                self.is_read_only = is_read_only.or(Some(self.is_read_only()));
-                "BEGIN"
+                self.set_modes(*modes).map(|()| "BEGIN")?
             }
-            Command::SetTransaction { is_read_only } => {
-                self.is_read_only = is_read_only.or(self.is_read_only);
+            Command::SetTransaction(modes) => self.set_modes(*modes).map(|()| "SET")?,
+            Command::SetCharacteristics(Modes { is_read_only, isolation }) => {
+                let is_read_only = is_read_only.map(|it| if it { "on" } else { "off" });
+                for (name, value) in [
+                    ("default_transaction_read_only", is_read_only),
+                    ("default_transaction_isolation", *isolation),
+                ] {
+                    if value.is_some() {
+                        self.variables
+                            .keep(&self.proxy, name, value.map(Into::into), false)
+                            .await?;
+                    }
+                }
                 "SET"
             }
+            Command::Commit if self.is_spoiled => {
+                self.end(false);
+                let why = "nothing was committed: the transaction was rolled back at a statement that this \
+                           proxy does not support, such as ROLLBACK TO a savepoint";
+                return Err(Report::new("0A000", why));
+            }
             Command::Commit if self.status != TransactionStatus::Error => {
-                self.commit().await.map(|()| "COMMIT")?
+                self.commit(client).await.map(|()| "COMMIT")?
             }
             Command::Commit | Command::Rollback => {
                 if let Some(work) = self.work.take() {
@@ -158,6 +201,12 @@ impl Session {
                 self.variables.reset_all_but_the_role();
                 "RESET"
             }
+            Command::DiscardAll if self.status != TransactionStatus::Idle => {
+                return Err(Report::new(
+                    "25001",
+                    "DISCARD ALL cannot run inside a transaction block",
+                ));
+            }
             Command::DiscardAll => {
                 self.variables.reset_all();
                 "DISCARD ALL"
@@ -168,23 +217,69 @@ impl Session {
                 // It opens a block, so that after a failure here no statement commits by itself.
                 if *function == Function::Join {
                     self.status = TransactionStatus::Transaction;
+                    self.last_join = Some(LastJoin::default());
                 }
                 let result = self.call(*function, value_of(argument, binding)?, client).await?;
-                answer = self.describe(statement, client).await?;
-                let mut row = BytesMut::new();
-                row.put_u32(result.len() as u32);
-                row.put(result.as_bytes());
-                DataRow::new(row, 1).encode(&mut answer.rows)?;
-                "SELECT 1"
+                return self.one_value(statement, &result, client).await;
             }
         };
         answer.tag = tag.into();
         Ok(answer)
     }
 
+    /// Runs a query that has been bound, before a later statement can change its rows. Its client may never ask for them,
+    /// so it must not write.
+    pub async fn run_ahead(
+        &mut self,
+        statement: &Statement,
+        binding: &Binding,
+        client: &mut Client,
+    ) -> Result<Answer, Report> {
+        let (modes, query) =
+            (self.modes, Query { text: &statement.text, parameters: &[], relayed: None });
+        let is_forced = !self.is_read_only() && !query.locks_for(&["update", "no", "share", "key"]);
+        self.modes.is_read_only = Some(is_forced || self.is_read_only());
+        let answer = self.run(statement, binding, client).await;
+        self.modes = modes;
+        match answer {
+            Err(report) if is_forced && report.code() == "25006" => unsupported(
+                "another statement between the Bind of a query that writes and its first Execute",
+            ),
+            answer => answer,
+        }
+    }
+
+    async fn one_value(
+        &mut self,
+        statement: &Statement,
+        value: &str,
+        client: &mut Client,
+    ) -> Result<Answer, Report> {
+        let (mut answer, mut row) = (self.describe(statement, client).await?, BytesMut::new());
+        row.put_u32(value.len() as u32);
+        row.put(value.as_bytes());
+        DataRow::new(row, 1).encode(&mut answer.rows)?;
+        answer.tag = "SELECT 1".into();
+        Ok(answer)
+    }
+
+    fn set_modes(&mut self, Modes { is_read_only, isolation }: Modes) -> Result<(), Report> {
+        if is_read_only == Some(false) && self.is_read_only() && self.work.is_some() {
+            return Err(Report::new(
+                "25001",
+                "transaction read-write mode must be set before any query",
+            ));
+        }
+        self.modes = Modes {
+            is_read_only: is_read_only.or(Some(self.is_read_only())),
+            isolation: isolation.or(self.modes.isolation),
+        };
+        Ok(())
+    }
+
     /// Commits the statements that have run outside a block.
-    pub async fn commit_implicitly(&mut self) -> Result<(), Report> {
-        if self.status == TransactionStatus::Idle { self.commit().await } else { Ok(()) }
+    pub async fn commit_implicitly(&mut self, client: &mut Client) -> Result<(), Report> {
+        if self.status == TransactionStatus::Idle { self.commit(client).await } else { Ok(()) }
     }
 
     /// Any error aborts the transaction. A block then stays failed until the client ends it.
@@ -194,12 +289,15 @@ impl Session {
         }
         match self.status {
             TransactionStatus::Idle => self.end(false),
-            _ => self.status = TransactionStatus::Error,
+            _ => {
+                self.status = TransactionStatus::Error;
+                self.is_spoiled |= report.code() == "0A000" && report.routine().is_none();
+            }
         }
     }
 
-    async fn commit(&mut self) -> Result<(), Report> {
-        let mut committed = Ok(());
+    async fn commit(&mut self, client: &mut Client) -> Result<(), Report> {
+        let mut committed = self.get_ready_to_commit(client).await;
         if let Some(work) = self.work.take() {
             // A deferred constraint fails only now.
             let part = work.sql.part.clone();
@@ -213,13 +311,38 @@ impl Session {
         committed
     }
 
+    /// If this fails, the transaction has aborted.
+    async fn get_ready_to_commit(&mut self, client: &mut Client) -> Result<(), Report> {
+        let Some(work) = &self.work else { return Ok(()) };
+        let (is_joined, allowed) = (work.is_joined(), self.variables.allows_unjoined_writes());
+        if work.sql.part.has_deferred_trigger() {
+            self.consult("SELECT".into(), client).await?;
+        }
+        if is_joined || allowed.unwrap_or(self.last_join.is_none()) {
+            return Ok(());
+        }
+        let (last_join, limit) =
+            (self.last_join.clone().filter(|_| allowed.is_none()), self.proxy.timeout);
+        let check = |sql: Sql| async move {
+            let is_refused = sql.part.has_written(&sql.adapter).await?
+                && match last_join {
+                    Some(it) => it.may_go_on(&sql.adapter, limit).await,
+                    None => true,
+                };
+            if is_refused { Err(sql.part.fail(unjoined::refusal()).into()) } else { Ok(()) }
+        };
+        self.attempt(client, check).await
+    }
+
     fn is_read_only(&self) -> bool {
-        self.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
+        self.modes.is_read_only.unwrap_or_else(|| self.variables.is_read_only())
     }
 
     fn end(&mut self, is_committed: bool) {
-        (self.status, self.is_read_only) = (TransactionStatus::Idle, None);
+        (self.status, self.modes, self.is_spoiled) =
+            (TransactionStatus::Idle, Modes::default(), false);
         self.variables.end_transaction(is_committed);
+        self.last_join.iter_mut().for_each(LastJoin::end);
     }
 
     async fn call(
@@ -234,6 +357,7 @@ impl Session {
             }
             (Function::Join, false) => {
                 let work = Work::join(&self.proxy, String::from_utf8_lossy(value).into()).await?;
+                self.last_join = Some(LastJoin::of(work.sql.part.clone()));
                 Ok(self.work.insert(work).sql.id().to_string())
             }
             (Function::Lock, _) => self
@@ -253,51 +377,106 @@ impl Session {
         client: &mut Client,
     ) -> Result<Answer, Report> {
         let locks_reads = self.variables.locks_reads();
-        let done = self.relay(statement, binding, Action::Run { locks_reads }, client).await?;
-        // PostgreSQL is not told, since a read-only transaction could lock no rows there.
-        if self.is_read_only() {
-            let verb = done.answer.tag.split(' ').next().unwrap_or_default();
-            if locks_reads && done.may_have_written || !READING.contains(&verb) {
-                return Err(Report::new("25006", "cannot write in a read-only transaction"));
-            }
+        let isolation = self.modes.isolation.unwrap_or(self.variables.isolation()).to_uppercase();
+        if !locks_reads && !isolation.starts_with("READ") {
+            return unsupported(&format!(
+                "{isolation} with unlocked reads. Ask for READ COMMITTED, or SET amalgam.reads = locked"
+            ));
         }
-        Ok(done.answer)
+        Ok(self.relay(statement, binding, Action::Run { locks_reads }, client).await?.answer)
     }
 
-    /// Makes the values that these calls have set the client's own, as if it had said `SET`.
-    async fn keep_settings(
+    /// Runs a statement with these calls, and makes the values that they set the client's own, as if it had said `SET`.
+    async fn configure(
         &mut self,
         calls: &[SetConfig],
-        values: &[Parameter],
+        statement: &Statement,
+        binding: &Binding,
         client: &mut Client,
-    ) -> Result<(), Report> {
-        let names = &Vec::from_iter(calls.iter().map(|it| it.name(values)));
-        let read = |sql: Sql| async move {
-            let text = "SELECT current_setting(unnest($1::text[]), true)";
-            Ok((sql.query(text, &[names]).await?, sql.part))
-        };
-        let (rows, part) = self.attempt(client, read).await?;
-        for ((call, name), row) in calls.iter().zip(names).zip(rows) {
-            let value: Option<String> = row.get(0);
-            part.note_setting(name, value.clone());
-            self.variables.keep(&self.proxy, name, value, call.is_local(values)).await?;
+    ) -> Result<Answer, Report> {
+        let values = &binding.values[..];
+        let are_all_named = calls.iter().all(|it| it.name(values).is_some());
+        let (names, calls): (Vec<_>, Vec<_>) =
+            calls.iter().filter_map(|it| Some((it.name(values)?, it))).unzip();
+        let mut scopes = HashMap::new();
+        for (name, call) in names.iter().zip(&calls) {
+            if *scopes.entry(name).or_insert(call.is_local(values)) != call.is_local(values) {
+                return unsupported(
+                    "set_config for both the session and the transaction in one statement",
+                );
+            }
         }
-        Ok(())
+        let before = match calls.iter().all(|it| it.is_sure) {
+            true => Vec::new(),
+            false => self.read_settings(&names, client).await?,
+        };
+        let answer = self.run(statement, binding, client).await?;
+        let after = self.read_settings(&names, client).await?;
+        for (place, ((name, call), value)) in names.iter().zip(calls).zip(after).enumerate() {
+            let is_local = call.is_local(values);
+            if call.is_sure || value != before[place] {
+                self.work
+                    .iter()
+                    .for_each(|it| lock(&it.sql.part.applied).note_setting(name, value.clone()));
+                self.variables.keep(&self.proxy, name, value, is_local).await?;
+            } else if !is_local
+                && self.variables.lasting(&self.proxy, name).await? != value.unwrap_or_default()
+            {
+                return unsupported(
+                    "set_config under a condition, for a setting that the transaction has changed. Use SET",
+                );
+            }
+        }
+        if let Some(work) = self.work.as_ref().filter(|_| are_all_named) {
+            lock(&work.sql.part.applied).note_seen();
+        }
+        Ok(answer)
+    }
+
+    async fn read_settings(
+        &mut self,
+        names: &[String],
+        client: &mut Client,
+    ) -> Result<Vec<Option<String>>, Report> {
+        let columns = Vec::from_iter(
+            names.iter().map(|it| format!("pg_catalog.current_setting({}, true)", literal(it))),
+        );
+        let answer = self.consult(format!("SELECT {}", columns.join(", ")), client).await?;
+        let row = answer.first_row().unwrap_or_default().into_iter();
+        Ok(row.map(|it| it.map(|it| String::from_utf8_lossy(it).into())).collect())
+    }
+
+    /// Runs a query of the proxy's own, which reads no table, under the client's settings.
+    async fn consult(&mut self, text: String, client: &mut Client) -> Result<Answer, Report> {
+        let statement = Statement { text, command: Command::Sql, types: Vec::new() };
+        Ok(self.relay(&statement, &Binding::default(), Action::Consult, client).await?.answer)
     }
 
     async fn relay(
         &mut self,
-        Statement { text, types, .. }: &Statement,
+        Statement { text, types, command }: &Statement,
         Binding { values, result_formats }: &Binding,
         action: Action,
         client: &mut Client,
     ) -> Result<Done, Report> {
         let settings = &self.variables.settings().clone();
+        let (renewed, is_read_only) =
+            (&std::mem::take(&mut self.variables.renewed), self.is_read_only());
+        let calls_set_config =
+            matches!(command, Command::Configure(_)) && action != Action::Describe;
         let parameters = &Vec::from_iter(values.iter().map(|it| it as &(dyn ToSql + Sync)));
         let query = Query {
             text,
             parameters,
-            relayed: Some(Relayed { types, values, result_formats, settings }),
+            relayed: Some(Relayed {
+                types,
+                values,
+                result_formats,
+                settings,
+                renewed,
+                calls_set_config,
+                is_read_only,
+            }),
         };
         self.attempt(client, |sql| async move { sql.perform(query, action).await }).await
     }
@@ -320,9 +499,15 @@ impl Session {
             // It is dropped only after the part has failed, or its reason would come first.
             let step = std::pin::pin!(step(work.sql.clone()));
             let fail = |abort| Err(work.sql.part.fail(abort).into());
+            let last_join = self.last_join.as_ref().filter(|_| {
+                !work.is_joined() && self.variables.allows_unjoined_writes() != Some(true)
+            });
+            let sql = &work.sql;
+            let stuck = async move { Some(Box::pin(last_join?.is_in_the_way_of(sql)).await) };
             tokio::select! {
                 biased;
                 done = step => done,
+                Some(abort) = stuck => fail(abort),
                 () = client.hung_up() => fail(client_has_gone()),
                 () = cancelled => fail(Abort::new(Reason::Timeout, "canceling statement due to user request")),
             }

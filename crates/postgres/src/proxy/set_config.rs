@@ -1,14 +1,22 @@
 //! Finds a statement's calls of `set_config`, so that the proxy can treat each like a `SET`.
 
-use sqlparser::tokenizer::Token;
+use super::commands::{operand, unsupported};
+use crate::{
+    lexer::{Kind, Lexeme},
+    raw::Parameter,
+    report::Report,
+};
 
-use super::commands::{Lexeme, unsupported};
-use crate::{raw::Parameter, report::Report};
+/// Without these, a `SELECT` works out all that it lists.
+const CONDITIONS: [&str; 6] = ["from", "where", "having", "limit", "fetch", "intersect"];
 
 #[derive(Debug, PartialEq)]
 pub struct SetConfig {
-    name: Operand,
+    /// Nothing if it is computed.
+    name: Option<Operand>,
     is_local: Operand,
+    /// It has run if its statement has.
+    pub is_sure: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -20,15 +28,23 @@ enum Operand {
 
 impl SetConfig {
     pub fn all_in(lexemes: &[Lexeme]) -> Result<Vec<Self>, Report> {
-        let mut calls = Vec::new();
+        let is_bare = lexemes[0].is("select")
+            && !lexemes.iter().any(|it| CONDITIONS.iter().any(|word| it.is(word)));
+        let (mut calls, mut depth) = (Vec::new(), 0);
         for (start, pair) in lexemes.windows(2).enumerate() {
-            if pair[0].text != "set_config" || pair[1].token != Token::LParen {
+            depth += i32::from(pair[0].is("(")) - i32::from(pair[0].is(")"));
+            if !pair[1].is("(") || pair[0].name() != "set_config" {
                 continue;
             }
+            let before =
+                lexemes[..start].iter().rfind(|it| !it.is(".") && it.name() != "pg_catalog");
+            let is_sure =
+                is_bare && depth == 0 && before.is_some_and(|it| it.is("select") || it.is(","));
             let [name, _, is_local] = arguments(&lexemes[start + 2..])[..] else { continue };
             match (Operand::of(name), Operand::of(is_local)) {
-                (Some(name), Some(is_local)) => calls.push(Self { name, is_local }),
-                (None, Some(is_local)) if is_local.is_true(&[]) => {}
+                (name, Some(is_local)) if name.is_some() || is_local.is_true(&[]) => {
+                    calls.push(Self { name, is_local, is_sure })
+                }
                 _ => {
                     return unsupported(
                         "set_config for a whole session with a computed name, or with a computed third argument",
@@ -39,8 +55,8 @@ impl SetConfig {
         Ok(calls)
     }
 
-    pub fn name(&self, values: &[Parameter]) -> String {
-        self.name.text(values)
+    pub fn name(&self, values: &[Parameter]) -> Option<String> {
+        self.name.as_ref().map(|it| it.text(values))
     }
 
     pub fn is_local(&self, values: &[Parameter]) -> bool {
@@ -49,17 +65,17 @@ impl SetConfig {
 }
 
 /// Splits what follows a call's opening bracket.
-fn arguments(lexemes: &[Lexeme]) -> Vec<&[Lexeme]> {
+fn arguments<'a>(lexemes: &'a [Lexeme<'a>]) -> Vec<&'a [Lexeme<'a>]> {
     let (mut arguments, mut start, mut depth) = (Vec::new(), 0, 0);
     for (place, lexeme) in lexemes.iter().enumerate() {
-        if depth == 0 && matches!(lexeme.token, Token::Comma | Token::RParen) {
+        if depth == 0 && matches!(lexeme.source, "," | ")") {
             arguments.push(&lexemes[start..place]);
             start = place + 1;
         }
-        match lexeme.token {
-            Token::RParen if depth == 0 => break,
-            Token::LParen | Token::LBracket => depth += 1,
-            Token::RParen | Token::RBracket => depth -= 1,
+        match lexeme.source {
+            ")" if depth == 0 => break,
+            "(" | "[" => depth += 1,
+            ")" | "]" => depth -= 1,
             _ => {}
         }
     }
@@ -67,23 +83,15 @@ fn arguments(lexemes: &[Lexeme]) -> Vec<&[Lexeme]> {
 }
 
 impl Operand {
-    /// It may be in brackets, and have a cast.
     fn of(lexemes: &[Lexeme]) -> Option<Self> {
-        let is_plain = |it: &&Lexeme| !matches!(&*it.text, "(" | ")" | "cast");
-        let value = match Vec::from_iter(lexemes.iter().filter(is_plain))[..] {
-            [value] => value,
-            [value, cast, _] if matches!(&*cast.text, "::" | "as") => value,
-            _ => return None,
-        };
-        match &value.token {
-            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => {
-                Some(Self::Constant(text.clone()))
-            }
-            Token::Placeholder(text) => {
-                text.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).map(Self::Parameter)
+        let value = operand(lexemes)?;
+        match value.kind {
+            Kind::String => value.string().map(Self::Constant),
+            Kind::Parameter => {
+                value.source[1..].parse::<usize>().ok()?.checked_sub(1).map(Self::Parameter)
             }
             _ => {
-                matches!(&*value.text, "true" | "false").then(|| Self::Constant(value.text.clone()))
+                (value.is("true") || value.is("false")).then(|| Self::Constant(value.source.into()))
             }
         }
     }

@@ -1,14 +1,16 @@
 //! A client's settings. PostgreSQL checks and spells each one on the adapter's own connection, so that
 //! neither a login nor a `SET` waits for the pool.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::time::timeout;
 
 use super::Proxy;
 use crate::{
     connection::{Trouble, promptly},
-    lock,
+    patience::COURTESY,
     report::Report,
-    settings::Settings,
+    settings::{Renewed, Settings},
     values::literal,
 };
 
@@ -28,6 +30,18 @@ const REPORTED: [&str; 12] = [
     "TimeZone",
 ];
 const READS: &str = "amalgam.reads";
+const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
+/// The adapter relies on these, and the value of `seed` cannot be read back.
+const FIXED: [&str; 8] = [
+    "standard_conforming_strings",
+    "session_authorization",
+    "seed",
+    "synchronous_commit",
+    "track_counts",
+    "transaction_isolation",
+    "transaction_read_only",
+    "replication",
+];
 
 #[derive(Clone, Default)]
 pub struct Variables {
@@ -41,6 +55,9 @@ pub struct Variables {
     current: Values,
     /// What the client has been told.
     told: BTreeMap<&'static str, String>,
+    /// The isolation level that the database or the login role has chosen.
+    isolation: String,
+    pub renewed: Renewed,
 }
 
 #[derive(Clone, Default)]
@@ -60,6 +77,12 @@ impl Variables {
         for (name, value) in given {
             values.put(&name.to_lowercase(), Some(value))?;
         }
+        let adapter = proxy.adapter()?;
+        if adapter.promises.has_unguarded() {
+            // A commit that has been acknowledged may have changed the defaults.
+            _ = timeout(COURTESY, adapter.promises.catch_up()).await;
+        }
+        let isolation = adapter.control.connection().await.map_err(report)?.isolation.clone();
         let served = values.look(proxy, "", &["session_user", "current_database()"]).await?;
         for (what, code, asked, served) in
             [("user", "28000", user, &served[0]), ("database", "3D000", database, &served[1])]
@@ -72,7 +95,15 @@ impl Variables {
             }
         }
         let [at_login, committed, session, current] = [(); 4].map(|()| values.clone());
-        Ok(Self { at_login, committed, session, current, told: BTreeMap::new() })
+        Ok(Self {
+            at_login,
+            committed,
+            session,
+            current,
+            told: BTreeMap::new(),
+            isolation,
+            renewed: Renewed::default(),
+        })
     }
 
     pub fn settings(&self) -> &Settings {
@@ -81,6 +112,16 @@ impl Variables {
 
     pub fn locks_reads(&self) -> bool {
         self.settings().0.get(READS).is_none_or(|it| it != "unlocked")
+    }
+
+    /// Whether it may write in a transaction that joins nothing, if it has said so.
+    pub fn allows_unjoined_writes(&self) -> Option<bool> {
+        self.settings().0.get(UNJOINED_WRITES).map(|it| it == "allowed")
+    }
+
+    /// The level of a transaction that asks for none.
+    pub fn isolation(&self) -> &str {
+        self.settings().0.get("default_transaction_isolation").unwrap_or(&self.isolation)
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -99,11 +140,21 @@ impl Variables {
         let value = match clause {
             // Even for a moment, the adapter's own connection must not go by another name.
             _ if name == "application_name" => return Ok(()),
+            None if name == "session_authorization" => {
+                let role = self.at_login.settings.0.get("role").cloned();
+                return self.keep(proxy, "role", role, is_local).await;
+            }
             Some(clause) => {
                 let (set, get) = (format!("SET LOCAL {clause}\n"), current_setting(name));
                 self.current.clone().look(proxy, &set, &[&get]).await?.pop()
             }
-            None => self.at_login.settings.0.get(name).cloned(),
+            None if name == "transaction" || FIXED.contains(&name) => return Ok(()),
+            None => {
+                // It fails for a name that PostgreSQL does not know.
+                let reset = format!("pg_catalog.set_config({}, NULL, true)", literal(name));
+                self.current.clone().look(proxy, "", &[&reset]).await?;
+                self.at_login.settings.0.get(name).cloned()
+            }
         };
         self.keep(proxy, name, value, is_local).await
     }
@@ -123,15 +174,26 @@ impl Variables {
                 values.look(proxy, "", &[]).await?;
             }
         }
+        if !matches!(name, "application_name" | "standard_conforming_strings") {
+            self.renewed.names.insert(name.to_owned());
+        }
         Ok(())
     }
 
+    /// What a setting would be after a commit. It is empty if it is unknown.
+    pub async fn lasting(&self, proxy: &Proxy, name: &str) -> Result<String, Report> {
+        let get = format!("pg_catalog.current_setting({}, true)", literal(name));
+        Ok(self.session.clone().look(proxy, "", &[&get]).await?.concat())
+    }
+
     pub fn reset_all(&mut self) {
+        self.renewed = Renewed { names: ["role".into()].into(), is_all: true };
         (self.session, self.current) = (self.at_login.clone(), self.at_login.clone());
     }
 
     /// As PostgreSQL's `RESET ALL`, which pools send when they take a connection back.
     pub fn reset_all_but_the_role(&mut self) {
+        self.renewed.is_all = true;
         for values in [&mut self.session, &mut self.current] {
             let role = values.settings.0.remove_entry("role");
             values.clone_from(&self.at_login);
@@ -140,6 +202,7 @@ impl Variables {
     }
 
     pub fn end_transaction(&mut self, is_committed: bool) {
+        self.renewed = Renewed::default();
         let lasting = if is_committed { &self.session } else { &self.committed };
         if [&self.committed, &self.session, &self.current]
             .iter()
@@ -159,12 +222,18 @@ impl Variables {
     }
 }
 
+pub fn report(trouble: Trouble) -> Report {
+    match trouble {
+        Trouble::Sql(report) => report,
+        other => Report::new("57P03", format!("PostgreSQL: {other}")),
+    }
+}
+
 fn current_setting(name: &str) -> String {
     format!("pg_catalog.current_setting({})", literal(name))
 }
 
 impl Values {
-    /// Refuses the settings on which the adapter relies, and `seed`, whose value cannot be read back.
     fn put(&mut self, name: &str, value: Option<String>) -> Result<(), Report> {
         let Some(value) = value else {
             self.settings.0.remove(name);
@@ -180,17 +249,10 @@ impl Values {
             (READS, _) if value != "locked" && value != "unlocked" => {
                 refuse("must be locked or unlocked")
             }
-            (
-                "standard_conforming_strings"
-                | "session_authorization"
-                | "seed"
-                | "synchronous_commit"
-                | "track_counts"
-                | "transaction_isolation"
-                | "transaction_read_only"
-                | "replication",
-                _,
-            ) => refuse("cannot be set"),
+            (UNJOINED_WRITES, _) if value != "allowed" && value != "refused" => {
+                refuse("must be allowed or refused")
+            }
+            _ if FIXED.contains(&name) => refuse("cannot be set"),
             _ => {
                 self.settings.0.insert(name.to_owned(), value);
                 Ok(())
@@ -205,21 +267,16 @@ impl Values {
         statement: &str,
         expressions: &[&str],
     ) -> Result<Vec<String>, Report> {
-        let adapter = lock(&proxy.adapter).upgrade().filter(|_| proxy.door.is_open());
-        let adapter = adapter.ok_or_else(|| {
-            Report::new("57P03", "the proxy is waiting for its daemon or for PostgreSQL")
-        })?;
+        let adapter = proxy.adapter()?;
         let columns = REPORTED.map(current_setting);
         let columns =
             Vec::from_iter(columns.iter().map(String::as_str).chain(expressions.iter().copied()));
-        let settings = self.settings.statement(&Settings::default()).unwrap_or_default();
+        let settings =
+            self.settings.statement(&Settings::default(), &BTreeSet::new()).unwrap_or_default();
         let script = format!("{settings}; {statement}; SELECT {}", columns.join(", "));
         let rows =
             promptly(async { adapter.control.connection().await?.texts(&script).await }).await;
-        let mut rows = rows.map_err(|trouble| match trouble {
-            Trouble::Sql(report) => report,
-            other => Report::new("57P03", format!("PostgreSQL: {other}")),
-        })?;
+        let mut rows = rows.map_err(report)?;
         let row = rows.pop().filter(|it| it.len() == columns.len());
         self.reported = row.ok_or_else(|| Report::new("42601", "that is not one setting"))?;
         Ok(self.reported.split_off(REPORTED.len()))

@@ -1,5 +1,7 @@
 //! The call in which a client's statements run. It lasts from its first statement to its `COMMIT`.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use amalgam::{Abort, Caller, Error, Host, Reason, Result, Transaction, server::Visit};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::sync::oneshot;
@@ -36,7 +38,13 @@ impl Work {
         let txn = host.with_timeout(proxy.timeout).begin().await?;
         let (door, caller) = (proxy.door.clone(), Caller::clone(&txn));
         let work = Self::start(|handler| async move { door.join(&caller, handler).await }.boxed());
-        Ok(Self { own: Some((host.clone(), txn)), ..work.await? })
+        let work = work.await?;
+        work.sql.part.is_unjoined.store(true, Relaxed);
+        Ok(Self { own: Some((host.clone(), txn)), ..work })
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.own.is_none()
     }
 
     async fn start(enter: impl FnOnce(Handler) -> Call) -> Result<Self> {

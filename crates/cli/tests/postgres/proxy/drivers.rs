@@ -3,7 +3,11 @@
 //! - `TOKEN CELL AMOUNT`: it joins, adds to the cell and commits. The answer is the sum, or `error` and the SQLSTATE.
 //! - `check`: it tries what is special about that driver, and answers `checked`.
 
-use std::{cell::Cell, path::Path, process::Stdio};
+use std::{
+    cell::Cell,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
 
 use amalgam::{Abort, Caller, Reason, Result};
 use amalgam_lab::faults::Fault;
@@ -100,6 +104,8 @@ async fn conforms(command: impl FnOnce(u16) -> Command) {
     let (carried, answer) = tokio::join!(carried, asked);
     assert_eq!((carried.unwrap_err().reason(), &*answer), (Some(Reason::Vetoed), "error 23514"));
 
+    // A connection whose last request was aborted may not write by itself, which the checks do.
+    fleet.hosts[0].transact(|txn| async move { add(&txn, service, 5, 0).await }).await.unwrap();
     assert_eq!(service.lock().await.ask("check").await, "checked");
     survives_kills(&fleet, proxy, &services).await;
 }
@@ -171,10 +177,24 @@ async fn install(command: &mut Command) {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
-async fn conforms_in_python(driver: &str) {
-    let _python = PYTHON.lock().await;
+async fn python_with_drivers() -> PathBuf {
     let python = orders::install().unwrap();
     install(Command::new(&python).args(["-m", "pip", "install", "-r", "requirements.txt"])).await;
+    python
+}
+
+#[tokio::test]
+async fn python_drivers_get_the_answers_that_postgres_gives() {
+    let _python = PYTHON.lock().await;
+    let mut compare = Command::new(python_with_drivers().await);
+    let (fleet, proxy, _) = super::compared::start().await;
+    let direct = format!("postgresql:///?{}", fleet.address(2).replace('\'', "").replace(' ', "&"));
+    install(compare.args(["-B", "compare.py", &url(proxy.port), &direct])).await;
+}
+
+async fn conforms_in_python(driver: &str) {
+    let _python = PYTHON.lock().await;
+    let python = python_with_drivers().await;
     conforms(|port| {
         let mut command = Command::new(python);
         command.args(["-B", "service.py", driver, &url(port)]);

@@ -1,9 +1,12 @@
 //! `amalgam postgres`, in place of the first bank's service.
 
+mod compared;
 mod drivers;
 mod gateway;
+mod joins;
 mod leftovers;
 mod sessions;
+mod stalls;
 
 use std::{fs, process::Stdio};
 

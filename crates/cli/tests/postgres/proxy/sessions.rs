@@ -15,7 +15,7 @@ use super::{PASSWORD, Proxy, ask, count_tea, joined};
 use crate::fleet::{assert_broken, bump, connect, eventually, first_abort, get, sql, tea};
 
 /// Runs each text, and compares its answer.
-async fn expect(client: &Client, script: &[(&str, &str)]) {
+pub async fn expect(client: &Client, script: &[(&str, &str)]) {
     for (step, (text, answer)) in script.iter().enumerate() {
         assert_eq!(ask(client, text).await, *answer, "step {step}: {text}");
     }
@@ -335,6 +335,18 @@ async fn a_login_needs_the_password_the_user_and_the_database() {
 }
 
 #[tokio::test]
+async fn the_proxy_listens_beyond_loopback_only_if_it_is_told_to() {
+    for (flags, complaint) in
+        [(&[][..], "--allow-remote"), (&["--allow-remote"], "--password-file")]
+    {
+        let mut proxy = tokio::process::Command::new(crate::fleet::BINARY);
+        proxy.args(["postgres", "db", "host=/nowhere", "--listen", "0.0.0.0:0"]).args(flags);
+        let said = String::from_utf8(proxy.output().await.unwrap().stderr).unwrap();
+        assert!(said.contains(complaint), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn a_malformed_message_ends_only_its_own_connection() {
     let (_fleet, proxy) = Proxy::start().await;
     let bystander = proxy.connect().await;
@@ -345,6 +357,7 @@ async fn a_malformed_message_ends_only_its_own_connection() {
         (message(b'B', b"\0\0\0\0\0\x01\0\0\0\x09"), "08P01"),
         (message(b'D', b""), "08P01"),
         (message(b'?', b""), "08P01"),
+        (message(b'F', &[0; 10]), "0A000"),
     ] {
         let (mut stream, mut answer) = (log_in(&proxy).await, Vec::new());
         stream.write_all(&bytes).await.unwrap();
@@ -361,11 +374,11 @@ async fn sigterm_ends_the_proxy() {
     eventually(async || proxy.process.try_wait().unwrap().is_some()).await;
 }
 
-fn message(kind: u8, body: &[u8]) -> Vec<u8> {
+pub fn message(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
 }
 
-async fn log_in(proxy: &Proxy) -> TcpStream {
+pub async fn log_in(proxy: &Proxy) -> TcpStream {
     let mut stream = TcpStream::connect(("127.0.0.1", proxy.port)).await.unwrap();
     stream
         .write_all(&message(0, b"\0\x03\0\0user\0clerk\0database\0postgres\0\0")[1..])

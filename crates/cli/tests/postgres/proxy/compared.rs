@@ -1,0 +1,227 @@
+//! A client gets what PostgreSQL itself would give, or a refusal that its driver raises.
+
+use amalgam_postgres::tokio_postgres::{Client, error::ErrorPosition, types::Type};
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{
+    Proxy, ask,
+    sessions::{expect, log_in, message},
+};
+use crate::{
+    fleet::{BANKS, Fleet, bump, get},
+    isolation::is_free,
+};
+
+const SCHEMA: &str = r#"
+    CREATE ROLE guest; CREATE ROLE "default"; GRANT guest, "default" TO clerk; GRANT SELECT, UPDATE ON cells TO guest;
+    SET ROLE clerk; CREATE SEQUENCE numbers;
+    CREATE FUNCTION act(text, text) RETURNS text LANGUAGE sql AS 'SELECT set_config($1, $2, true)';
+    CREATE FUNCTION wipe() RETURNS void LANGUAGE sql AS 'DELETE FROM cells'"#;
+
+/// A client of the proxy, and one of the other bank's PostgreSQL.
+pub async fn start() -> (Fleet, Proxy, [Client; 2]) {
+    let (fleet, proxy) = Proxy::start().await;
+    for bank in BANKS {
+        fleet.session(bank, "postgres").await.batch_execute(SCHEMA).await.unwrap();
+    }
+    let clients = [proxy.connect().await, fleet.bypass(2).await];
+    (fleet, proxy, clients)
+}
+
+/// Sends each line to both.
+async fn assert_alike(lines: &str) {
+    let (_fleet, _proxy, [proxied, direct]) = start().await;
+    let mut differences = Vec::new();
+    for text in lines.lines() {
+        let answers = [ask(&proxied, text).await, ask(&direct, text).await];
+        differences.extend((answers[0] != answers[1]).then_some((text.trim(), answers)));
+    }
+    assert!(differences.is_empty(), "{differences:?}");
+}
+
+#[tokio::test]
+async fn a_generated_script_gets_the_answers_that_postgres_gives() {
+    let (_fleet, _proxy, [proxied, direct]) = start().await;
+    let statements = Vec::from_iter(include_str!("drivers/statements.sql").lines());
+    let (random, mut sent) = (&mut SmallRng::seed_from_u64(1), Vec::new());
+    for _ in 0..1500 {
+        let text = statements.choose(random).unwrap();
+        sent.push(text);
+        assert_eq!(
+            ask(&proxied, text).await,
+            ask(&direct, text).await,
+            "after {:#?}",
+            &sent[sent.len().saturating_sub(25)..]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_name_in_quotes_or_before_a_dot_is_no_keyword() {
+    assert_alike(
+        r#"SET search_path TO "default"; SHOW search_path
+           SET ROLE "default"; SELECT current_user
+           SET schema.version = 2; SHOW schema.version
+           SET session.user_id = 5; SHOW session.user_id
+           SET local.a = 1
+           SHOW local.a"#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_setting_is_made_although_a_function_has_changed_it() {
+    assert_alike(
+        "SET app.a = 'ada'; SELECT act('app.a', 'bob'); SHOW app.a
+         SELECT act('app.a', 'bob'); SET app.a = 'ada'; SHOW app.a
+         SELECT act('work_mem', '7MB'); RESET work_mem; SHOW work_mem
+         SELECT act('work_mem', '7MB'); RESET ALL; SHOW work_mem
+         SELECT act('role', 'guest'); RESET ALL; SELECT current_user
+         SELECT act('role', 'guest'); RESET ROLE; SELECT current_user",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn resetting_the_authorization_drops_the_role() {
+    assert_alike(
+        "SET ROLE guest; SET SESSION AUTHORIZATION DEFAULT; SELECT current_user
+         SET ROLE guest; RESET SESSION AUTHORIZATION; SELECT current_user",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_set_config_that_does_not_run_makes_no_local_role_last() {
+    let (_fleet, _proxy, [client, _]) = start().await;
+    for unrun in [
+        "SELECT set_config('role', 'x', false) WHERE false",
+        "SELECT CASE WHEN false THEN set_config('role', 'x', false) END",
+        "SELECT coalesce('', set_config('role', 'x', false))",
+        "EXPLAIN SELECT set_config('role', 'x', false)",
+    ] {
+        ask(&client, &format!("SET LOCAL ROLE guest; {unrun}")).await;
+        assert_eq!(ask(&client, "SELECT current_user").await, "clerk", "{unrun}");
+    }
+    let run = "SELECT set_config('role', 'guest', false) WHERE true";
+    expect(&client, &[(run, "guest"), (run, "guest"), ("SELECT current_user", "guest")]).await;
+}
+
+#[tokio::test]
+async fn a_read_only_transaction_changes_nothing() {
+    let writes = "WITH gone AS (DELETE FROM cells RETURNING id) SELECT count(*) FROM gone
+                  EXPLAIN ANALYZE DELETE FROM cells
+                  SELECT wipe()
+                  SELECT nextval('numbers')
+                  SELECT nextval('numbers') FROM cells WHERE id = 0
+                  SELECT setval('numbers', 7)
+                  SHOW transaction_read_only
+                  SELECT (count(*), max(last_value), bool_or(is_called)) FROM cells, numbers";
+    let script = format!(
+        "SET default_transaction_read_only = on\n{writes}\nSET amalgam.reads = unlocked\n{writes}"
+    );
+    assert_alike(&script).await;
+}
+
+#[tokio::test]
+async fn a_text_is_read_as_postgres_reads_it() {
+    assert_alike(
+        "SELECT 1; SELECT E'\\xc3\\xa9'
+         SELECT 'a' ||-- one; two\r 'b'
+         SELECT count(*) FROM cells WHERE n::text = 'max_parallel_workers'
+         SELECT json_arrayagg(n) FROM cells WHERE id IN (1, 2)
+         DELETE FROM cells WHERE id = 0; COMMIT; typo
+         SELECT count(*) FROM cells",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_commit_fails_if_only_the_proxy_has_spoiled_its_block() {
+    let (_fleet, proxy) = Proxy::start().await;
+    let client = proxy.connect().await;
+    for inner in ["SELECT 1", "SELECT 1 / 0"] {
+        ask(&client, &format!("BEGIN; {}; SAVEPOINT a; {inner}", bump(0))).await;
+        expect(
+            &client,
+            &[("ROLLBACK TO a", "error 0A000"), ("COMMIT", "error 0A000"), (&get(0), "0")],
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn what_would_be_ignored_in_silence_is_refused() {
+    let (_fleet, proxy) = Proxy::start().await;
+    for first in [
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "SET default_transaction_isolation = 'repeatable read'",
+    ] {
+        let script = [
+            (first, ""),
+            (&get(0), "0"),
+            ("SET amalgam.reads = unlocked", ""),
+            (&get(0), "error 0A000"),
+        ];
+        expect(&proxy.connect().await, &script).await;
+    }
+    let update = "UPDATE pg_settings SET setting = 'a' WHERE name = 'search_path'";
+    expect(&proxy.connect().await, &[("SELECT amalgam_lock(('a'))", ""), (update, "error 0A000")])
+        .await;
+}
+
+#[tokio::test]
+async fn a_portal_shows_the_rows_as_they_were_when_it_was_bound() {
+    let (_fleet, _proxy, clients) = start().await;
+    for mut client in clients {
+        let block = client.transaction().await.unwrap();
+        let portal = block.bind("SELECT id FROM cells", &[]).await.unwrap();
+        block.batch_execute("DELETE FROM cells").await.unwrap();
+        assert_eq!(block.query_portal(&portal, 4).await.unwrap().len(), 4);
+        assert_eq!(block.query_portal(&portal, 0).await.unwrap().len(), 6);
+    }
+}
+
+#[tokio::test]
+async fn a_prepared_statement_gets_no_columns_in_another_order() {
+    let (_fleet, _proxy, clients) = start().await;
+    for client in clients {
+        expect(&client, &[("CREATE TABLE goods AS SELECT 1 AS price, 2 AS cost", "")]).await;
+        let statement = client.prepare("SELECT * FROM goods").await.unwrap();
+        expect(&client, &[("ALTER TABLE goods DROP price, ADD price int", "")]).await;
+        assert_eq!(
+            client.query(&statement, &[]).await.unwrap_err().code().unwrap().code(),
+            "0A000"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_parameter_that_equals_several_keys_locks_them_all() {
+    let (fleet, proxy) = Proxy::start().await;
+    fleet.alter("CREATE TABLE events (id bigint PRIMARY KEY); INSERT INTO events VALUES (1::bigint << 60)").await;
+    let client = proxy.connect().await;
+    ask(&client, "BEGIN").await;
+    let rows = client
+        .query_typed("SELECT id FROM events WHERE id = $1", &[(&2f64.powi(60), Type::FLOAT8)])
+        .await;
+    assert_eq!(rows.unwrap().len(), 1);
+    assert!(!is_free(&fleet, "INSERT INTO events VALUES ((1::bigint << 60) + 1)").await);
+}
+
+#[tokio::test]
+async fn an_error_comes_with_its_notices_and_its_place() {
+    let (_fleet, proxy, clients) = start().await;
+    let (mut stream, mut answer) = (log_in(&proxy).await, Vec::new());
+    let block = message(b'Q', b"DO $$BEGIN RAISE WARNING 'first'; RAISE 'second'; END$$\0");
+    stream.write_all(&[block, message(b'X', b"")].concat()).await.unwrap();
+    stream.read_to_end(&mut answer).await.unwrap();
+    assert!(String::from_utf8_lossy(&answer).split_once("Mfirst").unwrap().1.contains("Msecond"));
+    for client in clients {
+        let error = client.batch_execute("SELECT 1; SELECT nobody").await.unwrap_err();
+        assert_eq!(error.as_db_error().unwrap().position(), Some(&ErrorPosition::Original(18)));
+    }
+}

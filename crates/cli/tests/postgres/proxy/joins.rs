@@ -1,0 +1,160 @@
+//! What ends with a join, and what the calls of one transaction may do to each other.
+
+use amalgam::Caller;
+use amalgam_postgres::tokio_postgres::Client;
+
+use super::{Proxy, ask, compared, joined, sessions::expect};
+use crate::fleet::{bump, get};
+
+const REFUSED: &str = "error 0A000";
+
+#[tokio::test]
+async fn a_requests_second_commit_does_not_commit_by_itself() {
+    let (fleet, proxy) = Proxy::start().await;
+    let pool = &[proxy.connect().await, proxy.connect().await];
+    let earlier = fleet.begin().await;
+    joined(&earlier, &pool[1], "COMMIT").await.unwrap();
+    earlier.commit().await.unwrap();
+    for (end, second) in [("COMMIT", 1), ("COMMIT", 0), ("ROLLBACK", 0)] {
+        let request = |token| async move {
+            ask(&pool[0], &format!("SELECT amalgam_join('{token}'); {}; {end}", get(0))).await;
+            expect(&pool[second], &[(&get(1), "0"), (&bump(1), REFUSED)]).await;
+        };
+        fleet.begin().await.carry(request, |_, _| true).await.unwrap();
+    }
+    // That request's transaction has aborted, and the request may not have noticed.
+    expect(&pool[0], &[(&bump(1), REFUSED), (&get(1), "0")]).await;
+    expect(&pool[0], &[("SET amalgam.unjoined_writes = allowed", ""), (&bump(1), "")]).await;
+    let strict = proxy.connect_with("options=--amalgam.unjoined_writes=refused").await.unwrap();
+    expect(&strict, &[(&bump(1), REFUSED), (&get(1), "1")]).await;
+}
+
+#[tokio::test]
+async fn a_connection_whose_request_was_answered_may_write_by_itself() {
+    let (fleet, proxy) = Proxy::start().await;
+    let (client, txn) = (proxy.connect().await, fleet.begin().await);
+    joined(&txn, &client, &format!("{}; COMMIT", bump(0))).await.unwrap();
+    txn.commit().await.unwrap();
+    expect(&client, &[(&bump(0), ""), (&get(0), "2")]).await;
+}
+
+#[tokio::test]
+async fn a_read_after_the_commit_does_not_wait_for_its_own_request() {
+    let (fleet, proxy) = Proxy::start().await;
+    let client = &proxy.connect().await;
+    for (write, cell) in [(&*bump(0), 0), ("INSERT INTO cells VALUES (99, 0)", 99)] {
+        let request = |token| async move {
+            ask(client, &format!("SELECT amalgam_join('{token}'); {write}; COMMIT")).await;
+            client.batch_execute(&get(cell)).await.unwrap_err()
+        };
+        let error = fleet.begin().await.carry(request, |_, _| true).await.unwrap();
+        assert!(error.as_db_error().unwrap().message().contains("expire_on_commit"), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_call_inherits_no_setting_and_no_cursor_from_the_last() {
+    let (fleet, _proxy, [client, _]) = compared::start().await;
+    let txn = fleet.begin().await;
+    let first =
+        "DECLARE c CURSOR FOR SELECT 1; SELECT act('app.a', 'ada'), act('role', 'guest'); COMMIT";
+    joined(&txn, &client, first).await.unwrap();
+    let look = "SELECT concat(current_user, current_setting('app.a', true)); COMMIT";
+    assert_eq!(joined(&txn, &client, look).await.unwrap(), "clerk");
+    assert_eq!(
+        joined(&txn, &client, "DECLARE c CURSOR FOR SELECT 2; FETCH c; COMMIT").await.unwrap(),
+        "2"
+    );
+}
+
+#[tokio::test]
+async fn a_deferred_trigger_runs_under_the_settings_of_its_own_commit() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "CREATE TABLE posts (n int);
+        CREATE FUNCTION add_up() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            UPDATE cells SET n = n + NEW.n WHERE id = current_setting('app.cell')::int; RETURN NULL; END$$;
+        CREATE CONSTRAINT TRIGGER add_up AFTER INSERT ON posts INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION add_up()";
+    fleet.alter(schema).await;
+    let (client, txn) = (proxy.connect().await, fleet.begin().await);
+    for call in [
+        "SET LOCAL app.cell = 1; INSERT INTO posts VALUES (1); COMMIT",
+        "SELECT set_config('app.cell', '2', true); INSERT INTO posts VALUES (2); COMMIT",
+        "SET LOCAL app.cell = 0; INSERT INTO posts VALUES (3); SET LOCAL app.cell = 3; COMMIT",
+    ] {
+        joined(&txn, &client, call).await.unwrap();
+    }
+    txn.commit().await.unwrap();
+    assert_eq!(
+        ask(&client, "SELECT array_agg(n ORDER BY id) FROM cells WHERE id < 4").await,
+        "{0,1,2,3}"
+    );
+}
+
+/// One call sends `first`. Another of its transaction then sends `between`, and the first goes on with `last`.
+async fn overlap(txn: &Caller, clients: &[Client; 2], [first, between, last]: [&str; 3]) -> String {
+    let (give, given) = tokio::sync::oneshot::channel();
+    let call = txn.carry(
+        |token| async {
+            _ = give.send(token);
+            std::future::pending::<()>().await
+        },
+        |_, _| true,
+    );
+    let talk = async {
+        ask(&clients[0], &format!("SELECT amalgam_join('{}'); {first}", given.await.unwrap()))
+            .await;
+        joined(txn, &clients[1], &format!("{between}; COMMIT")).await.unwrap();
+        let answer = ask(&clients[0], last).await;
+        ask(&clients[0], "ROLLBACK").await;
+        answer
+    };
+    tokio::select! {
+        answer = talk => answer,
+        Ok(()) = call => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn calls_that_overlap_lose_no_update() {
+    let (fleet, proxy) = Proxy::start().await;
+    let clients = [proxy.connect().await, proxy.connect().await];
+    let put =
+        |cell| format!("INSERT INTO cells VALUES ({cell}, 1) ON CONFLICT (id) DO UPDATE SET n = 1");
+    let (scan, set) = ("SELECT sum(n) FROM cells", "UPDATE cells SET n = 1 WHERE id = 0");
+    for (texts, answer) in [
+        ([&*get(0), set, set], REFUSED),
+        ([&get(99), &put(99), &put(99)], REFUSED),
+        ([scan, set, "UPDATE cells SET n = 1"], REFUSED),
+        ([&format!("SET LOCAL amalgam.reads = unlocked; {}", get(0)), set, set], REFUSED),
+        ([&get(0), &bump(1), set], ""),
+        ([scan, &put(1), &put(0)], ""),
+        ([&bump(0), &bump(0), &bump(0)], ""),
+        ([&get(0), set, &format!("{}; {set}", get(0))], "1"),
+    ] {
+        assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, answer, "{texts:?}");
+    }
+}
+
+#[tokio::test]
+async fn lastval_and_currval_give_no_number_of_a_trial_or_of_another_call() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE audit (id serial);
+        CREATE TABLE lines (id serial, of int REFERENCES orders); CREATE TABLE notes (of int REFERENCES orders);
+        INSERT INTO orders SELECT FROM generate_series(1, 100);
+        CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit DEFAULT VALUES; RETURN NULL; END';
+        CREATE TRIGGER audit AFTER INSERT ON notes EXECUTE FUNCTION audit()";
+    fleet.alter(schema).await;
+    let (clients, order) =
+        ([proxy.connect().await, proxy.connect().await], "INSERT INTO orders VALUES (DEFAULT)");
+    let then = async |text| ask(&clients[0], &format!("{order}; {text}")).await;
+    assert_eq!(
+        then("INSERT INTO lines (of) VALUES (currval('orders_id_seq')) RETURNING of").await,
+        "101"
+    );
+    assert_eq!(then("INSERT INTO notes VALUES (lastval()) RETURNING of").await, REFUSED);
+    fleet.alter("CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()").await;
+    assert_eq!(then("SELECT lastval()").await, REFUSED);
+    let texts = [order, order, "SELECT currval('orders_id_seq')"];
+    assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, REFUSED);
+}

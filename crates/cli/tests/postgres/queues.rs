@@ -1,0 +1,75 @@
+//! Who waits for whom, and for how long.
+
+use amalgam::Reason;
+use tokio::time::timeout;
+
+use crate::{
+    fleet::{Fleet, bump, get, sql},
+    isolation::{is_free, just_after},
+};
+
+#[tokio::test]
+async fn readers_that_keep_coming_do_not_starve_a_writer() {
+    let fleet = Fleet::start(4).await;
+    for write in [&bump(0), "UPDATE cells SET n = 1 WHERE id IN (0, 1)", "UPDATE cells SET n = 2"] {
+        let (mut reader, writer) = (fleet.begin().await, fleet.begin_briefly().await);
+        sql(&reader, 1, &get(0)).await.unwrap();
+        // Each reader leaves once the next has the row, or has to wait for it.
+        let relay = async {
+            loop {
+                let (next, read) = (fleet.begin().await, get(0));
+                {
+                    let mut reading = std::pin::pin!(sql(&next, 1, &read));
+                    let early = timeout(std::time::Duration::from_millis(300), &mut reading).await;
+                    reader.abort();
+                    if early.is_err() {
+                        reading.await.unwrap();
+                    }
+                }
+                reader = next;
+            }
+        };
+        tokio::select! {
+            written = sql(&writer, 1, write) => drop(written.expect(write)),
+            () = relay => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_wait_for_an_absent_key_obeys_nowait_and_the_timeouts() {
+    let fleet = Fleet::start(4).await;
+    let reader = fleet.begin().await;
+    sql(&reader, 1, &get(99)).await.unwrap();
+    for (lines, code) in [
+        ("SELECT FROM cells WHERE id = 99 FOR UPDATE NOWAIT", "55P03"),
+        ("SET LOCAL lock_timeout = '50ms'\nINSERT INTO cells VALUES (99)", "55P03"),
+        ("SET LOCAL statement_timeout = '1s'\nINSERT INTO cells SELECT 99", "57014"),
+    ] {
+        let error = sql(&*fleet.begin_briefly().await, 1, lines).await.unwrap_err();
+        assert!(error.to_string().contains(code), "{lines}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn a_lock_that_is_not_waited_for_is_free_once_its_holder_has_committed() {
+    let fleet = Fleet::start(2).await;
+    for take in [
+        "SELECT pg_try_advisory_xact_lock(1)::text",
+        "SELECT 'true' FROM cells WHERE id = 0 FOR UPDATE NOWAIT",
+    ] {
+        let again = just_after(&fleet, &format!("{take}\n{}", bump(0)), fleet.commit(take)).await;
+        assert_eq!(again, Ok("true".into()), "{take}");
+    }
+}
+
+#[tokio::test]
+async fn a_scan_for_update_shares_its_table_with_no_other() {
+    let fleet = Fleet::start(2).await;
+    let take = "SELECT FROM cells LIMIT 1 FOR UPDATE SKIP LOCKED";
+    let worker = fleet.begin().await;
+    sql(&worker, 1, take).await.unwrap();
+    assert!(is_free(&fleet, "TABLE cells").await);
+    let second = fleet.commit(&format!("SET LOCAL lock_timeout = 1\n{take}")).await;
+    assert_eq!(second.unwrap_err().reason(), Some(Reason::Conflict));
+}

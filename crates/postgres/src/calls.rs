@@ -1,0 +1,71 @@
+//! Keeps calls of one transaction that overlap in time from losing each other's updates.
+//!
+//! They share its locks, so nothing makes one wait for another, and to take turns would deadlock a call that comes
+//! back. So a call is vetoed if it changes a row that another has changed since it read that.
+
+use std::collections::HashMap;
+
+use amalgam::{Caller, Reason};
+
+use crate::{connection::Trouble, keys::Keys, reach::Reach};
+
+/// The rows that one statement may have touched.
+#[derive(Default)]
+pub struct Touched {
+    pub read: Reach,
+    /// Updated or deleted.
+    pub changed: Reach,
+    pub inserted: Reach,
+}
+
+/// A part's calls that have run a statement, by their numbers.
+#[derive(Default)]
+pub struct Calls(HashMap<u64, Call>);
+
+struct Call {
+    caller: Caller,
+    read: Reach,
+    /// What other calls have written there since.
+    overtaken: Vec<Reach>,
+}
+
+impl Touched {
+    /// In this table, it was only the rows with these keys.
+    pub fn narrow(&mut self, table: u32, keys: &Keys) {
+        for reach in [&mut self.read, &mut self.changed, &mut self.inserted] {
+            reach.narrow(table, keys);
+        }
+    }
+}
+
+impl Calls {
+    pub fn enter(&mut self, number: u64, caller: &Caller) {
+        self.0.retain(|_, call| !call.caller.is_over());
+        let new = || Call { caller: caller.clone(), read: Reach::default(), overtaken: Vec::new() };
+        self.0.entry(number).or_insert_with(new);
+    }
+
+    /// Whether any other is under way.
+    pub fn overlap(&self) -> bool {
+        self.0.len() > 1
+    }
+
+    /// Only a statement that `is_query` counts as a read.
+    pub fn note(&mut self, number: u64, touched: &Touched, is_query: bool) -> Result<(), Trouble> {
+        let Touched { read, changed, inserted } = touched;
+        for (&other, call) in &mut self.0 {
+            if other != number {
+                let written = [changed, inserted].into_iter().filter(|it| it.overlaps(&call.read));
+                call.overtaken.extend(written.cloned());
+            } else if call.overtaken.iter().any(|it| it.overlaps(changed)) {
+                let why = "a call wrote a row that another call of its transaction may have changed since \
+                           it was read. Make such calls one after the other, or read the row again by its key";
+                return Err(Trouble::Refused(Reason::Vetoed, why.into()));
+            } else if is_query && changed.is_empty() && inserted.is_empty() {
+                call.overtaken.retain(|it| !read.names_all_of(it));
+                call.read.merge(read);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! What a transaction has left in PostgreSQL to commit, if it has run code that the adapter cannot see into.
+
+use amalgam::Reason;
+
+use crate::{
+    connection::{Connection, Trouble},
+    restores::Ids,
+};
+
+/// One row for each lock on a relation of the user's, and at least one.
+const EFFECTS: &str = "
+    SELECT whole.*, held.* FROM (
+        SELECT pg_current_xact_id_if_assigned() IS NOT NULL AS has_id,
+               EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable) AS can_defer,
+               EXISTS (SELECT FROM pg_class WHERE oid < 16384 AND relkind = 'r' AND 0 <
+                   pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
+                   + pg_stat_get_xact_tuples_deleted(oid)) AS may_change_catalog) AS whole
+    LEFT JOIN (
+        SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, relkind::text, mode,
+               CASE WHEN relpersistence <> 'u' THEN false WHEN mode = 'RowExclusiveLock' THEN true
+                    ELSE mode = 'AccessExclusiveLock' AND relkind = 'r' AND pg_relation_size(t.oid) > 0
+               END AS writes_unlogged
+        FROM pg_locks JOIN pg_class t ON t.oid = relation
+        WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode <> 'SIReadLock'
+          AND relation >= 16384 AND relkind IN ('r', 'f', 'S')) AS held ON true";
+/// Whether a function, view or rule that it may have used can notify: by that word, or by SQL that is made as it goes,
+/// which `$1` says of its own statements. Parsed code has numbers for `pg_notify` and the functions that run a query.
+/// A reader of a foreign table cannot be prepared, so for that only the word counts.
+const MAY_HAVE_NOTIFIED: &str = r"
+    WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
+    SELECT FROM (
+        SELECT 'execute' WHERE $1 UNION ALL SELECT concat(prosrc, prosqlbody) FROM pg_proc WHERE oid >= 16384
+           AND (prorettype <> 'trigger'::regtype OR 'RowExclusiveLock' IN (SELECT mode FROM held))
+        UNION ALL SELECT ev_action::text FROM pg_rewrite
+        WHERE oid >= 16384 AND ev_class IN (SELECT relation FROM held)) AS code (text)
+    WHERE text ~* 'notify|:funcid 3036 '
+       OR text ~* '\mexecute\M|query_to_xml|ts_stat|ts_rewrite|\mu&|:funcid (2924|2930|3685|3689|3690) '
+          AND NOT EXISTS (SELECT FROM held JOIN pg_foreign_table ON ftrelid = relation)
+    LIMIT 1";
+/// With any other lock on the table of commits, a prepared transaction could stop all votes, and the next start.
+const HARMLESS: [&str; 2] = ["AccessShareLock", "ShareUpdateExclusiveLock"];
+
+#[derive(Default)]
+pub struct Effects {
+    /// PostgreSQL gives a transaction one when it first writes, or locks a row.
+    pub has_id: bool,
+    /// Only a prepare is sure to force the record that has reserved its numbers, which may be another transaction's.
+    pub has_used_sequence: bool,
+    /// The database has a check that can be deferred.
+    pub can_defer: bool,
+    pub may_change_catalog: bool,
+    pub used: Ids,
+    /// Those among them that it may have written or made.
+    pub written: Ids,
+}
+
+impl Effects {
+    /// Fails if they cannot be prepared, or would not last.
+    pub async fn read(connection: &Connection) -> Result<Self, Trouble> {
+        let rows = connection.query(EFFECTS, &[]).await?;
+        connection.check_server()?;
+        let mut effects = Self {
+            has_id: rows[0].get("has_id"),
+            can_defer: rows[0].get("can_defer"),
+            may_change_catalog: rows[0].get("may_change_catalog"),
+            ..Self::default()
+        };
+        for row in &rows {
+            let Some(id) = row.get::<_, Option<u32>>("oid") else { continue };
+            let [name, kind, mode] = ["name", "relkind", "mode"].map(|it| row.get::<_, &str>(it));
+            let veto = |why| Err(Trouble::Refused(Reason::Vetoed, why));
+            if kind == "f" && !matches!(mode, "AccessShareLock" | "RowShareLock") {
+                return veto("it wrote to a foreign table, which cannot be prepared".into());
+            } else if row.get("writes_unlogged") {
+                return veto(format!(
+                    "it wrote to {name}, which is unlogged, so a crash would undo that. Make it logged"
+                ));
+            } else if id == connection.file.table {
+                if !HARMLESS.contains(&mode) {
+                    return veto(format!(
+                        "it has changed or locked {name}, which is the adapter's own. Leave that table out"
+                    ));
+                }
+            } else if kind == "r" {
+                effects.used.insert(name.to_owned(), id);
+                if matches!(mode, "RowExclusiveLock" | "AccessExclusiveLock") {
+                    effects.written.insert(name.to_owned(), id);
+                }
+            }
+            effects.has_used_sequence |= (kind, mode) == ("S", "RowExclusiveLock");
+        }
+        Ok(effects)
+    }
+}
+
+pub async fn may_have_notified(
+    connection: &Connection,
+    may_hide_sql: bool,
+) -> Result<bool, Trouble> {
+    Ok(!connection.query(MAY_HAVE_NOTIFIED, &[&may_hide_sql]).await?.is_empty())
+}

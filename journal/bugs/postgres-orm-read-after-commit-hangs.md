@@ -1,0 +1,15 @@
+# An ORM's read after its commit hung until the request's deadline
+
+Found by an independent check. Fixed.
+
+## The cause
+The read joined nothing, and waited for the joined transaction, which waited for the response.
+
+## The fix
+It fails after 2 s, and the error names `expire_on_commit`. To run it in the joined transaction would show uncommitted rows to the connection's next user.
+
+## What it costs
+An unrelated read on such a connection can fail in the same way.
+
+## Tests
+`a_read_after_the_commit_does_not_wait_for_its_own_request`.

@@ -1,0 +1,18 @@
+# Writes that follow a join
+
+## The problem
+A join ends at the client's `COMMIT`. Code that uses an ORM often commits twice in a request, and the second write then stayed when the owner aborted. The proxy sees neither the request nor its response, and a pool may hand out another connection in between.
+
+## The options
+The losing ones were judged on paper.
+
+| option | verdict |
+| --- | --- |
+| Keep the join until the connection's next | Another request's work would enter the transaction |
+| Refuse every write that has not joined | Sound, but every migration and `psql` session would need a setting. It is there as `amalgam.unjoined_writes = refused` |
+| Refuse it on any connection that has ever joined | Simple, but it also refuses writes that are provably no part of a request |
+| Look only at the connection's own last join | A pool that hands out its connections in turn escapes it |
+| **On a connection that has ever joined, wait until the owners of all recent joins have asked to commit** | Chosen. An owner asks only once it has its responses, so a request's own write never passes |
+
+## What was guessed wrong
+We expected unjoined writes after an aborted join to be rare. Three of our own five driver programs made one. They are still refused, since a handler that catches an error, rolls back and writes again looks the same.
