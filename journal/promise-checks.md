@@ -9,6 +9,25 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## At f5844a5e
+Three independent checks ran on real processes, each on three cores of a crowded machine. They found 24 new bugs, which have [their files](bugs/README.md).
+
+| part | what ran | what the records showed |
+| --- | --- | --- |
+| the core | 13 loads on 4 to 12 hosts: 100,563 tries, 62,997 commits and 349 faults, 77 of them rollbacks | No lost commit, stale read, mix or false victim. Readers were told "committed" and later "aborted", and rolled-back machines gave ids out twice |
+| clients | About 48,000 transactions that mixed stores, HTTP, gRPC, the gateway, PostgreSQL and MariaDB, with kills, pauses and 59 promotions | No lost commit and no trace of an abort. That checker was not tried on a planted fault. 46 timeouts of one run were not traced |
+| the operator's tools | About 790 cuts, 43 restores, 260 rescues, 36 upgrades from a3d0c0d2, and 160 restarts host by host | Nothing beyond the finds |
+
+The core's record was judged against a finer list of 313 promises, and reached 176. Of the 313, 113 held, many on one or two probes. Eight were broken in the record, and 121 by known bugs whose cases were not run again. No client can see four.
+The 67 that were not reached have these numbers in that list: 60, 69, 89, 95, 96, 100, 135, 137, 148, 150, 151, 156, 157, 159, 160, 163, 164, 167, 169, 170, 171, 172, 173, 180, 183, 184, 185, 189, 190, 195, 198, 199, 200, 201, 202, 204, 205, 206, 207, 208, 210, 212, 213, 214, 217, 218, 224, 231, 250, 252, 253, 255, 256, 264, 268, 271, 275, 277, 278, 280, 286, 287, 289, 295, 296, 299, 306.
+
+Not tried: torn sectors, rollbacks of owners, and the Debian package. Leads that nobody followed:
+- After round trips jumped from 0 to 160 ms, one host held transactions back for 12 s.
+- A service may never fail over if its host's disk stays full, or if its process restarts every second.
+- After `fleet refound`, backups may fail until the dead host is replaced.
+- A paused daemon may write into the directory of its replacement on the same machine.
+- `Waits::lock` can answer `overload` without dooming its transaction.
+
 ## At 59e5f5b5, on an idle machine
 This repeats [the independent scenarios for failover, the gateway and the roll call](audit-of-failover.md), and five older ones, after the last fixes. It is not the whole audit, and an author of those fixes started it.
 It used a release build without LTO, the real disk, seed 21, and five scenarios at a time.
