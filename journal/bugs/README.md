@@ -481,42 +481,267 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The Java pool ran statements in the wrong transaction, and could lose them](java-statement-in-the-wrong-transaction.md) | fixed |
 |  | [The gateway changed its answer to a repeated commit, and its example clients changed values](gateway-changed-its-answer.md) | fixed |
 |  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice](abandoned-body-commits-twice.md) | **open** |
-|  | [`Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit](abort-from-a-closed-door-commits.md) | **open** |
+|  | [`Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit](abort-from-a-closed-door-commits.md) | fixed |
 |  | [A client could write lines of its own into the daemon's log](client-forges-lines-for-the-operator.md) | fixed |
 |  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
-|  | [A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry](cut-grpc-upload-becomes-a-veto.md) | **open** |
+|  | [A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry](cut-grpc-upload-becomes-a-veto.md) | fixed |
 |  | [After a failover, the former host confirmed forces of records that the service never got](former-host-confirms-a-lost-force.md) | fixed |
 |  | [A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up](former-primary-shuts-out-its-successor.md) | **open** |
 |  | [A flood of questions from an inspector froze the host that they were about](inspector-freezes-another-host.md) | fixed |
-|  | [If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there](install-host-overwrites-a-linked-log.md) | **open** |
+|  | [If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there](install-host-overwrites-a-linked-log.md) | fixed |
 |  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
 |  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | **open** |
 |  | [One client could use up a service's calls, and so abort all of its other callers](one-client-uses-up-a-services-calls.md) | fixed |
 |  | [One client's waits had every other waiter on a host aborted](one-clients-waits-abort-all-waiters.md) | fixed |
-|  | [While one host's disk hangs, no backup of the cluster can be taken](one-hung-disk-stops-all-backups.md) | **open** |
+|  | [While one host's disk hangs, no backup of the cluster can be taken](one-hung-disk-stops-all-backups.md) | fixed |
 |  | [One user could take all transactions of a host with a small `transactions_max`](one-user-fills-a-small-host.md) | fixed |
 |  | [Before Linux 6.16, a client could freeze its daemon by passing it a socket that lingers](passed-socket-freezes-the-daemon.md) | fixed |
 |  | [The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there](promoted-standby-is-called-ahead.md) | **open** |
 |  | [Spans that a collector rejected were not counted as dropped](rejected-spans-are-not-counted.md) | fixed |
-|  | [A rejection beside a parallel HTTP request is reported as `failure` with no fault, and `transact` repeats the work until its patience ends](rejection-beside-a-request-becomes-failure.md) | **open** |
-|  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | **open** |
+|  | [A rejection beside a parallel HTTP request is reported as `failure` with no fault, and `transact` repeats the work until its patience ends](rejection-beside-a-request-becomes-failure.md) | fixed |
+|  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | fixed |
 |  | [After a restore in place, aborted and erased transactions are called committed](restore-in-place-repeats-transaction-ids.md) | **open** |
-|  | [A Java program in a restore drill rolls back the live cluster's confirmed commits](restored-java-copy-rolls-back-live-commits.md) | **open** |
-|  | [In a restored cluster, a standby cannot take over from a host that has not started yet](restored-service-cannot-fail-over.md) | **open** |
+|  | [A Java program in a restore drill rolls back the live cluster's confirmed commits](restored-java-copy-rolls-back-live-commits.md) | fixed |
+|  | [In a restored cluster, a standby cannot take over from a host that has not started yet](restored-service-cannot-fail-over.md) | fixed |
 |  | [A second daemon took the socket of a running one, so that processes reached the wrong cluster](second-daemon-steals-the-socket.md) | fixed |
 |  | [After a promotion, the PostgreSQL adapter goes back to the former primary when that restarts, and confirms commits there](service-returns-to-a-former-primary.md) | **open** |
 |  | [systemd left a daemon down that SIGHUP had killed](sighup-keeps-the-daemon-down.md) | fixed |
 |  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one](silent-primary-hides-its-successor.md) | **open** |
 |  | [A slow user directory froze a host during a reload](slow-user-lookup-freezes-a-host.md) | fixed |
-|  | [A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction](stalled-backup-misses-an-added-host.md) | **open** |
-|  | [In Python, a timeout of a request's streamed body is reported as the transaction's deadline, so `transact` retries and commits an empty body](stream-timeout-commits-an-empty-upload.md) | **open** |
+|  | [A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction](stalled-backup-misses-an-added-host.md) | fixed |
+|  | [In Python, a timeout of a request's streamed body is reported as the transaction's deadline, so `transact` retries and commits an empty body](stream-timeout-commits-an-empty-upload.md) | fixed |
 |  | [A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried](unsendable-statement-is-retried-as-failure.md) | **open** |
 |  | [`backup` reports a PostgreSQL restore point that a crash of the database then erases](reported-restore-point-is-not-durable.md) | **open** |
-|  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | **open** |
-|  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | **open** |
-|  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | **open** |
+|  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | fixed |
+|  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | fixed |
+|  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | fixed |
 |  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | **open** |
 |  | [A `Standard` server is told that a transaction aborted although its owner was told that it committed](one-phase-server-hears-aborted-for-a-commit.md) | **open** |
+|  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |
+|  | [Python's `checkpoint` raises an abort although its work has committed](aborted-checkpoint-has-committed.md) | fixed |
+|  | [Owners that have heard of an abort keep their places at the gateway](aborted-handles-fill-the-gateway.md) | fixed |
+|  | [`service add` put a host back on a list while it was being removed](add-during-a-removal-strands-the-service.md) | fixed |
+|  | [`service add` overwrote what a standby's own server had just committed](add-overwrites-a-fresh-commit.md) | fixed |
+|  | [`service add` emptied a volatile store on the standby](add-wipes-a-volatile-store.md) | fixed |
+|  | [No backup could be taken between `fleet add` and the first start](added-host-stops-all-backups.md) | fixed |
+|  | [A backup gave up while it waited for another](backup-gives-up-behind-another-backup.md) | fixed |
+|  | [A backup's locks did not reach other machines](backup-locks-miss-other-machines.md) | fixed |
+|  | [A blocking `tx.request` outlasts its deadline](blocking-request-outlasts-its-deadline.md) | fixed |
+|  | [A busy gateway says that a sound request was wrong](busy-gateway-calls-a-good-request-wrong.md) | fixed |
+|  | [Work that an operator has aborted runs again if its owner wakes after the deadline](cancelled-transaction-is-retried.md) | fixed |
+|  | [A Python checkpoint commits without a call that lacks its `await`](checkpoint-commits-without-an-unawaited-call.md) | fixed |
+|  | [A client crashes a store by acknowledging events that do not exist yet](client-crashes-a-store.md) | fixed |
+|  | [A client replaces the saved result of another's idempotency key](client-erases-anothers-saved-result.md) | fixed |
+|  | [Any client can read and delete a store's events](client-reads-and-deletes-events.md) | fixed |
+|  | [A jump of the store's clock lets an idempotent request run twice](clock-jump-repeats-an-order.md) | fixed |
+|  | [Commands panicked when their reader had gone](commands-panic-on-a-closed-pipe.md) | fixed |
+|  | [`amalgam-container install` took half an archive for a host](container-installs-half-a-host.md) | fixed |
+|  | [A backup that was copied as the manual said was refused](copy-by-the-manual-is-no-backup.md) | fixed |
+|  | [A cut that was dated in the future stopped all pruning](cut-from-the-future-stops-pruning.md) | fixed |
+|  | [A cut held an access policy that had been revoked](cut-holds-an-outdated-access-policy.md) | fixed |
+|  | [A streamed Python response that is cut short passes for whole](cut-response-passes-for-whole.md) | fixed |
+|  | [A new cut reused a damaged file](cut-reuses-a-damaged-piece.md) | fixed |
+|  | [An upload to a Python service that breaks off is a veto](cut-upload-becomes-a-veto.md) | fixed |
+|  | [One damaged manifest ended a series of backups](damaged-old-cut-stops-all-backups.md) | fixed |
+|  | [Waiters for a lock take all of FastAPI's threads, and its holder gets none](def-endpoints-jam-on-one-key.md) | fixed |
+|  | [`fleet discard --on` panicked for a host that does not exist](discard-on-an-unknown-host-panics.md) | fixed |
+|  | [`relay --drain` exits with 0 and leaves a committed event behind](drain-misses-an-acknowledged-event.md) | fixed |
+|  | [`fleet drain` succeeded although the host had refused the change](drained-host-still-begins-work.md) | fixed |
+|  | [A `retire` that only counted made backups forget a database](dry-retire-hides-a-missing-restore-point.md) | fixed |
+|  | [A host with an empty disk makes a new log before the rest of the fleet is upgraded](empty-log-is-upgraded-alone.md) | **open** |
+|  | [Events come out of order after a power loss or a takeover](events-out-of-order-after-a-power-loss.md) | fixed |
+|  | [Expired idempotency keys keep a store full](expired-keys-keep-a-store-full.md) | fixed |
+|  | [A stream of server-sent events that fails halfway is retried](failed-event-stream-is-retried.md) | fixed |
+|  | [With five replicas the alerts came one failure too late](five-replicas-lose-their-majority-unalerted.md) | fixed |
+|  | [A backup whose disk was full never deleted its expired cuts](full-vault-is-never-pruned.md) | fixed |
+|  | [A request that is sent to the gateway again runs twice, and commits](gateway-runs-a-repeated-request-twice.md) | fixed |
+|  | [After a restart, the gateway calls a reader aborted that it had called committed](gateway-takes-back-a-commit.md) | fixed |
+|  | [A gRPC-Web stream that fails counts as a success](grpc-web-commits-half-a-handler.md) | fixed |
+|  | [A reply or commit at the gateway overtakes a request whose body is still arriving](half-a-call-commits-during-an-upload.md) | fixed |
+|  | [A half restored service was restored again as if it were whole](half-restored-service-passes-for-whole.md) | fixed |
+|  | [The gateway tells a handler that has replied of an abort that never happened](handler-hears-aborted-for-a-commit.md) | fixed |
+|  | [A handler's abort waits for the handler's own call](handlers-abort-waits-for-its-own-call.md) | fixed |
+|  | [The gateway misses a hang-up that follows a blank line](hang-up-after-a-blank-line-is-missed.md) | fixed |
+|  | [A change to the fleet froze a host whose disk hung](hung-disk-and-a-fleet-change-freeze-a-host.md) | fixed |
+|  | [A binary result below the limit is rejected, and Python and Rust misread each other's](idempotent-result-below-the-limit-is-rejected.md) | fixed |
+|  | [An idle standby that had given up a claim never claimed again](idle-standby-never-claims-again.md) | fixed |
+|  | [`amalgam-install-host` broke full paths in a config](install-host-breaks-absolute-paths.md) | fixed |
+|  | [A cut from a read-only directory had no configs](intact-cut-cannot-be-restored.md) | fixed |
+|  | [An interrupted `init` could not be repeated in a directory that had existed](interrupted-init-cannot-be-repeated.md) | fixed |
+|  | [A Java transaction that has lost a lock is shown half of another's commit, even after `confirm`](java-aborted-transaction-sees-a-mix.md) | fixed |
+|  | [A Java commit is lost if recovery finishes it while its MariaDB session closes](java-commit-lost-as-its-session-closes.md) | fixed |
+|  | [Java's `resume` accepts a transaction that has committed](java-committed-transaction-can-be-resumed.md) | fixed |
+|  | [Java transactions that wait for each other in PostgreSQL's prepare hang for ever](java-cycle-in-prepare-never-ends.md) | fixed |
+|  | [A deadlock in `ResultSet.next` comes out of Java's `transact` with no retry](java-deadlock-in-a-result-is-not-retried.md) | fixed |
+|  | [A deferred trigger's refusal makes Java's `transact` try again for 30 s](java-deferred-veto-is-retried-as-failure.md) | fixed |
+|  | [An XA resource that a Java program enlists itself can lose a commit unnoticed](java-enlisted-resource-is-not-watched.md) | **open** |
+|  | [A Java synchronization that waits for another thread's work hangs for ever](java-flush-on-another-thread-hangs.md) | fixed |
+|  | [Java's recovery rolls a prepared branch back when its outcome is forgotten](java-forgotten-branch-is-rolled-back.md) | fixed |
+|  | [An aborted Java transaction keeps its rows while its database takes no connections](java-full-database-keeps-an-aborts-rows.md) | fixed |
+|  | [A full-text search in a Java transaction sees half of a commit](java-fulltext-search-sees-a-mix.md) | fixed |
+|  | [A MariaDB session whose client has vanished keeps a Java commit prepared for hours](java-half-open-session-blocks-recovery.md) | fixed |
+|  | [`setTransactionIsolation` in a Java transaction on MariaDB succeeds and does nothing](java-isolation-setter-does-nothing.md) | fixed |
+|  | [A Java transaction that sets a role in PostgreSQL stays prepared after its commit](java-local-role-leaves-a-commit-prepared.md) | fixed |
+|  | [A Java pool goes on with a database that has lost commits](java-lost-commit-goes-unnoticed.md) | fixed |
+|  | [A Java transaction is a deadlock's victim because another cluster uses the same id](java-other-cluster-makes-a-false-victim.md) | fixed |
+|  | [A statement of another thread commits by itself after its Java transaction's rollback](java-parallel-statement-commits-after-rollback.md) | fixed |
+|  | [A paused database holds a Java thread long past its deadline](java-paused-database-outlasts-the-deadline.md) | fixed |
+|  | [A cycle through a statement outside any Java transaction lasts until a deadline](java-plain-statement-hides-a-cycle.md) | fixed |
+|  | [With `autocommit=false` in its URL, a Java pool drops writes and cannot recover](java-pool-without-autocommit-drops-writes.md) | fixed |
+|  | [After a restart of PostgreSQL, Java's `transact` fails once for each idle connection](java-postgres-restart-fails-later-work.md) | fixed |
+|  | [A Java transaction that reads PostgreSQL sees half of a commit, and commits](java-postgres-snapshot-misses-a-commit.md) | fixed |
+|  | [A MariaDB procedure that handles a deadlock commits the rest of its work outside its Java transaction](java-procedure-hides-a-deadlock-and-bills-twice.md) | fixed |
+|  | [A read on a Java pool outside any transaction misses an acknowledged commit](java-read-outside-a-transaction-misses-a-commit.md) | fixed |
+|  | [A driver that connects anew commits statements of an aborted Java transaction](java-reconnecting-driver-bills-twice.md) | fixed |
+|  | [An updatable result set writes outside its Java transaction](java-result-set-writes-outside-its-transaction.md) | fixed |
+|  | [A Java commit returns as usual although somebody has rolled its branch back](java-rolled-back-branch-passes-for-committed.md) | fixed |
+|  | [A silent database holds a Java commit's rows in a sound one](java-silent-database-holds-up-the-other.md) | fixed |
+|  | [MariaDB's snapshot conflict comes out of Java's `transact` with no retry](java-snapshot-conflict-is-not-retried.md) | fixed |
+|  | [Java's `transact` passes on a stale rejection if Spring has marked the transaction](java-spring-rejection-is-not-confirmed.md) | fixed |
+|  | [`COMMIT` in SQL commits part of a Java transaction on PostgreSQL](java-sql-commit-outlives-an-abort.md) | fixed |
+|  | [`ROLLBACK` in SQL drops a Java transaction's writes to PostgreSQL, and the rest commits](java-sql-rollback-loses-half-a-commit.md) | fixed |
+|  | [A Java transaction's status stays active after its abort](java-status-stays-active-after-the-deadline.md) | fixed |
+|  | [A cycle through a Java query with a fetch size lasts until a deadline](java-streamed-read-hides-a-cycle.md) | fixed |
+|  | [A Java transaction that nobody ends is never freed](java-transaction-never-ended.md) | fixed |
+|  | [A Java rollback in the middle of a `COPY` hangs for ever](java-unfinished-copy-hangs-the-rollback.md) | fixed |
+|  | [What a query, function or procedure leaves in a session reaches the next Java transaction](java-variable-reaches-the-next-transaction.md) | fixed |
+|  | [A Java transaction that waits for its own lock under another name hangs until its deadline](java-wait-for-itself-is-no-deadlock.md) | fixed |
+|  | [A cycle through a Java pool for PostgreSQL lasts until a deadline](java-waits-in-postgres-are-not-seen.md) | fixed |
+|  | [A Java cycle through MariaDB's metadata locks, or through its read locks beside a monitor, lasts until a deadline](java-waits-that-mariadb-hides.md) | **open** |
+|  | [`fleet refound` said "copying" while its new members waited for the operator](last-resort-hangs-on-hosts-replaced-earlier.md) | fixed |
+|  | [A limit of 0 was accepted, and stopped all work](limit-of-zero-stops-the-host.md) | fixed |
+|  | [A service's list could lose the host with its data](list-loses-its-serving-host.md) | fixed |
+|  | [`service list` showed a host without a majority as serving](list-shows-a-closed-host-as-serving.md) | fixed |
+|  | [`log verify --socket` checked another log](log-verify-ignores-its-socket.md) | fixed |
+|  | [A request commits twice if its response is lost or given up after the head](lost-body-commits-twice.md) | fixed |
+|  | [After a restore or a rescue, `outcome` called lost commits aborted](lost-commit-is-called-aborted.md) | fixed |
+|  | [With one replica, a lost standby closed the service for ever](lost-standby-locks-out-a-single-replica.md) | fixed |
+|  | [A host that was added again after a restore repeated its old ids](lost-transaction-is-called-committed.md) | fixed |
+|  | [A planned move stopped a service that could not move](move-stops-a-service-that-cannot-move.md) | fixed |
+|  | [`service move` to a host that was no standby never returned](move-to-a-new-host-never-returns.md) | fixed |
+|  | [A new authority ended a series of backups](new-authority-ends-the-backup-series.md) | fixed |
+|  | [A service that had just been named could stay closed on every host](new-service-never-opens.md) | fixed |
+|  | [A host that was added while the service was down was called ready](new-standby-is-ready-but-never-takes-over.md) | fixed |
+|  | [The example clients take a proxy's error for the gateway's](node-client-misses-a-lost-response.md) | fixed |
+|  | [A backup was silent about a PostgreSQL adapter that makes no restore points](old-adapter-gets-no-restore-point.md) | fixed |
+|  | [No backup can be taken while one host's log has a full disk](one-full-disk-stops-all-backups.md) | **open** |
+|  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
+|  | [Parallel calls of one transaction lose an update in a store](parallel-calls-lose-an-update.md) | fixed |
+|  | [A transaction failed for lack of a right after it had found a key absent and changed its role](postgres-absent-key-is-checked-in-another-role.md) | fixed |
+|  | [A driver's pool waited for a connection to reset its own, while all were held by requests that waited for it](postgres-asyncpg-pool-jams-the-proxy.md) | fixed |
+|  | [A statement with a backslash in a key locked its table](postgres-backslash-locks-the-table.md) | fixed |
+|  | [One large `INSERT` took gigabytes of memory, and stopped the proxy for seconds](postgres-bulk-insert-freezes-the-proxy.md) | fixed |
+|  | [The service exited if it started while its database allowed no connections](postgres-closed-database-ends-the-service.md) | fixed |
+|  | [A commit just after `pg_restore --clean` hid the loss of earlier commits for good](postgres-commit-hides-a-restore-in-place.md) | fixed |
+|  | [A reader's `NOTIFY` behind a computed name was sent at its vote](postgres-computed-notify-escapes.md) | fixed |
+|  | [A call's cursor stayed open for the transaction's next call](postgres-cursor-outlives-its-commit.md) | fixed |
+|  | [A driver's cursor showed writes that came after it was opened](postgres-cursor-sees-later-writes.md) | fixed |
+|  | [A statement that waited for an absent key or a connection never returned after a restart of the daemon](postgres-daemon-restart-strands-a-waiter.md) | fixed |
+|  | [`DEALLOCATE ALL` in a `DO` block made all later clients fail](postgres-deallocate-in-a-block-breaks-the-proxy.md) | fixed |
+|  | [A deferred trigger ran under the settings of another call](postgres-deferred-trigger-gets-wrong-settings.md) | fixed |
+|  | [A service in a restore drill could take over the live cluster's database](postgres-drill-takes-the-live-database.md) | fixed |
+|  | [What a function named `convert` read was not locked](postgres-function-named-convert-reads-unlocked.md) | fixed |
+|  | [A service that started during a `pg_restore` served empty tables](postgres-half-loaded-dump-is-served.md) | fixed |
+|  | [A reader of a large object could see a mix and commit](postgres-large-objects-are-not-locked.md) | fixed |
+|  | [`lastval` gave the number that an undone trial had drawn](postgres-lastval-names-the-wrong-row.md) | fixed |
+|  | [Two transactions that excluded each other both committed, after reading a list of keys with casts](postgres-list-of-cast-keys-is-not-locked.md) | fixed |
+|  | [A `set_config` that did not run made a `SET LOCAL ROLE` last for the session](postgres-local-role-lasts.md) | fixed |
+|  | [A commit through the proxy raised no error and stored nothing, after a nested block had failed](postgres-nested-block-loses-the-commit.md) | fixed |
+|  | [After `ALTER ROLE .. SET`, transactions got the old or the new default by chance](postgres-new-default-reaches-some-transactions.md) | fixed |
+|  | [A statement's notices were lost if it failed](postgres-notices-before-an-error-are-lost.md) | fixed |
+|  | [An ORM's read after its commit hung until the request's deadline](postgres-orm-read-after-commit-hangs.md) | fixed |
+|  | [`NOWAIT` and `pg_try_advisory_xact_lock` met the locks of a commit that had been acknowledged](postgres-own-commit-still-holds-its-locks.md) | fixed |
+|  | [Two calls of one transaction read a row, both wrote it, and one update was lost](postgres-parallel-calls-lose-an-update.md) | fixed |
+|  | [A prepared transaction that had locked `amalgam_commits` kept the service from ever starting](postgres-prepared-migration-blocks-every-start.md) | fixed |
+|  | [A prepared `SELECT *` gave its columns in a new order under the old names](postgres-prepared-select-swaps-its-columns.md) | fixed |
+|  | [The proxy listened on any address, although it has no TLS](postgres-proxy-listens-anywhere.md) | fixed |
+|  | [Workers that took jobs with `FOR UPDATE SKIP LOCKED` deadlocked](postgres-queue-workers-deadlock.md) | fixed |
+|  | [Five rare kinds of read took no lock](postgres-rare-reads-take-no-lock.md) | fixed |
+|  | [A `READ ONLY` transaction could delete rows and move sequences](postgres-read-only-block-commits-a-delete.md) | fixed |
+|  | [Readers of one row kept its writer waiting until its deadline](postgres-readers-starve-a-writer.md) | fixed |
+|  | [A reader of `amalgam_commits` stopped every vote](postgres-reading-the-commits-table-stops-all-writers.md) | fixed |
+|  | [A statement stored the label that its string had meant before a rename](postgres-renamed-enum-label-is-stored-wrongly.md) | fixed |
+|  | [A stalled client that had changed `application_name` kept its rows after a restart of the daemon](postgres-renamed-session-keeps-its-locks.md) | fixed |
+|  | [`SET SESSION AUTHORIZATION DEFAULT` kept the role](postgres-reset-authorization-keeps-the-role.md) | fixed |
+|  | [Open connections went on serving a database that the service had refused](postgres-restored-in-place-is-still-served.md) | fixed |
+|  | [A single table that was restored from an older dump was served](postgres-restored-table-goes-unnoticed.md) | fixed |
+|  | [`SET search_path TO "default"` reset the path](postgres-schema-named-default-is-ignored.md) | fixed |
+|  | [What a request wrote after its first `COMMIT` committed by itself, and stayed when the owner aborted](postgres-second-commit-stands-alone.md) | fixed |
+|  | [A committed `nextval` was given again after a crash of PostgreSQL](postgres-sequence-repeats-a-committed-number.md) | fixed |
+|  | [One transaction's role, tenant, seed or advisory lock reached the next on its connection](postgres-session-state-reaches-other-clients.md) | fixed |
+|  | [A `SET` or `RESET` was dropped after a function had changed that setting, and the next call inherited the function's](postgres-set-after-a-function-is-ignored.md) | fixed |
+|  | [A function with a `BEGIN ATOMIC` body made every scan lock its tables](postgres-sql-function-locks-unread-tables.md) | fixed |
+|  | [`NOWAIT` and the timeouts did not end a wait for an absent key, a connection or an earlier outcome](postgres-timeouts-miss-the-adapters-waits.md) | fixed |
+|  | [A crash emptied an unlogged table, and so undid half of a commit](postgres-unlogged-table-loses-a-commit.md) | fixed |
+|  | [An upsert that gave a row a key which it had found absent could never commit](postgres-upsert-is-blamed-on-an-outsider.md) | fixed |
+|  | [Some sound statements failed through the proxy, and a text with a late syntax error committed its start](postgres-valid-statements-fail.md) | fixed |
+|  | [With unlocked reads, a client that asked for `SERIALIZABLE` got `READ COMMITTED`](postgres-weaker-level-than-asked-for.md) | fixed |
+|  | [A power loss at NATS loses events that the relay has deleted](power-loss-at-nats-loses-events.md) | fixed |
+|  | [A Python client that raises for a 4xx makes `transact` retry](raising-client-turns-409-into-failure.md) | fixed |
+|  | [`fleet readdress` took names that the hosts could not look up](readdress-cuts-hosts-off-later.md) | fixed |
+|  | [A reboot started a superseded copy of a host again](reboot-starts-a-superseded-copy.md) | fixed |
+|  | [A server that recovers as the Python manual says revives aborted work](recovery-by-the-manual-revives-aborts.md) | fixed |
+|  | [A server with its own state commits what it did before it rejected a call](rejected-call-commits-its-record.md) | fixed |
+|  | [A transaction commits although a call was rejected and nobody saw that](rejection-of-an-unawaited-task-commits-half.md) | fixed |
+|  | [The relay gives NATS only 10 s](relay-ignores-its-timeout.md) | fixed |
+|  | [The relay cannot delete the events that have filled a store](relay-is-stuck-on-a-full-store.md) | fixed |
+|  | [The relay exits if NATS is down when it starts](relay-quits-if-nats-starts-later.md) | fixed |
+|  | [`reload` stopped at the first host that was down](reload-stops-at-a-dead-host.md) | fixed |
+|  | [A removal let the outcome of prepared work be forgotten](removal-forgets-a-commit-that-is-still-prepared.md) | fixed |
+|  | [`fleet remove` stalled a log if a guardian died while it waited](removal-goes-on-after-a-guardian-dies.md) | fixed |
+|  | [`fleet remove` did not warn of the data of servers that were down](removal-warns-only-of-running-services.md) | fixed |
+|  | [A repaired machine joined the failure domain of the host that had left it](repaired-machine-cannot-guard.md) | fixed |
+|  | [`tx.request` keeps only the last value of a repeated header](repeated-header-loses-its-values.md) | fixed |
+|  | [`fleet replace` failed if the operator's files could not be linked](replace-needs-hard-links.md) | fixed |
+|  | [`fleet replace` put two replicas of a log on one machine](replace-puts-two-replicas-on-one-machine.md) | fixed |
+|  | [`fleet replace` brought back a right that all hosts had revoked](replace-revives-a-revoked-right.md) | fixed |
+|  | [A repeated `fleet replace --address` kept the first `metrics` address](replace-twice-keeps-the-first-address.md) | fixed |
+|  | [A replacement kept the dead machine's IP address in its config](replacement-keeps-the-dead-machines-ip.md) | fixed |
+|  | [`rescue` read a leftover `log/`, and not the log that the config names](rescue-reads-the-wrong-log.md) | fixed |
+|  | [A service whose newest copy was lost never opened](rescued-service-never-opens.md) | fixed |
+|  | [Python's `resolve` fails on an id that was saved as text](resolve-fails-on-a-saved-id.md) | fixed |
+|  | [`restore --service` gave a named service in place of a plain server of that name](restore-picks-the-wrong-namesake.md) | fixed |
+|  | [A crash of PostgreSQL could lose the restore point of a finished backup](restore-point-lost-in-a-crash.md) | fixed |
+|  | [`restore` refused names that do not resolve yet](restore-refuses-names-that-init-takes.md) | fixed |
+|  | [Hosts that were restored onto one machine shared a metrics port](restored-hosts-fight-over-the-metrics-port.md) | fixed |
+|  | [Restored stores waited for a host that had been removed](restored-stores-wait-for-a-removed-host.md) | fixed |
+|  | [`retire` on a new standby deleted the service's data](retire-on-a-standby.md) | fixed |
+|  | [A rotation closed every host whose disk was full](rotation-closes-a-host-with-a-full-disk.md) | fixed |
+|  | [A burst of scans and writes freezes a store, and their cycles end as timeouts](scans-freeze-a-store.md) | fixed |
+|  | [JetStream drops a second cluster's events as repeats](second-clusters-events-are-dropped.md) | fixed |
+|  | [Behind a second `Join`, a request seems to have no transaction](second-door-never-joins.md) | fixed |
+|  | [A second restore called the first one's transactions committed](second-restore-repeats-transaction-ids.md) | fixed |
+|  | [A server with a wrong socket runs on in silence](server-hides-a-wrong-socket.md) | fixed |
+|  | [A comment in a shell script hides the line after U+2028](shell-comment-hides-a-line.md) | fixed |
+|  | [The shell commits the rest of a pasted transaction after its first call has failed](shell-commits-the-rest-after-an-abort.md) | fixed |
+|  | [`shell --host` denies the host whose socket it was given](shell-denies-its-own-host.md) | fixed |
+|  | [`fleet show` and `status` passed a host that an unfinished removal had closed](show-says-all-is-well-of-a-closed-host.md) | fixed |
+|  | [A second operator's `fleet show` undid a restore](show-undoes-a-restore.md) | fixed |
+|  | [Many small calls for a large value exhaust a server's memory](small-calls-exhaust-a-stores-memory.md) | fixed |
+|  | [A standby whose log had no majority stopped a running server](stalled-standby-stops-a-running-server.md) | fixed |
+|  | [A standby without room for the service was called ready](standby-without-room-is-called-ready.md) | fixed |
+|  | [A service's list could not be changed after a restore](standbys-cannot-change-after-a-restore.md) | fixed |
+|  | [Standbys took over out of their order](standbys-take-over-out-of-order.md) | fixed |
+|  | [`status` exited with 0 although all disks were full](status-passes-a-full-disk.md) | fixed |
+|  | [A stolen authority's key stayed good while any host was down](stolen-authority-stays-trusted.md) | fixed |
+|  | [A stopped service pinned every host that had ever been on its list](stopped-service-blocks-a-removal.md) | fixed |
+|  | [A server never catches up after a burst](store-never-recovers-from-a-burst.md) | fixed |
+|  | [A standby that could not import kept a sound one from taking over](stuck-standby-blocks-a-sound-one.md) | fixed |
+|  | [A large temporary file is refused as a streamed body](temporary-file-is-refused.md) | fixed |
+|  | [A Python handler's thread overwrites a later commit after its own transaction has aborted](thread-writes-after-its-abort.md) | fixed |
+|  | [A delivery that has timed out lands after later events](timed-out-delivery-lands-after-later-events.md) | fixed |
+|  | [`fleet show` said "All is well" of a growth that had stopped halfway](timed-out-grow-does-not-go-on.md) | fixed |
+|  | [No critical alert fired when all hosts of a group were down](total-outage-raises-no-critical-alert.md) | fixed |
+|  | [Work under `transact` checkpoints, and is then called aborted or runs again](transact-aborts-after-committing-a-part.md) | fixed |
+|  | [A `transactional` endpoint demands a parameter `tx`](transactional-endpoint-asks-for-tx.md) | fixed |
+|  | [The loser of a race for a service name never opened again](two-adds-of-one-name-lock-a-server-out.md) | fixed |
+|  | [Two services got the same server of a standby](two-adds-share-a-standby.md) | fixed |
+|  | [Two `rotate --authority` at once lost the cluster's key](two-new-authorities-lock-the-operator-out.md) | fixed |
+|  | [Two relays on one topic each get only some of its events](two-relays-share-a-topic.md) | fixed |
+|  | [Two removals at once took both hosts of a service](two-removals-at-once.md) | fixed |
+|  | [Two removals at once left a removed host on a service's list](two-removals-strand-a-third-host.md) | fixed |
+|  | [Two hosts that had never run blocked each other's removal](unstarted-hosts-block-each-others-removal.md) | fixed |
+|  | [A key that another user has used returns that user's result, and the work is not done](users-share-idempotency-keys.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
