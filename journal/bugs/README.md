@@ -742,6 +742,21 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two removals at once left a removed host on a service's list](two-removals-strand-a-third-host.md) | fixed |
 |  | [Two hosts that had never run blocked each other's removal](unstarted-hosts-block-each-others-removal.md) | fixed |
 |  | [A key that another user has used returns that user's result, and the work is not done](users-share-idempotency-keys.md) | fixed |
+|  | [A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits](deferred-trigger-runs-before-later-calls.md) | **open** |
+|  | [A Java program that goes back to the earlier jar and is upgraded again is refused its sound database](jar-rollback-makes-the-pool-refuse.md) | **open** |
+|  | [A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL](large-object-write-takes-no-turn.md) | **open** |
+|  | [`lastval()` still stores the wrong number through the proxy if a function drew the right one](lastval-after-a-function-is-wrong.md) | **open** |
+|  | [A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error](nested-rollback-still-loses-the-commit.md) | **open** |
+|  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | **open** |
+|  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again](one-abort-stops-plain-writes-for-a-minute.md) | **open** |
+|  | [Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`](parallel-calls-lose-an-update-after-returning.md) | **open** |
+|  | [The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values](pool-forgets-the-urls-variable.md) | **open** |
+|  | [On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits](read-only-block-deletes-a-large-object.md) | **open** |
+|  | [A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection](second-commit-on-another-connection-stays.md) | **open** |
+|  | [One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call](set-constraints-reaches-later-calls.md) | **open** |
+|  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits](table-restored-beside-its-original-is-served.md) | **open** |
+|  | [A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent](typo-hands-the-socket-to-a-second-daemon.md) | **open** |
+|  | [One unused function that calls `set_config` makes the proxy veto parallel calls that only read](unused-function-vetoes-parallel-calls.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
