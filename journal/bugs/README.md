@@ -757,6 +757,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits](table-restored-beside-its-original-is-served.md) | **open** |
 |  | [A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent](typo-hands-the-socket-to-a-second-daemon.md) | **open** |
 |  | [One unused function that calls `set_config` makes the proxy veto parallel calls that only read](unused-function-vetoes-parallel-calls.md) | **open** |
+|  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits](concurrent-refresh-passes-a-reader.md) | **open** |
+|  | [If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables](interrupted-parallel-restore-is-served.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
