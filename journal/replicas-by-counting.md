@@ -8,7 +8,7 @@ To open by itself with *f* hosts down, and bear *b* disks that went back in time
 A start was also quadratic. Each replica's census asked most of the fleet, so 400 idle daemons on four cores made 1.28 million dials, and had not settled after a minute.
 
 ## The rule
-A commit takes four of six. A replica that has rebooted hears five, itself included, of which four must have a log. It copies the best, after waiting 150 ms for the sixth. `replica/quorums.rs` has every such number.
+A commit takes four of six. A replica that has rebooted hears five, itself included, of which four must have a log. It copies the best, after waiting for the sixth: 150 ms at first, and [now a second](bugs/three-bad-disks-across-reboots.md#with-six-replicas). `replica/quorums.rs` has every such number.
 
 | after a power loss | 4, hear all | 4, hear 3 | **6, hear 5** |
 | --- | --- | --- | --- |

@@ -20,5 +20,5 @@ believed. Each was then shown by a story that failed. The first was found by a s
 - **Show a veto only when every call has returned.** A slow cancel would then turn a true veto into a failure.
 
 ## What is left
-A healthy handler can read what a forgotten call has written for its own transaction, and its `confirm` does not
-see that. No owner is shown such work, and it never commits. This is reasoned, and no story plays it.
+A healthy handler can read what a forgotten call has written for its own transaction, and its `confirm` did not
+see that. [That is fixed](confirm-missed-a-forgotten-write.md).

@@ -12,7 +12,8 @@ A guardian needs the votes of both others. No candidate counts a vote from the o
 Only the ward weighs the branches, and finds that one which two guardians lack can hold none.
 
 ## The fix
-None was tried. A guardian could weigh the branches as the ward does.
+None was tried. A guardian could weigh the branches as the ward does. But it knows only where the others' logs end.
+After two rollbacks they may leave its branch at different places, and its entries between those may be committed. So it would have to pull both logs before it gives any entry up.
 
 ## Tests
-None plays it. The seeds keep a reverted ward from its guardians for 2 s at most, and a decision is owed only after 5.
+`guardians_on_two_branches_take_over_without_their_ward` is expected to fail. The seeds keep a reverted ward from its guardians for 2 s at most, and a decision is owed only after 5.

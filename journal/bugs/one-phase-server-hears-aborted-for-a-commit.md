@@ -1,15 +1,15 @@
-# A `Standard` server is told that a transaction aborted although its owner was told that it committed
+# A one-phase server heard that a transaction had aborted, although its owner had heard that it committed
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** wrong answer, after an ordinary fault. No recoverable data is lost.
+## How it showed
+No two-phase server wrote. A host between the owner and a `Standard` server was paused, so the server's host asked for the outcome, and was told that the transaction had aborted.
 
-**Promise:** guide.md: a `Standard` server hears the end "with the decision", and is for one that "wants to know the outcome". `End.committed` is false for a commit only for immediate servers and read-only offers. And pausing a node "may cost time, but never a right answer". guarantees.md does leave one-phase servers out of the five promises.
+## The cause
+No log recorded the commit of a transaction that changed nothing, even if some host needed the outcome.
 
-**Steps:** An owner on host 0 calls a stateless server on host 1, which calls a `Standard` server on host 2. No two-phase server writes. Host 1's daemon is paused for 1.5 s, and the owner commits. It hears "committed". The `Standard` server's `end` gets `committed=False`.
+## The fix
+Such a transaction forces its decision if another host has a `Standard` or `Delayed` server in it. That costs it one force. To remember the commit only in memory would not do, since the birth host may be the one that fails.
 
-**Repeats:** every run, 2 of 2.
-
-**Control:** without the pause the server hears "committed". So it does with the pause, if the transaction also writes to a store.
-
-**Cause:** `decide` in `crates/core/src/txn/branch/commit.rs` logs no decision if the strongest vote is read-only, even though a ballot has `needs_outcome`. The root then forgets the transaction. Host 2 misses the Commit, which goes by way of host 1, and asks. `Table::outcome` in `txn/table.rs` answers "aborted" for any issued id that is neither running nor logged. That is also why `outcome` calls a committed reader aborted, but here a participant acts on it, with no question by any user.
+## Tests
+`a_one_phase_server_that_misses_a_readers_commit_hears_of_it_later`.

@@ -1,13 +1,16 @@
-# After a restore in place, aborted and erased transactions are called committed
+# After a restore in place, aborted and erased transactions were called committed
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** wrong answer, in plain use.
+## How it showed
+All hosts' directories were put back from copies, and the cluster did new work. `outcome` then said `committed` of transactions from between the copy and the restore.
 
-**Promise:** directories that were copied while all daemons were stopped can be put back. Any host gives a transaction's true outcome, and an abort that the owner has heard never becomes a commit.
+## The cause
+The restored logs went through the same terms again, and numbered the transactions of each from 1. No host can tell such a restore from a reboot.
 
-**Steps:** stop all daemons and copy their directories. Start them, and run ten transactions, of which the owner aborts five. Restore the copies as docs/recovery.md says, with the markers deleted. Commit thirty other transactions. `amalgam outcome` now calls all ten committed, the five aborted ones too, and none has left a trace. Events' ids are made from these ids, so they should repeat too; that was not run.
+## The fix
+Each term of a log that has been used starts its numbers at a random place below 10^12. Ids get up to 12 digits, and about three more bytes on the wire. `outcome` calls a lost transaction aborted, or undecided until that term has ended.
+A random leap of the term would also do, but costs an election after every power loss. A copy of hosts that have never started still begins at 1, like a new cluster.
 
-**Repeated:** 3 of 3 runs. **Control:** without new work after the restore, none is called committed. They are "undecided", although they can never commit.
-
-**Cause:** the restored groups elect their hosts in the same term as the erased run did, and ids are host, term and sequence. This is the symptom of a second `amalgam restore`, by another way: `founding::write` does not run here, so a fix there does not mend it. It takes no rollback of memory either. A host whose whole group starts without markers would have to skip to a term that an erased run cannot have used.
+## Tests
+`a_cluster_that_is_restored_in_place_gives_out_no_id_again`.

@@ -21,5 +21,10 @@ Two backups may also be older than the third, which shows one bad disk. The proo
 Or back up that guardian and the third host at that moment, let them make a commit with the first while the fourth is down, and restore all three. The four disks are the same. The first history has one bad disk and all hosts in reach,
 so to wait would break the second promise after any power loss that costs a disk. It was tried: that history and seven other stories, in which a group now comes back by itself with every commit, then needed an operator.
 
+## With six replicas
+A commit has a fourth copy, and is lost only if that host is silent too. The others waited 150 ms for it, and now wait a second. Each power loss that leaves a host down costs that second, and so a host waits a second longer for a dead host's guardians to compare logs.
+With 1.5 s, simulated work resumed 3.4 s after a blackout, which leaves loaded machines too little of the 5 s. No wait can close the gap, since a dead host is silent for ever.
+`three_old_disks_lose_no_commit_although_its_fourth_copy_is_a_second_late` plays it.
+
 ## Tests
 `a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` is expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.

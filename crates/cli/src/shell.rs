@@ -157,7 +157,7 @@ impl Shell {
                 format!("took over {}", self.own(taken)?)
             }
             ["outcome", txn] => {
-                format!("{:?}", self.host.outcome(txn.parse()?).await?).to_lowercase()
+                crate::inspect::outcome::word(self.host.outcome(txn.parse()?).await?).into()
             }
             ["services"] => self.host.status().await?.servers.join(" "),
             ["help"] => HELP.into(),

@@ -158,6 +158,11 @@ impl Outbox {
         self.unread_bytes.insert(recipient, bytes);
     }
 
+    /// That, and what has been reserved since.
+    pub(crate) fn unread_bytes(&self, recipient: Recipient) -> usize {
+        self.unread_bytes.get(&recipient).copied().unwrap_or(0)
+    }
+
     /// Takes [room](crate::room) for a payload that is about to be queued. False if there is none.
     pub(crate) fn reserve(&mut self, recipient: Recipient, payload_bytes: usize) -> bool {
         let bytes = payload_bytes + OVERHEAD_BYTES;

@@ -4,8 +4,10 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     os::fd::AsFd,
     sync::Arc,
+    time::Duration,
 };
 
+use amalgam_core::Time;
 use bytes::{Buf, BytesMut};
 use mio::{Interest, event::Event};
 use socket2::{SockAddr, Socket, Type};
@@ -14,10 +16,13 @@ use crate::poller::{Poller, Source};
 
 /// Keeps a crowd of newcomers from holding up a turn.
 const ACCEPTS_PER_TURN: usize = 16;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Listener {
     pub socket: Socket,
     source: Source,
+    /// When it tries to accept again, after it had to stop.
+    pub resumes_at: Option<Time>,
 }
 
 impl Listener {
@@ -44,17 +49,18 @@ impl Listener {
         socket.bind(address)?;
         socket.listen(4096)?;
         poller.watch(socket.as_fd(), source)?;
-        Ok(Self { socket, source })
+        Ok(Self { socket, source, resumes_at: None })
     }
 
-    pub fn accept(&self, poller: &Poller) -> io::Result<Vec<Socket>> {
+    pub fn accept(&mut self, now: Time, poller: &Poller) -> io::Result<Vec<Socket>> {
         let mut accepted = Vec::new();
         while accepted.len() < ACCEPTS_PER_TURN {
             match self.socket.accept4(nix::libc::SOCK_NONBLOCK | nix::libc::SOCK_CLOEXEC) {
                 Ok((socket, _)) => accepted.push(socket),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(accepted),
                 Err(error) => {
-                    // Such as too many open files. The next newcomer brings another try.
+                    // Such as too many open files. The poller would not report those who wait again.
+                    self.pause(now);
                     tracing::warn!(%error, "cannot accept a connection");
                     return Ok(accepted);
                 }
@@ -64,8 +70,18 @@ impl Listener {
         Ok(accepted)
     }
 
+    pub fn pause(&mut self, now: Time) {
+        self.resumes_at.get_or_insert(now + ACCEPT_PAUSE);
+    }
+
+    pub fn resume_if_due(&mut self, now: Time, poller: &Poller) {
+        if self.resumes_at.take_if(|at| *at <= now).is_some() && self.watch_again(poller).is_err() {
+            self.pause(now);
+        }
+    }
+
     /// Has it reported once more, if somebody waits to be accepted.
-    pub fn watch_again(&self, poller: &Poller) -> io::Result<()> {
+    fn watch_again(&self, poller: &Poller) -> io::Result<()> {
         poller.rewatch(self.socket.as_fd(), self.source, Interest::READABLE)
     }
 }
@@ -190,6 +206,25 @@ mod tests {
         let listener =
             Listener::on(socket, &address, Source::LinkListener, &Poller::new().unwrap());
         assert!(!listener.unwrap().socket.only_v6().unwrap());
+    }
+
+    #[test]
+    fn a_connection_that_could_not_be_accepted_is_reported_again() {
+        use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+        let (mut poller, mut events) = (Poller::new().unwrap(), mio::Events::with_capacity(1));
+        let address = "127.0.0.1:0".parse::<std::net::SocketAddr>().unwrap().into();
+        let mut listener = Listener::bind(&address, Source::LinkListener, &poller).unwrap();
+        let address = listener.socket.local_addr().unwrap().as_socket().unwrap();
+        let _waiting = std::net::TcpStream::connect(address).unwrap();
+        poller.wait(&mut events, None).unwrap();
+
+        let (soft, hard) = getrlimit(RLIMIT_NOFILE).unwrap();
+        setrlimit(RLIMIT_NOFILE, 0, hard).unwrap();
+        assert!(listener.accept(Time(0), &poller).unwrap().is_empty());
+        setrlimit(RLIMIT_NOFILE, soft, hard).unwrap();
+        listener.resume_if_due(listener.resumes_at.unwrap(), &poller);
+        poller.wait(&mut events, Some(Duration::ZERO)).unwrap();
+        assert!(!events.is_empty());
     }
 
     #[test]

@@ -19,7 +19,7 @@ impl Supervisor {
     }
 }
 
-/// The daemon listens, and has this status.
+/// Nothing need wait for the daemon any longer, and it has this status.
 pub fn say(status: &str) {
     if let Err(error) = sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(status)]) {
         tracing::warn!(%error, "cannot notify the service manager");

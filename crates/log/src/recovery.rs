@@ -445,7 +445,8 @@ impl Survey {
     }
 
     /// Damage to the last forces looks like a torn tail, so `bytes` get whatever the mirror has beyond
-    /// `stop`. False, and no change, if that shows that a frame which both lack had been durable.
+    /// `stop`. False, and no change, if that shows that a frame which both lack had been durable, or if the
+    /// mirror cannot be read where the log has the header of one.
     fn complete_tail(
         &self,
         storage: &mut impl Storage,
@@ -457,14 +458,18 @@ impl Survey {
             return Ok(true);
         }
         let (mut merged, mut mirror) = (bytes.clone(), Vec::new());
-        self.read(storage, segment + 1, &mut mirror)?;
+        let lost_pages = self.read(storage, segment + 1, &mut mirror)?;
         match mirror::merge(self.identity, stop, &mut merged, &mirror) {
             // A start writes only its last segment again.
             End::Sealed => {
                 write_durably(storage, self.file(segment)?, offset, &merged[offset as usize..])?
             }
             End::Mirrored(end) | End::Unmirrored(end) => {
-                if self.vouches_for(end, segment, &mirror) {
+                let has_remains =
+                    Header::decode(self.identity, end, &bytes[end.offset as usize..]).is_some();
+                if self.vouches_for(end, segment, &mirror)
+                    || has_remains && self.hide_frame(&lost_pages, end, bytes)
+                {
                     return Ok(false);
                 }
             }
@@ -493,15 +498,19 @@ impl Survey {
         bytes: &[u8],
         lost_pages: &[u32],
     ) -> Result<bool, Error> {
-        let header = Header::decode(self.identity, stop, &bytes[stop.offset as usize..]);
-        let frame_bytes =
-            header.map_or(self.identity.header_bytes(stop.segment), |it| it.frame_bytes());
-        let hides_it = |&page: &u32| {
-            page + PAGE_BYTES > stop.offset && page.saturating_sub(stop.offset) < frame_bytes
-        };
         Ok(stop < self.marks.durable && !planted!("durable-end-ignored")
-            || lost_pages.iter().any(hides_it) && !planted!("unreadable-end-ignored")
+            || self.hide_frame(lost_pages, stop, bytes) && !planted!("unreadable-end-ignored")
             || self.is_vouched_for(storage, stop)?)
+    }
+
+    /// Whether any of these pages holds a part of the frame at this place of these bytes.
+    fn hide_frame(&self, pages: &[u32], at: Position, bytes: &[u8]) -> bool {
+        let header = Header::decode(self.identity, at, &bytes[at.offset as usize..]);
+        let frame_bytes =
+            header.map_or(self.identity.header_bytes(at.segment), |it| it.frame_bytes());
+        pages.iter().any(|&page| {
+            page + PAGE_BYTES > at.offset && page.saturating_sub(at.offset) < frame_bytes
+        })
     }
 
     /// The headers from `start` on, at whatever offsets.

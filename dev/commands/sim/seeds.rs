@@ -8,7 +8,9 @@ use std::{
     time::Instant,
 };
 
-use amalgam_sim::{AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, REVERT, Tracer, cost};
+use amalgam_sim::{
+    AMNESIA, Campaign, Case, Cost, DEFAULTS, FAILOVER, REVERT, Tracer, VETOES, cost,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +38,9 @@ pub struct Args {
     /// Add a store with standbys, which fails over and is moved. This adds 2^45 to the seed
     #[arg(long)]
     failover: bool,
+    /// Make short runs without faults, in which servers often veto. This adds 2^46 to the seed
+    #[arg(long, conflicts_with_all = ["revert", "failover"])]
+    vetoes: bool,
     /// Stop after this many seeds have failed
     #[arg(long, default_value_t = 10)]
     failures_max: usize,
@@ -54,6 +59,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.seed |= if args.defaults { DEFAULTS } else { 0 };
     args.seed |= if args.revert { REVERT } else { 0 };
     args.seed |= if args.amnesia { AMNESIA } else { 0 };
+    args.seed |= if args.vetoes { VETOES } else { 0 };
     args.seed |= if args.failover { FAILOVER } else { 0 };
     let passed = match args {
         Args { cost: true, .. } => show_costs()?,

@@ -158,6 +158,16 @@ impl Mix {
         self.workload.hosts_called = dice.spread(1, self.hosts());
     }
 
+    /// Many calls are under way when a server vetoes. Nothing fails, so no owner may hear of a failure.
+    pub fn suit_vetoes(&mut self, dice: &mut Dice) {
+        self.weather = Weather { storm: ms(300), rounds: 1, ..Weather::default() };
+        let workload = &mut self.workload;
+        workload.rest = dice.span(ms(10), ms(30));
+        (workload.parallel, workload.nested) = (700, 600);
+        workload.quirks = dice.between(100, 500);
+        workload.writes = dice.pick(&[0, 200]);
+    }
+
     pub fn add_roaming_store(&mut self, dice: &mut Dice) {
         let hosts = dice.between(2, 4).min(self.hosts());
         let first = dice.below(hosts);

@@ -81,6 +81,9 @@ pub const AMNESIA: u64 = 1 << 44;
 /// With this bit many calls go to a store that has standbys, and that the operator moves. It goes with any other bit.
 pub const FAILOVER: u64 = 1 << 45;
 
+/// With this bit a run is short and has no faults. Its calls branch widely, and its servers often veto.
+pub const VETOES: u64 = 1 << 46;
+
 /// What came of one seed.
 #[derive(Debug, Default, PartialEq)]
 pub struct Report {
@@ -97,13 +100,16 @@ pub fn run(seed: u64, hosts: Option<u32>, tracer: Option<Tracer>) -> Report {
 
 fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<Tracer>) -> Report {
     let draw = || {
-        let mut dice =
-            Dice::new(seed & !(TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER));
+        let mut dice = Dice::new(
+            seed & !(TWIN | DEFAULTS | LAST_CALLS | REVERT | AMNESIA | FAILOVER | VETOES),
+        );
         let mut mix = Mix::draw(&mut dice, hosts);
         if seed & REVERT != 0 && seed & AMNESIA != 0 {
             mix.suit_amnesia(&mut dice, hosts);
         } else if seed & REVERT != 0 {
             mix.suit_a_revert(&mut dice, hosts);
+        } else if seed & VETOES != 0 {
+            mix.suit_vetoes(&mut dice);
         }
         if seed & FAILOVER != 0 {
             mix.add_roaming_store(&mut dice);
@@ -131,6 +137,10 @@ fn run_within(steps_max: u64, seed: u64, hosts: Option<u32>, mut tracer: Option<
             0 => world.revert_and_audit(twin(), World::work_until_snapshot, World::stage_revert),
             _ => world.revert_and_audit(twin(), World::work_before_amnesia, World::stage_amnesia),
         }
+    } else if seed & VETOES != 0 {
+        world.storm();
+        world.expect_rest(RECOVERY_TIME_MAX + LONG_DEADLINE);
+        world.audit()
     } else {
         if (seed & !TWIN) % SEEDS_PER_SET_BACK == 10
             || seed & DEFAULTS != 0 && seed.is_multiple_of(3)

@@ -541,3 +541,49 @@ fn hot_counters_that_are_also_read_do_not_tie_the_fleet_in_a_knot() {
     let (_, deadlocks) = p99_and_deadlocks(workload, 9, 20);
     assert!(deadlocks < 50, "{deadlocks} deadlocks");
 }
+
+/// The mix with cool keys, on eight hosts that each have so many transactions a second.
+fn cool_mix(rate: f64, seconds: f64, faults: impl IntoIterator<Item = String>) -> Workload {
+    let faults = faults.into_iter().map(|it| it.parse().unwrap()).collect();
+    Workload { hottest_rate: 2.0, faults, ..Workload::new(8, 10, 8.0 * rate, seconds, 7) }
+}
+
+/// Of the transactions that are due from this time on, 99% must wait under half a second to begin.
+fn assert_not_held_back(workload: Workload, round_trip_ms: u64, tail_ms: u64, from_ms: u64) {
+    let trace: Trace = workload.trace().collect();
+    let [round_trip, tail] = [round_trip_ms, tail_ms].map(Duration::from_millis);
+    let (stories, _) = play(&trace, Conditions { round_trip, tail, ..wide(None) }, workload.seed);
+    let due = trace.transactions.iter().zip(stories).filter(|it| it.0.at_us >= from_ms * 1000);
+    let mut waits =
+        Vec::from_iter(due.map(|(_, it)| it.end.map_or(Duration::MAX, |_| it.held_back)));
+    waits.sort_unstable();
+    let p99 = waits[waits.len() * 99 / 100];
+    assert!(
+        p99 < Duration::from_millis(500),
+        "owners are held back for {p99:?} with {:?}",
+        workload.faults.first()
+    );
+}
+
+#[test]
+fn a_slow_and_uneven_network_holds_nobody_back() {
+    assert_not_held_back(cool_mix(300.0, 3.0, []), 16, 60, 1000);
+}
+
+// Known issue: journal/bugs/wide-fleet-jams-on-slow-machines.md
+#[test]
+#[should_panic(expected = "owners are held back")]
+fn hosts_that_are_paused_most_of_the_time_hold_nobody_back() {
+    let slices = [(0, 5), (7, 18), (27, 10), (39, 50), (92, 15)];
+    let pauses = (500..4000).step_by(110).flat_map(|start_ms| {
+        slices.map(|(at, length)| format!("pause@{}ms+{length}ms:2-3", start_ms + at))
+    });
+    assert_not_held_back(cool_mix(150.0, 4.0, pauses), 5, 10, 0);
+}
+
+#[test]
+fn a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later() {
+    for fault in ["pause@500ms+1s:0-7", "slow_disk@0s+1500ms:0-7/300ms", "cut@500ms+1s:2"] {
+        assert_not_held_back(cool_mix(150.0, 7.5, [fault.into()]), 8, 30, 6500);
+    }
+}

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use amalgam_sim::{
-    Campaign, Case, Cost, DEFAULTS, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, cost, run,
+    Campaign, Case, Cost, DEFAULTS, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, VETOES, cost, run,
 };
 
 /// Each of these once failed. What a seed does changes with the code, so each bug that they found in
@@ -20,7 +20,8 @@ const ONCE_FAILED: &[u64] = &[
     90222542, 90341017, 90482840, 90680222, 7312703, 91004302, 95016408, 130963090, 140797906,
     140963457, 770570681, 7203816, 6021898, 5003017, 25322, 104285, 201002469, 2199223258089,
     2199223263892, 2199223264365, 2199023258508, 5004371, 2199032355565, 2199031362172,
-    2199032356951, 1099821695823,
+    2199032356951, 1099821695823, 1099821720803, 70368744179182, 70368744179738, 70368744179846,
+    70368744181805,
 ];
 
 #[test]
@@ -46,6 +47,13 @@ fn servers_that_ask_for_last_calls_break_no_promise() {
         assert_eq!(campaign.violations.first_key_value(), None);
         assert!(campaign.reached["sim_last_calls"] > 250);
     }
+}
+
+#[test]
+fn owners_hear_the_true_reason_when_servers_veto_beside_many_calls() {
+    let campaign = Campaign::run(VETOES..VETOES + 200, None, 4, |_, _| true);
+    assert_eq!(campaign.violations.first_key_value(), None);
+    assert!(campaign.reached["aborts_vetoed"] > 180);
 }
 
 fn run_two_thousand_seeds(first: u64) {

@@ -5,9 +5,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_daemon::unexpected;
+use amalgam_daemon::{Probe, unexpected};
 use amalgam_wire::{
     Outcome, TxnId,
+    inspect::{Inspect, Question},
     local::{Notice, Terminate},
 };
 use anyhow::Result;
@@ -30,22 +31,46 @@ pub struct Args {
     daemons: Daemons,
 }
 
-pub fn run(Args { txn, json, daemons }: Args) -> Result<bool> {
+pub fn run(Args { txn: named, json, daemons }: Args) -> Result<bool> {
     let (mut probe, began) = (outcome::connect(&daemons, None)?, Instant::now());
+    let mut txn = named;
     let outcome = loop {
-        match probe.ask(Terminate { tag: 1, txn })? {
-            Notice::Known(it) if it.outcome() != Outcome::Undecided => break it.outcome(),
-            Notice::Known(_) if began.elapsed() >= PATIENCE => break Outcome::Undecided,
-            Notice::Known(_) => thread::sleep(PAUSE),
+        let outcome = match probe.ask(Terminate { tag: 1, txn })? {
+            Notice::Known(it) => it.outcome(),
             other => return unexpected(other),
+        };
+        if began.elapsed() >= PATIENCE {
+            break outcome;
+        } else if outcome == Outcome::Undecided {
+            thread::sleep(PAUSE);
+        } else if outcome == Outcome::Committed
+            && let Some(heir) = heir_of(&mut probe, txn)
+        {
+            txn = heir;
+        } else {
+            break outcome;
         }
     };
     let is_aborted = outcome == Outcome::Aborted;
     if json {
         text::print_json(&json!({ "txn": txn, "outcome": outcome::word(outcome) }))?;
     } else {
+        if txn != named {
+            text::print(&format!(
+                "{named} is committed by a checkpoint, and its locks went to {txn}."
+            ))?;
+        }
         let refusal = if is_aborted { "" } else { " was NOT aborted. It" };
         text::print(&format!("{txn}{refusal} is {}.", outcome::words(outcome)))?;
     }
     Ok(is_aborted)
+}
+
+/// The running transaction that has this one's locks, after any number of checkpoints. It ends with its birth host.
+fn heir_of(probe: &mut Probe, txn: TxnId) -> Option<TxnId> {
+    let question = Question { about: vec![txn], ..Question::default() };
+    match probe.ask(Inspect { tag: 1, host: txn.birth, question }).ok()? {
+        Notice::Inspected(it) => it.report?.heirs.pop(),
+        _ => None,
+    }
 }

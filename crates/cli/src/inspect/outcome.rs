@@ -66,8 +66,12 @@ pub fn word(outcome: Outcome) -> &'static str {
     first_word(words(outcome))
 }
 
-fn first_word(words: &str) -> &str {
-    words.split([',', ':']).next().unwrap_or_default()
+fn first_word(sentence: &str) -> &str {
+    // No log records the commit of a transaction that changed nothing.
+    if sentence == words(Outcome::Aborted) {
+        return "aborted_or_read_only";
+    }
+    sentence.split([',', ':']).next().unwrap_or_default()
 }
 
 pub fn words(outcome: Outcome) -> &'static str {

@@ -225,3 +225,33 @@ fn reload_goes_on_past_a_host_that_is_down_and_refuses_a_limit_of_zero() {
     assert_says(&said, "Reloaded [access] and [limits] at ./host-3/socket");
     assert_says(said, "0 is not between 1 and");
 }
+
+#[test]
+fn no_command_calls_a_reader_aborted_that_was_told_committed() {
+    let cluster = Fixture::plain(1);
+    let mut reader = cluster.begin(0).unwrap();
+    reader.call(0, "billing", "balance acme").unwrap();
+    let id = reader.commit().unwrap().to_string();
+    std::fs::write(cluster.directory().join("script"), format!("outcome {id}")).unwrap();
+    for line in [&["outcome", &id, "--json"][..], &["abort", &id, "--json"], &["shell", "script"]] {
+        assert_says(cluster.run(line).1, "aborted_or_read_only");
+    }
+}
+
+#[test]
+fn abort_follows_a_job_through_its_checkpoints() {
+    use amalgam_wire::local::{Checkpoint, Notice};
+    let cluster = Fixture::plain(1);
+    let mut job = cluster.begin(0).unwrap();
+    let first = job.id.to_string();
+    for _ in 0..3 {
+        job.call(0, "billing", "deposit acme 1").unwrap();
+        let begun = job.probe.ask(Checkpoint { tag: 1, txn: job.id, timeout_ms: 600_000 });
+        let Ok(Notice::Begun(heir)) = begun else { panic!("{begun:?}") };
+        job.id = heir.txn;
+    }
+    let (is_aborted, said) = cluster.run(&["abort", &first]);
+    assert!(is_aborted, "{said}");
+    assert_says(said, &format!("its locks went to {}", job.id));
+    assert_eq!(cluster.balance(0), 3);
+}

@@ -9,7 +9,10 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use amalgam_wire::{HostId, peer::Message, replica::Body};
 
-use crate::{Config, State, Time, relays, replica::Replicas};
+use crate::{
+    Config, State, Time, relays,
+    replica::{Quorums, Replicas, STRAGGLER_WAIT},
+};
 
 const WAIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(150);
@@ -33,6 +36,7 @@ struct Rounds {
     /// Those for which no guardian has answered either.
     awaited: BTreeSet<HostId>,
     since: Time,
+    until: Time,
     interval: Duration,
     ask_at: Time,
     /// Otherwise it asks once, and opens meanwhile.
@@ -89,9 +93,13 @@ impl RollCall {
         let is_peer =
             |&it: &HostId| it != self.host && config.placement.state(it) != Some(State::Removed);
         self.silent = (0..config.placement.hosts()).filter(is_peer).collect();
+        // A dead host's guardians can answer only once they have stopped waiting for it.
+        let may_wait = Quorums::of(guardians.len() + 1).recovers_by_count();
+        let until = now + if may_wait { WAIT + STRAGGLER_WAIT } else { WAIT };
         self.rounds = (!self.silent.is_empty()).then(|| Rounds {
             awaited: self.silent.clone(),
             since: now,
+            until,
             interval: if relays::are_used(config) { ASK_INTERVAL_RELAYED } else { ASK_INTERVAL },
             ask_at: now,
             must_wait: !(self.is_vouched_for || config.disks_are_never_restored),
@@ -119,14 +127,14 @@ impl RollCall {
     /// The hosts to ask now, if a round is due, and since when they have been awaited.
     pub fn take_round(&mut self, now: Time) -> Option<(BTreeSet<HostId>, Time)> {
         let rounds = self.rounds.take_if(|it| it.ask_at <= now)?;
-        let Rounds { since, interval, .. } = rounds;
-        if now.since(since) >= WAIT {
+        let Rounds { since, until, interval, .. } = rounds;
+        if now >= until {
             let silent = Vec::from_iter(rounds.awaited.iter().take(16));
             tracing::warn!(?silent, "opens without having compared its log with these hosts'");
             self.asked.clear();
             return None;
         }
-        let (hosts, ask_at) = (rounds.awaited.clone(), (now + interval).min(since + WAIT));
+        let (hosts, ask_at) = (rounds.awaited.clone(), (now + interval).min(until));
         self.asked.extend(&hosts);
         self.rounds = rounds.must_wait.then_some(Rounds { ask_at, ..rounds });
         Some((hosts, since))

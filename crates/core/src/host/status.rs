@@ -111,6 +111,11 @@ impl Host {
         self.detector.allow_entries(most);
     }
 
+    /// From now on, a chain of checkpoints may last this long in all.
+    pub fn allow_chain_time(&mut self, most: std::time::Duration) {
+        self.txns.allow_chain_time(most);
+    }
+
     /// Who began a transaction, on its birth host.
     pub fn user_of(&self, txn: TxnId) -> u32 {
         self.txns.table().user(txn)

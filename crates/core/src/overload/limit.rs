@@ -3,10 +3,10 @@
 //! That shows as delay, as in TCP Vegas. We time the calls to other hosts that met no lock wait, so
 //! hot keys and slow disks have no part in it. What they take while only a few transactions are under
 //! way is *usual*, whatever the cause, since holding work back cannot cure it. The limit falls while
-//! they take clearly longer, or this host's own timers are late, and otherwise it grows.
+//! most of them take clearly longer, or this host's own timers are late, and otherwise it grows.
 //!
-//! The server's own time is left out, unless its host is short of processors. A database takes longer over
-//! each of many calls than over one and yet serves more of them, and a slow service beside a quick one is no sign of overload.
+//! A call counts as slow only if its callee says that it is short of processors. A slow service beside a quick one, a
+//! far host beside a near one and an uneven network are no signs of overload.
 //!
 //! Only young transactions count. An older one sleeps or waits for a lock, and must not keep others out.
 
@@ -19,10 +19,8 @@ use crate::Time;
 
 /// The limit changes once in an epoch. A transaction is young until the end of the next one.
 pub(super) const EPOCH: Duration = Duration::from_millis(50);
-/// Calls queue for processors if their median is this much above twice the usual.
+/// Calls queue for processors if most are this much above twice the usual.
 const DELAY_MAX: Duration = Duration::from_millis(1);
-/// So much of a server's own time is left out of a call's. More is taken for a queue at that server.
-const SERVED_MAX: Duration = Duration::from_millis(25);
 /// So few transactions do not slow each other down, and fewer calls say nothing until more have come.
 pub(super) const FEW: usize = 8;
 /// Calls that have been slow for this long, however few, have another cause than our load.
@@ -41,7 +39,8 @@ pub(super) struct Limit {
     peak: usize,
     /// A crowd has waited in this epoch, though perhaps not at its very end.
     was_crowded: bool,
-    calls: Vec<Duration>,
+    /// With whether the callee was short of processors.
+    calls: Vec<(Duration, bool)>,
     usual_call: Option<Duration>,
     usual_at: Time,
 }
@@ -61,8 +60,9 @@ impl Limit {
         _ = self.young.iter_mut().any(|young| young.remove(&txn));
     }
 
-    pub fn note_call(&mut self, took: Duration, served: Duration) {
-        self.calls.push(took.saturating_sub(served.min(SERVED_MAX)));
+    /// A callee that is short of processors does not say how long its server took.
+    pub fn note_call(&mut self, took: Duration, served: Option<Duration>) {
+        self.calls.push((took.saturating_sub(served.unwrap_or_default()), served.is_none()));
     }
 
     /// Begins a new epoch if one is due, and says whether it did. On a host that is far behind it lasts
@@ -100,8 +100,7 @@ impl Limit {
             return false;
         }
         let middle = self.calls.len() / 2;
-        let median = *self.calls.select_nth_unstable(middle).1;
-        self.calls.clear();
+        let median = self.calls.select_nth_unstable(middle).1.0;
         // Few may also be under way because the limit holds back a crowd, on processors that others
         // keep busy. That is not usual, unless it lasts.
         let is_quiet = self.peak <= FEW && (!is_crowded || now.since(self.usual_at) >= USUAL_AFTER);
@@ -109,7 +108,8 @@ impl Limit {
         if usual.is_none() {
             self.usual_at = now;
         }
-        median > 2 * *self.usual_call.insert(usual.unwrap_or(median)) + DELAY_MAX
+        let slow = 2 * *self.usual_call.insert(usual.unwrap_or(median)) + DELAY_MAX;
+        self.calls.drain(..).filter(|&(took, is_short)| is_short && took > slow).count() >= middle
     }
 
     pub fn running(&self) -> usize {

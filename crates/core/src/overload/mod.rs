@@ -149,10 +149,10 @@ impl Admission {
     }
 
     /// Another host has answered a call of a transaction that has met no lock wait.
-    pub fn handle_return(&mut self, took: Duration, served_us: u32) {
+    pub fn handle_return(&mut self, took: Duration, served_us: Option<u32>) {
         // A host that is short of processors does not give its server's time.
-        self.floor.note_call(took, self.brake.is_short_of_cpu && served_us > 0);
-        self.limit.note_call(took, Duration::from_micros(served_us.into()));
+        self.floor.note_call(took, self.brake.is_short_of_cpu && served_us > Some(0));
+        self.limit.note_call(took, served_us.map(|it| Duration::from_micros(it.into())));
     }
 
     /// A peer has answered a host that has no guardians, and so must time its round trips with pings.

@@ -40,6 +40,7 @@ use amalgam_wire::{
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+pub(crate) use self::quorums::STRAGGLER_WAIT;
 use self::{
     cleaner::Cleaner,
     disk::{Disk, Done, Reader},
@@ -159,7 +160,7 @@ impl Replicas {
         if let Some(indexer) = &mut indexer
             && store::is_overgrown(config.restart_segments, &disk, &directory, stores.iter())
         {
-            indexer.read_now(2 * config.restart_segments + 1, &mut disk, storage)?;
+            indexer.read_now(config.restart_segments, &mut disk, storage)?;
         }
         let reopened = directory.news_in_map();
         let refuted = stores.iter().filter(|it| directory.is_refuted(&it.promises.roster));

@@ -11,6 +11,12 @@
 //! bears two such disks and still recovers from a power loss with one host down: a commit is on four
 //! disks, five answers include three of those, and one of the three is sound.
 
+use std::time::Duration;
+
+/// A recovering replica that has its count waits this long for the rest, whose answers may make up for a third bad disk.
+/// That is what the 5 s of a decision leave beside a [comparison](crate::comparison) of logs.
+pub(crate) const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
+
 /// How many disks of a group may have lost what they acknowledged, without a commit being lost.
 const BAD_DISKS_BORNE: usize = 2;
 

@@ -7,7 +7,7 @@
 
 use amalgam_wire::{
     HostId,
-    peer::{Call, CallChain},
+    peer::{Call, CallChain, CallKind},
 };
 use crc32c::crc32c_append;
 
@@ -15,6 +15,8 @@ use crc32c::crc32c_append;
 pub(super) struct Accounts {
     /// By caller.
     pub taken: Vec<CallChain>,
+    /// The same, up to the last call that was for a server.
+    pub work_taken: Vec<CallChain>,
     /// By callee.
     made: Vec<CallChain>,
     pub confirmed: Vec<CallChain>,
@@ -24,7 +26,11 @@ impl Accounts {
     /// False if the call is a repeat, or was overtaken by a later one.
     pub fn take(&mut self, caller: HostId, call: &Call) -> bool {
         let chain = chain_of(&mut self.taken, caller);
-        (chain.last < call.call.sequence).then(|| extend(chain, call)).is_some()
+        let is_new = (chain.last < call.call.sequence).then(|| extend(chain, call)).is_some();
+        if is_new && call.kind() != CallKind::Confirm {
+            *chain_of(&mut self.work_taken, caller) = *chain;
+        }
+        is_new
     }
 
     /// Returns the digest of the calls to that host, up to this one.
@@ -40,6 +46,12 @@ impl Accounts {
             *known = CallChain { host: callee, ..told };
         }
         told.last < known.last || (told.last, told.digest) == (known.last, known.digest)
+    }
+
+    /// Whether a callee's ballot has already shown these calls, and they were confirmed.
+    pub fn has_confirmed(&self, callee: HostId, told: CallChain) -> bool {
+        let is_later = |it: &CallChain| it.host == callee && told.last < it.last;
+        is_confirmed(&self.confirmed, callee, told) || self.confirmed.iter().any(is_later)
     }
 
     /// The hosts that this branch has called.

@@ -91,6 +91,11 @@ impl Ballots {
         self.0.iter().map(Ballot::vote).fold(Vote::ReadOnly, Vote::max)
     }
 
+    /// Whether a host that has changed nothing needs the outcome all the same.
+    pub fn has_one_phase_server(&self) -> bool {
+        self.0.iter().any(|it| it.needs_outcome() && it.vote() == Vote::ReadOnly)
+    }
+
     pub fn is_any_delayed(&self) -> bool {
         self.0.iter().any(Ballot::delayed)
     }

@@ -15,6 +15,7 @@ use super::{
     call::Caller,
     digest_of, lost_its_part,
     proofs::Basis,
+    unknown_cause,
 };
 use crate::context::Context;
 
@@ -130,7 +131,7 @@ impl Manager {
         cx: &mut Context,
         from: HostId,
         answer: Message,
-        is_proved: bool,
+        proof: Result<(), Abort>,
     ) {
         let txn = match &answer {
             Message::Return(returned) => self.shared.calls.get(&returned.call.sequence).copied(),
@@ -138,12 +139,10 @@ impl Manager {
             _ => None,
         };
         let Some(txn) = txn else { return };
+        if let Err(abort) = proof {
+            return self.fail(cx, txn, abort);
+        }
         self.step(cx, txn, |it, cx, shared| match answer {
-            _ if !is_proved => it.fail(
-                cx,
-                shared,
-                Abort::lost(from, format!("the replicas of host {from} do not confirm its answer")),
-            ),
             Message::Return(returned) => it.handle_return(cx, shared, from, returned),
             Message::Voted(voted) => it.handle_voted(cx, shared, from, voted),
             _ => {}
@@ -175,7 +174,10 @@ impl Manager {
             }
             return;
         }
-        self.commit_previous(cx, txn);
+        if let Err(abort) = self.commit_previous(cx, txn) {
+            self.bearers.turn_away(cx, call.redeems, abort.clone());
+            return caller.abort(cx, abort);
+        }
         let is_doomed = self.table.get(txn).is_some_and(|it| it.is_doomed(cx.news.table()));
         if is_doomed {
             self.bearers.turn_away(cx, call.redeems, already_ended());
@@ -190,7 +192,7 @@ impl Manager {
                 CallKind::Plain => it.call(cx, shared, caller, service, Some(call.payload)),
                 CallKind::Last => it.call(cx, shared, caller, service, None),
                 CallKind::Confirm => {
-                    it.handle_confirmation(cx, shared, (from, caller), call.confirms)
+                    it.handle_confirmation(cx, shared, (from, caller), call.confirms, call.audit)
                 }
             })),
         }
@@ -220,6 +222,9 @@ impl Manager {
             && txn.birth != cx.config.host
             && txn.birth < cx.config.placement.hosts()
         {
+            if self.shared.left.contains(cx.now, txn) && !planted!("second-branch") {
+                return Err(unknown_cause());
+            }
             if call.kind() == CallKind::Confirm {
                 return Err(lost_its_part(cx.config.host));
             }
@@ -238,7 +243,9 @@ impl Manager {
             return cx.send(from, Objection { txn, abort: lost_its_part(cx.config.host) });
         };
         if branch.awaits(&prepare) {
-            self.commit_previous(cx, txn);
+            if let Err(abort) = self.commit_previous(cx, txn) {
+                return cx.send(from, Objection { txn, abort });
+            }
             if let Some(heir) = prepare.heir {
                 self.extend_chain(cx, txn, heir, Some(&prepare.hosts));
             }
@@ -271,12 +278,17 @@ impl Manager {
 
     /// Nobody can use a chained transaction until the one before it has committed. So a call or a
     /// Prepare for it is news of that commit, and no server meets it before it has passed the locks on.
-    fn commit_previous(&mut self, cx: &mut Context, txn: TxnId) {
+    /// Fails if this host was rolled back to before it had forced its vote.
+    fn commit_previous(&mut self, cx: &mut Context, txn: TxnId) -> Result<(), Abort> {
         if let Some(previous) = self.table.get(txn).and_then(Branch::previous)
             && !planted!("heir-before-bequest")
         {
             self.step(cx, previous, |it, cx, _| it.commit_for_heir(cx));
+            if self.table.get(previous).is_some_and(|it| !it.is_committed()) {
+                return Err(lost_its_part(cx.config.host));
+            }
         }
+        Ok(())
     }
 
     fn handle_verdicts(&mut self, cx: &mut Context, from: HostId, verdicts: Verdicts) {

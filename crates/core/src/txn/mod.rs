@@ -26,6 +26,7 @@ mod clocks;
 mod forget;
 mod held;
 mod inquiries;
+mod left;
 mod messages;
 mod owner;
 mod participants;
@@ -50,7 +51,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 pub(crate) use self::table::Table;
 use self::{
     batching::Batching, branch::Branch, clocks::Clocks, forget::Forgetter, held::HeldCalls,
-    inquiries::Inquiries, owner::Owner, proofs::Proofs, tokens::Bearers, untold::Untold,
+    inquiries::Inquiries, left::Left, owner::Owner, proofs::Proofs, tokens::Bearers,
+    untold::Untold,
 };
 use crate::{
     SessionId, Time,
@@ -98,6 +100,8 @@ pub(crate) struct Manager {
     table: Table,
     shared: Shared,
     intake: Intake,
+    /// How long a transaction and its heirs may last together, if the driver limits that.
+    chain_time_max: Option<Duration>,
     /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
     last_calls: FxHashMap<HostId, Stamp>,
     bearers: Bearers,
@@ -120,6 +124,7 @@ struct Shared {
     held: HeldCalls,
     proofs: Proofs,
     untold: Untold,
+    left: Left,
     clocks: Clocks,
     inquiries: Inquiries,
     /// Transactions born here that have aborted, until their owners have heard why.
@@ -155,6 +160,10 @@ impl Manager {
 
     pub fn set_intake(&mut self, intake: Intake) {
         self.intake = intake;
+    }
+
+    pub fn allow_chain_time(&mut self, most: Duration) {
+        self.chain_time_max = Some(most);
     }
 
     /// What the last of this host's own proofs took, if that is new, and since when the next is being timed.
@@ -374,8 +383,8 @@ impl Manager {
 
     /// Lets go on whatever has its proof or its force.
     fn advance_branches(&mut self, cx: &mut Context) {
-        while let Some((from, message, is_proved)) = self.shared.proofs.poll_message() {
-            self.handle_answer(cx, from, message, is_proved);
+        while let Some((from, message, proof)) = self.shared.proofs.poll_message() {
+            self.handle_answer(cx, from, message, proof);
         }
         while let Some(txn) = self.shared.proofs.poll_branch(cx) {
             self.step(cx, txn, Branch::advance);
@@ -455,4 +464,9 @@ fn lost_its_part(host: HostId) -> Abort {
 
 fn already_ended() -> Abort {
     Abort::new(Reason::Failure, "it had already ended")
+}
+
+/// Stands in for a cause that may yet come with a return.
+fn unknown_cause() -> Abort {
+    Abort::new(Reason::Failure, "another of its hosts has had to stop it")
 }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    HostId, Stamp, TxnId,
+    Abort, HostId, Reason, Stamp, TxnId,
     peer::{Message, Proof, Prove, Witnessed},
     record::Pledge,
     replica::Point,
@@ -23,7 +23,7 @@ use rustc_hash::FxHashMap;
 
 use super::batching::is_congested;
 use crate::{
-    Time,
+    Recipient, Time,
     context::{Awaiting, Context},
     hedge::Hedge,
     replica::Ticket,
@@ -37,6 +37,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a guardian's word waits for the message that it proves, and how many do.
 const TALLY_LIFE: Duration = Duration::from_millis(500);
 const TALLIES_MAX: usize = 1 << 16;
+/// A message that has this much ahead of it on its link, itself included, may take any time to arrive.
+const QUEUED_BYTES_MIN: usize = 64 << 10;
 /// With this much waiting for the log or for proofs, a host adds no more.
 const BYTES_MAX: usize = 64 << 20;
 
@@ -83,6 +85,8 @@ pub(super) struct Proofs {
     for_force: Awaiting<TxnId>,
     /// The entries that its messages have named lately, in order, and when.
     named: VecDeque<(Point, Time)>,
+    /// The latest of those whose messages had to queue for a link, however long ago.
+    queued: VecDeque<Point>,
     /// The hosts that have asked for a force, and the entries that they need.
     askers: Awaiting<Entry>,
 
@@ -91,7 +95,7 @@ pub(super) struct Proofs {
     tallied_at: VecDeque<(Time, Entry)>,
     waits: BTreeMap<Entry, Wait>,
     hedge: Hedge,
-    ready: VecDeque<(HostId, Message, bool)>,
+    ready: VecDeque<(HostId, Message, Result<(), Abort>)>,
     bytes: usize,
     /// A proof has been asked for since [`Self::take_asked`].
     has_asked: bool,
@@ -173,6 +177,14 @@ impl Proofs {
             self.bytes -= message.encoded_len();
             proof_of(&mut message).into_iter().for_each(|field| *field = Some(proof));
             send_if_room(cx, to, message);
+            if cx.out.unread_bytes(Recipient::Peer(to)) >= QUEUED_BYTES_MIN
+                && self.queued.back() != Some(&proof.entry)
+            {
+                if self.queued.len() == TALLIES_MAX {
+                    self.queued.pop_front();
+                }
+                self.queued.push_back(proof.entry);
+            }
         }
         if self.proposed < self.wanted {
             self.proposed = done;
@@ -201,7 +213,8 @@ impl Proofs {
 
     /// The receiver of a message has not heard this host's guardians in time.
     pub fn handle_prove(&mut self, cx: &mut Context, from: HostId, Prove { entry }: Prove) {
-        let is_own = self.named.binary_search_by_key(&entry, |&(named, _)| named).is_ok();
+        let is_own = self.named.binary_search_by_key(&entry, |&(named, _)| named).is_ok()
+            || self.queued.binary_search(&entry).is_ok();
         if entry.position.term < cx.news.table().term(cx.config.host) {
             cx.out.send(from, cx.news.all_for(from));
         } else if (is_own || planted!("any-entry-is-proved")) && self.askers.len() < TALLIES_MAX {
@@ -259,8 +272,14 @@ impl Proofs {
     /// Takes a return or a vote. It comes out of [`Self::poll_message`].
     pub fn receive(&mut self, cx: &mut Context, from: HostId, mut message: Message) {
         match proof_of(&mut message).and_then(Option::take) {
-            None => self.ready.push_back((from, message, true)),
-            Some(_) if !self.has_room() => self.ready.push_back((from, message, false)),
+            None => self.ready.push_back((from, message, Ok(()))),
+            Some(_) if !self.has_room() => {
+                let detail = format!(
+                    "host {} has too many answers waiting for their proofs",
+                    cx.config.host
+                );
+                self.ready.push_back((from, message, Err(Abort::new(Reason::Overload, detail))));
+            }
             Some(proof) => {
                 self.bytes += message.encoded_len();
                 self.wait(cx, from, proof).messages.push(message);
@@ -289,8 +308,8 @@ impl Proofs {
         }
     }
 
-    /// The next message that waits no longer, and whether it is proved.
-    pub fn poll_message(&mut self) -> Option<(HostId, Message, bool)> {
+    /// The next message that waits no longer, and why if it is not proved.
+    pub fn poll_message(&mut self) -> Option<(HostId, Message, Result<(), Abort>)> {
         self.ready.pop_front()
     }
 
@@ -311,7 +330,8 @@ impl Proofs {
             host != own && (is_closed || cx.now.since(it.since) >= PATIENCE)
         };
         for ((host, _), wait) in Vec::from_iter(self.waits.extract_if(.., is_lost)) {
-            self.release(host, wait, false);
+            let detail = format!("the replicas of host {host} do not confirm its answer");
+            self.release(host, wait, Err(Abort::lost(host, detail)));
         }
     }
 
@@ -353,14 +373,14 @@ impl Proofs {
             self.hedge.note(cx.now.since(wait.since));
             self.note_proved(cx, wait.ticket);
         } else {
-            self.release(host, wait, true);
+            self.release(host, wait, Ok(()));
         }
     }
 
-    fn release(&mut self, from: HostId, wait: Wait, is_proved: bool) {
+    fn release(&mut self, from: HostId, wait: Wait, proof: Result<(), Abort>) {
         for message in wait.messages {
             self.bytes -= message.encoded_len();
-            self.ready.push_back((from, message, is_proved));
+            self.ready.push_back((from, message, proof.clone()));
         }
     }
 }

@@ -14,7 +14,8 @@ impl Manager {
     /// This host leads its group in a new term. That is news, which stops all that rests on its earlier terms.
     pub fn handle_opened(&mut self, cx: &mut Context, term: u64) {
         let is_first = !self.table.has_opened();
-        self.table.open(term);
+        let is_log_used = !is_first || cx.replicas.own_ledger().watermarks().own().is_some();
+        self.table.open(term, is_log_used.then(|| cx.replicas.run()));
         self.shared.last_stamp.term = term;
         cx.news.open(cx.config.host, term, &mut cx.replicas);
         if is_first {

@@ -208,6 +208,9 @@ impl Manager {
         if self.check_at_rest(cx, session, tag, txn) {
             let heir = Heir { txn: self.table.next_id(cx.config.host), timeout_ms };
             self.extend_chain(cx, txn, heir, None);
+            if let Some((heir, most)) = self.table.get_mut(heir.txn).zip(self.chain_time_max) {
+                heir.limit_chain(most);
+            }
             if let Some(abort) = self.take_abort(session, txn) {
                 return self.shared.inquiries.refuse_commit(cx, txn, (session, tag), abort);
             }

@@ -1,14 +1,19 @@
 //! The transaction table: every branch on this host, and the ids that it has given out.
 
+use std::hash::BuildHasher;
+
 use amalgam_wire::{
     HostId, Lsn, Outcome, Stamp, TxnId,
     inspect::{ClosedServer, Question, Report},
     local::InDoubt,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::branch::Branch;
 use crate::{Time, context::Context, replica::Standing, servers::ServerId};
+
+/// Two histories of a term with ten million transactions each share an id once in 50,000 times.
+const FIRST_SEQUENCES: u64 = 1_000_000_000_000;
 
 #[derive(Default)]
 pub(crate) struct Table {
@@ -20,8 +25,11 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub(super) fn open(&mut self, term: u64) {
-        self.last = Stamp { term, sequence: 0 };
+    /// A group that is restored whole goes through the terms again that it has lost, and cannot know that. So the ids
+    /// of a term start at a place that depends on the random number of the `run`. Without one they start at 1.
+    pub(super) fn open(&mut self, term: u64, run: Option<u64>) {
+        let sequence = run.map_or(0, |run| FxBuildHasher.hash_one((run, term)) % FIRST_SEQUENCES);
+        self.last = Stamp { term, sequence };
     }
 
     pub(super) fn next_id(&mut self, birth: HostId) -> TxnId {
@@ -235,6 +243,11 @@ impl Table {
             shown.sort_unstable_by_key(|branch| (branch.began_at(), branch.txn()));
             shown.truncate(question.oldest as usize);
         }
+        let roots = self.iter().filter(|it| !question.about.is_empty() && it.previous().is_some());
+        report.heirs = roots
+            .filter(|it| question.about.iter().any(|&txn| it.descends_from(txn)))
+            .map(Branch::txn)
+            .collect();
         shown.extend(question.about.iter().filter_map(|&txn| self.get(txn)));
         report.branches = shown.into_iter().map(|branch| branch.describe(cx)).collect();
     }

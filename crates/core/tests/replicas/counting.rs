@@ -39,7 +39,8 @@ fn six_replicas_open_after_a_power_loss_with_any_host_down_and_any_two_bad_disks
                 if is_other_empty { MemoryStorage::new() } else { backups[other as usize].clone() };
             world.shelf.insert(other, disk);
             (0..6).filter(|&host| host != down).for_each(|host| world.start(host));
-            assert!(world.reopen().is_some_and(|took| took < ms(500)), "{case:?}");
+            // A second of that is the wait for the sixth.
+            assert!(world.reopen().is_some_and(|took| took < ms(1500)), "{case:?}");
             assert_eq!(world.records_of_host_0(), Some(100), "{case:?}");
             world.force(1);
         }

@@ -125,9 +125,23 @@ fn damage_in_an_old_segment_costs_only_the_records_that_it_hits() {
 /// Seed 95016408. Nothing is cleaned during a readback, and each is longer than the last.
 #[test]
 fn a_host_that_never_lives_to_the_end_of_a_readback_still_cleans_its_log() {
+    assert_cleans_between_crashes(false);
+}
+
+#[test]
+fn a_host_that_keeps_crashing_cleans_its_log_beyond_a_hole() {
+    assert_cleans_between_crashes(true);
+}
+
+fn assert_cleans_between_crashes(has_hole: bool) {
     let mut world = with_archive(10);
-    for _ in 0..80 {
+    for run in 0..80 {
         world.kill(world.runs[3]);
+        if has_hole && run == 5 {
+            let disk = world.shelf.get_mut(&3).unwrap();
+            let files = amalgam_core::log::Storage::list(disk).unwrap();
+            disk.flip_bit(files[files.len() / 2].0, 200, 0);
+        }
         world.start_with_slow_readback(3);
         (0..100).for_each(|_| _ = world.force(1));
         let segments = world.process(3).storage.used_bytes() / u64::from(SEGMENT_BYTES);

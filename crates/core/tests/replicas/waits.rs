@@ -772,3 +772,22 @@ fn a_guardian_that_a_dead_copy_has_outbid_serves_although_its_own_group_has_no_m
     world.start_force(1);
     assert!(world.finish_force().is_some(), "three replicas of four are well, and force nothing");
 }
+
+/// Hosts 4 and 5 miss the last commits. Of the four that have them, only host 3 keeps its disk.
+#[test]
+fn a_restored_founder_does_not_hide_two_lost_disks_of_six_while_a_host_is_down() {
+    let (mut world, mut first_disk) = (World::new(0, 6, 6), MemoryStorage::new());
+    amalgam_core::replica::Replicas::join(&world.config(0), &mut first_disk).unwrap();
+    world.kill(world.runs[0]);
+    world.start_from(0, first_disk.clone());
+    world.reopen().unwrap();
+    world.force(1);
+    world.pass(ms(1000));
+    (4..6).for_each(|host| world.kill(world.runs[host]));
+    (0..3).for_each(|_| _ = world.force(1));
+    (0..4).for_each(|host| world.kill(world.runs[host]));
+
+    world.shelf.extend([(0, first_disk), (1, MemoryStorage::new()), (2, MemoryStorage::new())]);
+    [0, 1, 2, 4, 5].into_iter().for_each(|host| world.start(host));
+    assert!(world.reopen().is_none(), "it opened without the commits");
+}

@@ -1,6 +1,6 @@
 //! What hosts do while a replica of host 0's log has gaps. Hosts 1 to 3 begin as its guardians.
 
-use amalgam_core::{State, log::MemoryStorage};
+use amalgam_core::{State, log::MemoryStorage, replica::Standing};
 use amalgam_wire::{
     HostId, Lsn, Style,
     local::{Force, MoveTail, Request, Scan, Write},
@@ -65,6 +65,31 @@ fn a_guardian_leaves_only_when_a_majority_has_every_record() {
     stage.lose(|from, _, it| from == 3 && matches!(body(it), Some(Body::CaughtUp(_))));
     stage.pass_ms(3000);
     assert_eq!(members(&mut stage), [0, 6, 2, 3]);
+}
+
+#[test]
+fn a_wiped_host_fetches_its_own_records_before_those_that_it_guards() {
+    let mut stage = Stage::with(4, |config| {
+        (config.segment_bytes, config.checkpoint_bytes) = (4 << 20, u64::MAX);
+    });
+    for host in 0..4 {
+        let server = stage.server(host, "s");
+        for lsn in 0..100 {
+            stage.ask(server, Write { lsn, txn: None, data: vec![0; 200_000].into() });
+            stage.ask(server, Force { tag: lsn });
+            hears!(stage, server, Forced);
+        }
+    }
+    stage.crash(0);
+    stage.put_disk(0, MemoryStorage::default());
+    stage.restart(0);
+    while stage.counter(0, "backfills") == 0 {
+        stage.pass_ms(5);
+    }
+    let fetched = stage.counter(0, "records_fetched");
+    assert!(fetched < 200, "its first log was whole after {fetched} records");
+    stage.pass_ms(100);
+    assert_eq!(stage.host(0).replicas().standing(), Standing::Open);
 }
 
 /// Seed 173.

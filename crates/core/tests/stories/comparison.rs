@@ -207,7 +207,8 @@ fn restore_without(stage: &mut Stage, disks: Vec<(HostId, MemoryStorage)>, dead:
     hosts.clone().for_each(|host| stage.crash(host));
     let living = hosts.filter(|&host| host != dead);
     stage.lose_power(living.clone());
-    for _ in 0..4 {
+    // The first second is the wait for the dead host's replicas.
+    for _ in 0..8 {
         stage.pass_ms(250);
         living.clone().for_each(|host| stage.input(host, Input::LinkLost(dead)));
     }

@@ -593,3 +593,40 @@ fn the_first_host_opens_a_new_service_although_it_has_left_the_list() {
     play.stage.pass_ms(3000);
     assert_eq!(play.move_service(4, 8), [commit]);
 }
+
+/// The writer changes the service on its new host, and a store on host 2. The handler has the service's old value.
+#[test]
+fn a_handler_on_a_former_host_gets_no_value_that_is_newer_than_its_own() {
+    let mut play = Play::new();
+    let (former, other, reader) =
+        (play.stores[&4], play.stage.server(2, "store of others"), play.stage.owner(4));
+    play.stage.lose(|from, to, it| {
+        let is_for_the_call =
+            matches!(it, Message::Call(_) | Message::AskNews(_) | Message::News(_));
+        (from == 4 || to == 4) && !is_for_the_call
+    });
+    play.take(8);
+    play.open(8);
+    play.stage.transact(play.owner, &[other, play.stores[&8]]);
+
+    let txn = play.stage.begin(reader);
+    play.stage.send_call(reader, None, txn, former);
+    let call = hears!(play.stage, former, Invoke).call;
+    play.stage.send_call(former, Some(call), txn, other);
+    assert_eq!(play.stage.next(other), None);
+    assert_eq!(play.stage.counter(2, "stopped_by_news"), 1);
+}
+
+// Known issue: journal/bugs/former-host-shows-a-handler-old-values.md
+#[test]
+#[should_panic(expected = "a handler runs on old values")]
+fn a_former_host_runs_no_handler_after_a_standby_has_committed() {
+    let (mut play, _) = play_with_a_former_host();
+    let (former, reader) = (play.stores[&4], play.stage.owner(4));
+    let txn = play.stage.begin(reader);
+    play.stage.send_call(reader, None, txn, former);
+    assert!(
+        !matches!(play.stage.next(former), Some(Notice::Invoke(_))),
+        "a handler runs on old values"
+    );
+}

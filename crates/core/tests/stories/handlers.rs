@@ -893,3 +893,27 @@ fn an_heirs_handler_is_stopped_in_time_when_the_host_of_an_inherited_lock_restar
     scene.write();
     scene.assert_stopped_in_time();
 }
+
+/// The handler's own callers are sound. But a call that host 4 has forgotten has written at its server.
+#[test]
+fn a_handlers_confirmation_fails_if_it_may_have_read_what_a_forgotten_call_wrote() {
+    for (has_relay, reads_by_a_call) in [(false, false), (true, false), (false, true), (true, true)]
+    {
+        for cast in casts() {
+            let (mut scene, snapshot, (relay, healthy)) = twins(cast, |scene| {
+                scene.read(scene.x);
+                (scene.stateless(13, "relay"), scene.stateless(2, "healthy"))
+            });
+            let (txn, y) = (scene.txn, scene.y);
+            call_y_from_x(&mut scene, has_relay.then_some(relay), false);
+            scene.stage.set_back(4, snapshot);
+            let handler = if reads_by_a_call { healthy } else { y };
+            let call = scene.leave_call_in_hand(handler);
+            if reads_by_a_call {
+                scene.call(txn, healthy, Some(call), y);
+            }
+            scene.confirm(handler, Some(call));
+            assert_eq!(scene.wait_for_return(handler), Err(Reason::Failure));
+        }
+    }
+}

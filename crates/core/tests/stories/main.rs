@@ -1,6 +1,7 @@
 //! The commit protocol, one story at a time: whole hosts joined in memory, with scripted owners and
 //! servers, and a network that the story can stop at any message.
 
+mod answers;
 mod backfill;
 mod backups;
 mod census;

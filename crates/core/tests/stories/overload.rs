@@ -40,8 +40,9 @@ fn answers(stage: &mut Stage, owner: Process) -> (Vec<u64>, usize) {
 /// Where a call spends its time.
 #[derive(Clone, Copy, PartialEq)]
 enum Delay {
-    BetweenHosts,
+    ForProcessors,
     InServer,
+    InNetwork,
 }
 
 /// For some rounds, so many transactions at once each make 16 calls, whose time depends on how many began.
@@ -71,6 +72,11 @@ fn work(
         stage.lose(|_, _, message| matches!(message, Message::Return(_)));
         calls.into_iter().for_each(|call| stage.reply(server, call));
         stage.pass_ms(ms - served_ms);
+        for (.., message) in &mut stage.lost {
+            if let (Message::Return(it), Delay::ForProcessors) = (message, delay) {
+                it.served_us = None;
+            }
+        }
         stage.deliver_lost();
         // Those that had to wait begin as these end.
         while let Some(txn) = txns.pop() {
@@ -88,9 +94,9 @@ fn work(
 fn after_load(at_once: u32, call_ms: fn(u64) -> u64, is_hot: bool) -> (Stage, Process) {
     let mut stage = Stage::new(4);
     let [owner, server] = [stage.owner(0), stage.server(3, "s")];
-    work(&mut stage, [owner, server], 10, 1, |_| 1, Delay::BetweenHosts);
+    work(&mut stage, [owner, server], 10, 1, |_| 1, Delay::ForProcessors);
     stage.contended.extend(is_hot.then_some(server));
-    work(&mut stage, [owner, server], 30, at_once, call_ms, Delay::BetweenHosts);
+    work(&mut stage, [owner, server], 30, at_once, call_ms, Delay::ForProcessors);
     (stage, owner)
 }
 
@@ -108,16 +114,21 @@ fn a_crowd_waits_only_if_calls_are_slow_with_many_under_way_and_not_for_locks() 
 }
 
 #[test]
-fn a_slow_server_holds_nobody_back_until_it_has_a_long_queue() {
-    let let_in_after = |call_ms| {
+fn a_slow_server_or_a_far_one_holds_nobody_back() {
+    let let_in_after = |call_ms, delay| {
         let (mut stage, owner) = after_load(1, |_| 1, false);
         let server = stage.server(2, "s");
-        work(&mut stage, [owner, server], 30, 40, call_ms, Delay::InServer);
+        work(&mut stage, [owner, server], 30, 40, call_ms, delay);
         let_in((stage, owner))
     };
-    assert_eq!(let_in_after(|_| 10), CROWD, "it is only slower than another");
-    assert_eq!(let_in_after(|running| 2 + running / 2), CROWD, "it gains by batches");
-    assert!(let_in_after(|running| running) < 40);
+    assert_eq!(let_in_after(|_| 10, Delay::InServer), CROWD, "it is only slower than another");
+    assert_eq!(
+        let_in_after(|running| 2 + running / 2, Delay::InServer),
+        CROWD,
+        "it gains by batches"
+    );
+    assert_eq!(let_in_after(|running| running, Delay::InServer), CROWD, "others may not need it");
+    assert_eq!(let_in_after(|_| 10, Delay::InNetwork), CROWD, "it is only further than another");
 }
 
 #[test]
@@ -127,7 +138,7 @@ fn calls_that_stay_slow_while_a_crowd_is_held_back_become_usual_only_after_ten_s
     {
         let (mut stage, owner) = after_load(40, |running| running, false);
         let server = stage.server(2, "s");
-        work(&mut stage, [owner, server], rounds, crowd, |_| 10, Delay::BetweenHosts);
+        work(&mut stage, [owner, server], rounds, crowd, |_| 10, Delay::ForProcessors);
         assert_eq!(let_in((stage, owner)) <= 8, is_limited, "after {rounds} rounds");
     }
 }

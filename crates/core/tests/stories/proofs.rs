@@ -2,12 +2,13 @@
 
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
-    HostId, Outcome, Reason,
+    Answer, HostId, Outcome, Reason,
+    local::Reply,
     peer::{Message, Prove},
     replica::{Body, Point},
 };
 
-use crate::stage::{Process, Stage};
+use crate::stage::{Process, Stage, hears};
 
 fn warm(mut stage: Stage, host: HostId) -> (Stage, Process, Process) {
     let (owner, store) = (stage.owner(0), stage.server(host, "store"));
@@ -251,4 +252,23 @@ fn a_congested_host_gathers_its_returns_in_one_entry_and_needs_no_word_to_the_ca
     assert!(stage.counter(4, "lazy_batches") <= entries + 2 && stage.lost.is_empty());
     stage.commit(owner, txn);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+}
+
+#[test]
+fn a_large_reply_is_proved_however_long_it_has_queued_for_its_link() {
+    let (mut stage, owner, store) = warm(Stage::new(12), 4);
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, store);
+    let (call, result) =
+        (hears!(stage, store, Invoke).call, Answer::Reply(vec![0; 1 << 20].into()).into());
+    stage.lose(|from, to, it| (from, to) == (4, 0) && matches!(it, Message::Return(_)));
+    stage.ask(store, Reply { call, result, ..Reply::default() });
+    stage.pass_ms(4000);
+    for (birth, host) in [(8, 4), (0, 8)] {
+        let (other, server) = (stage.owner(birth), stage.server(host, "store of others"));
+        stage.read(other, &[server]);
+    }
+    stage.deliver_lost();
+    stage.pass_ms(300);
+    assert_eq!(stage.returned(owner), Ok(()));
 }

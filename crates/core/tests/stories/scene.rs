@@ -13,7 +13,7 @@ use bytes::Bytes;
 use crate::stage::{Process, Stage};
 
 pub const HOSTS: u32 = 16;
-const SECRET: Bytes = Bytes::from_static(&[7; 16]);
+pub const SECRET: Bytes = Bytes::from_static(&[7; 16]);
 
 /// What `x` and `y` are, and how `x` loses a lock.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -166,8 +166,8 @@ fn a_ward_ends_on_the_true_branch_whatever_it_meets_at_the_gate() {
     }
 }
 
-#[test]
-fn guardians_on_two_branches_elect_nobody_who_lacks_a_commit() {
+/// Guardians 1 and 2 have this commit, and guardian 3 has a longer log without it. Their ward is dead.
+fn with_guardians_on_two_branches() -> (Stage, TxnId) {
     let (mut stage, snapshot, server) = twins(|_, _| {});
     cut_off(&mut stage, &[3]);
     let (owner, stock) = (stage.owner(0), stage.server(4, "stock"));
@@ -182,6 +182,25 @@ fn guardians_on_two_branches_elect_nobody_who_lacks_a_commit() {
     write(&mut stage, server, 0..9, FALSE);
     stage.crash(0);
     stage.heal();
+    (stage, txn)
+}
+
+// Known issue: journal/bugs/forked-guardians-wait-for-their-ward.md
+#[test]
+#[should_panic(expected = "the guardians elect nobody")]
+fn guardians_on_two_branches_take_over_without_their_ward() {
+    let (mut stage, committed) = with_guardians_on_two_branches();
+    let undecided = TxnId { sequence: committed.sequence + 1, ..committed };
+    let is_decided = (0..10).any(|_| {
+        stage.pass_ms(1000);
+        stage.outcome(5, undecided) == Outcome::Aborted
+    });
+    assert!(is_decided, "the guardians elect nobody");
+}
+
+#[test]
+fn guardians_on_two_branches_elect_nobody_who_lacks_a_commit() {
+    let (mut stage, txn) = with_guardians_on_two_branches();
     assert!((0..5).all(|_| stage.outcome(5, txn) != Outcome::Aborted));
     stage.restart(0);
     stage.pass_ms(3000);
@@ -451,6 +470,30 @@ fn a_late_call_of_the_other_history_does_not_reopen_a_branch_that_has_committed(
     stage.vote(local, Vote::Recoverable);
     assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
     assert_no_call_reopens(stage, snapshot, local, store, txn);
+}
+
+#[test]
+fn no_server_meets_the_next_transaction_of_a_chain_before_it_has_passed_the_locks_on() {
+    for by_a_call in [false, true] {
+        let (mut stage, snapshot, [owner, _, store], _) = at_work(|stage, owner, _, txn| {
+            stage.lose(|_, _, it| is_about_group(4, it));
+            stage.ask(owner, Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
+        });
+        stage.deliver_lost();
+        let next = hears!(stage, owner, Begun).txn;
+        hears!(stage, store, Bequeath);
+
+        stage.lose(|from, to, it| [from, to].contains(&4) && matches!(it, Message::Replica(_)));
+        stage.set_back(4, snapshot);
+        match by_a_call {
+            true => stage.send_call(owner, None, next, store),
+            false => stage.commit(owner, next),
+        }
+        let mut told = std::iter::from_fn(|| stage.next(store));
+        assert!(!told.any(|it| matches!(it, Notice::Invoke(_) | Notice::Prepare(_))));
+        let heard = if by_a_call { stage.returned(owner) } else { stage.finished(owner).map(drop) };
+        assert_eq!(heard, Err(Reason::Failure));
+    }
 }
 
 #[test]

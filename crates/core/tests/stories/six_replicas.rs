@@ -119,3 +119,18 @@ fn a_rebooted_guardian_between_two_equal_branches_waits_for_the_operator() {
     stage.pass_ms(3000);
     assert!(!stage.host(3).replicas().state(0).unwrap().at_gate);
 }
+
+#[test]
+fn three_old_disks_lose_no_commit_although_its_fourth_copy_is_a_second_late() {
+    let mut stage = stage_of(6);
+    let backups = [0, 1, 2].map(|host| stage.backup(host));
+    (4..6).for_each(|host| stage.crash(host));
+    let txn = commit(&mut stage);
+    (0..4).for_each(|host| stage.crash(host));
+    (0..).zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    (4..6).for_each(|host| stage.restart(host));
+    stage.pass_ms(1000);
+    stage.restart(3);
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}

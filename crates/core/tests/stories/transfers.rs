@@ -416,3 +416,20 @@ fn a_standby_stops_following_before_its_hosts_own_stores_run_out_of_room() {
     assert_eq!(plot.stage.host(8).replicas().own_ledger().streams()["store"].bytes, 0);
     plot.commit(1);
 }
+
+#[test]
+fn a_standby_sends_its_guardians_little_at_a_time_while_its_forces_are_slow() {
+    let mut plot = Plot::large();
+    plot.stage.lose(|_, _, it| matches!(it, Message::CopyPage(_)));
+    plot.standby(8);
+    while plot.stage.lost.is_empty() {
+        plot.stage.pass_ms(10);
+    }
+    plot.stage.hang_disks(8..12);
+    plot.stage.deliver_lost();
+    plot.stage.pass_ms(200);
+    assert!((1..=2).contains(&plot.imported(8)), "{} records are on their way", plot.imported(8));
+    plot.stage.resume_disks();
+    plot.stage.pass_ms(1000);
+    assert_eq!(plot.imported(8), LARGE);
+}

@@ -1,8 +1,13 @@
 //! What an owner is shown after a host has lost its lock, and what that costs everybody else.
 
-use amalgam_wire::{Abort, Outcome, Reason, Vote, local::Quit, peer::Message};
+use amalgam_core::Input;
+use amalgam_wire::{
+    Abort, Outcome, Reason, Vote,
+    local::{Quit, Recall},
+    peer::Message,
+};
 
-use crate::scene::{HOSTS, Scene, Servers, casts};
+use crate::scene::{HOSTS, SECRET, Scene, Servers, casts};
 
 impl Scene {
     /// The host starts again, and nobody is told.
@@ -315,6 +320,79 @@ fn a_true_veto_reaches_the_owner_although_the_cancelled_calls_return_slowly() {
         scene.stage.lose(|_, to, it| to == 4 && matches!(it, Message::Return(_)));
         scene.refuse(x, call, Reason::Vetoed);
         scene.stage.pass_ms(150);
+        scene.stage.deliver_lost();
+        let heard = [(); 2].map(|()| scene.wait_for_return(scene.reader));
+        assert_eq!(heard, [Err(Reason::Vetoed); 2]);
+    }
+}
+
+#[test]
+fn a_true_veto_reaches_the_owner_for_as_long_as_slow_returns_keep_coming() {
+    for mut scene in casts().map(Scene::new) {
+        let (txn, x, y, home) = (scene.txn, scene.x, scene.y, scene.stateless(0, "home"));
+        let [call, _] = [x, y].map(|it| scene.leave_call_in_hand(it));
+        scene.start_call(txn, x, Some(call), home);
+        scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Return(_)));
+        scene.refuse(x, call, Reason::Vetoed);
+        scene.stage.pass_ms(250);
+        let from_y = Vec::from_iter(scene.stage.lost.extract_if(.., |(from, ..)| *from == y.host));
+        for (from, to, message) in from_y {
+            scene.stage.input(to, Input::Message(from, message));
+        }
+        scene.stage.pass_ms(200);
+        scene.stage.deliver_lost();
+        let heard = [(); 2].map(|()| scene.wait_for_return(scene.reader));
+        assert_eq!(heard, [Err(Reason::Vetoed); 2]);
+    }
+}
+
+/// Host 4's branch has ended, and the root has yet to hear why, when a handler at `y` calls that host.
+#[test]
+fn the_owner_hears_the_true_reason_although_later_calls_reach_the_host_that_gave_it() {
+    for reason in [Reason::Vetoed, Reason::Overload, Reason::Conflict, Reason::Timeout] {
+        for later in ["a call that calls on", "a second call"] {
+            for mut scene in casts().map(Scene::new) {
+                let (txn, y) = (scene.txn, scene.y);
+                let [home, front] = [0, 4].map(|host| scene.stateless(host, "stateless"));
+                let [refused, outer] = [front, y].map(|it| scene.leave_call_in_hand(it));
+                if later == "a second call" {
+                    scene.call(txn, y, Some(outer), front);
+                }
+                scene.stage.lose(|from, to, _| (from, to) == (4, 0));
+                scene.refuse(front, refused, reason);
+
+                scene.stage.send_call(y, Some(outer), txn, front);
+                match scene.invoked(front, txn) {
+                    Some(call) if later == "a second call" => scene.reply(front, txn, call),
+                    Some(call) => {
+                        let far = scene.stateless(12, "far");
+                        let inner = scene.start_call(txn, front, Some(call), far);
+                        scene.start_call(txn, far, Some(inner), home);
+                    }
+                    None => {}
+                }
+                scene.stage.deliver_lost();
+                let heard = [(); 2].map(|()| scene.wait_for_return(scene.reader));
+                assert_eq!(heard, [Err(reason); 2], "after {later}");
+            }
+        }
+    }
+}
+
+/// The cancel has stopped the birth host, which turns a bearer away. Its issuer reports a lost response.
+#[test]
+fn a_failure_that_follows_from_a_veto_does_not_take_its_place() {
+    for mut scene in casts().map(Scene::new) {
+        let (txn, x, y, home) = (scene.txn, scene.x, scene.y, scene.stateless(0, "home"));
+        let [refused, issuing] = [x, y].map(|it| scene.leave_call_in_hand(it));
+        scene.start_call(txn, x, Some(refused), home);
+        let token = scene.issue(txn, y, Some(issuing));
+        scene.stage.lose(|from, _, it| {
+            matches!(it, Message::Return(_)) || from == 0 && matches!(it, Message::Cancel(_))
+        });
+        scene.refuse(x, refused, Reason::Vetoed);
+        assert_eq!(scene.redeem(txn, home, token), None);
+        scene.stage.ask(y, Recall { txn, secret: SECRET, has_receipt: false });
         scene.stage.deliver_lost();
         let heard = [(); 2].map(|()| scene.wait_for_return(scene.reader));
         assert_eq!(heard, [Err(Reason::Vetoed); 2]);

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use nix::unistd::{Group, User};
+use nix::{
+    errno::Errno,
+    unistd::{Group, User},
+};
 use serde::Deserialize;
 
 /// What the kernel says of the process at the other end of a connection.
@@ -39,30 +42,54 @@ enum Who {
     Group(u32, BTreeMap<u32, String>),
     /// Matches nobody. A user who was deleted must not keep the daemon from starting.
     Unknown(String),
+    /// The same, until the user directory answers.
+    Unanswered(String, Errno),
 }
 
 impl From<String> for Who {
     fn from(text: String) -> Self {
-        let found = match text.strip_prefix('@') {
-            Some(name) => {
-                (name.parse().ok().map(|gid| Self::Group(gid, BTreeMap::new()))).or_else(|| {
-                    Group::from_name(name).ok()?.map(|it| Self::Group(it.gid.as_raw(), members(it)))
-                })
-            }
-            None => (text.parse().ok().map(|uid| Self::User(uid, None))).or_else(|| {
-                User::from_name(&text).ok()?.map(|it| Self::User(it.uid.as_raw(), Some(it.name)))
-            }),
-        };
-        found.unwrap_or(Self::Unknown(text))
+        Self::after(look_up(&text), text)
     }
 }
 
+impl Who {
+    fn after(lookup: nix::Result<Option<Self>>, text: String) -> Self {
+        match lookup {
+            Ok(Some(who)) => who,
+            // Some libraries say "not found" in these ways.
+            Ok(None) | Err(Errno::ENOENT | Errno::ESRCH) => Self::Unknown(text),
+            Err(errno) => Self::Unanswered(text, errno),
+        }
+    }
+}
+
+fn look_up(text: &str) -> nix::Result<Option<Who>> {
+    let name = text.strip_prefix('@').unwrap_or(text);
+    Ok(match (name != text, name.parse()) {
+        (false, Ok(uid)) => Some(Who::User(uid, None)),
+        (false, Err(_)) => {
+            User::from_name(name)?.map(|it| Who::User(it.uid.as_raw(), Some(it.name)))
+        }
+        (true, Ok(gid)) => Some(Who::Group(gid, BTreeMap::new())),
+        (true, Err(_)) => match Group::from_name(name)? {
+            Some(group) => Some(Who::Group(group.gid.as_raw(), members(group)?)),
+            None => None,
+        },
+    })
+}
+
 /// A user's own group does not list that user, and has the same name.
-fn members(group: Group) -> BTreeMap<u32, String> {
+fn members(group: Group) -> nix::Result<BTreeMap<u32, String>> {
     /// Each takes a look-up.
     const MEMBERS_MAX: usize = 256;
-    let names = [group.name].into_iter().chain(group.mem).take(MEMBERS_MAX);
-    names.filter_map(|name| Some((User::from_name(&name).ok()??.uid.as_raw(), name))).collect()
+    let mut members = BTreeMap::new();
+    for name in [group.name].into_iter().chain(group.mem).take(MEMBERS_MAX) {
+        match User::from_name(&name) {
+            Err(Errno::ENOENT | Errno::ESRCH) => {}
+            user => members.extend(user?.map(|it| (it.uid.as_raw(), name))),
+        }
+    }
+    Ok(members)
 }
 
 impl Identity {
@@ -70,7 +97,7 @@ impl Identity {
         list.iter().any(|who| match who {
             Who::User(uid, _) => *uid == self.uid,
             Who::Group(gid, _) => self.groups.contains(gid),
-            Who::Unknown(_) => false,
+            Who::Unknown(_) | Who::Unanswered(..) => false,
         })
     }
 }
@@ -113,14 +140,41 @@ impl Access {
         })
     }
 
+    /// Fails if the user directory has given no answer for some name.
+    pub fn check_lookups(&self) -> anyhow::Result<()> {
+        self.everybody().try_for_each(|who| match who {
+            Who::Unanswered(name, errno) => anyhow::bail!("cannot look up {name}: {errno}"),
+            _ => Ok(()),
+        })
+    }
+
+    fn everybody(&self) -> impl Iterator<Item = &Who> {
+        let lists = [&self.clients, &self.inspectors, &self.admins, &self.successors];
+        lists.into_iter().chain(self.services.values()).flatten()
+    }
+
     /// The users and groups that this machine does not have.
     pub fn unknown(&self) -> Vec<String> {
-        let lists = [&self.clients, &self.inspectors, &self.admins, &self.successors];
-        let all = lists.into_iter().chain(self.services.values()).flatten();
-        all.filter_map(|who| match who {
-            Who::Unknown(name) => Some(name.clone()),
-            _ => None,
-        })
-        .collect()
+        self.everybody()
+            .filter_map(|who| match who {
+                Who::Unknown(name) => Some(name.clone()),
+                _ => None,
+            })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_directory_that_fails_does_not_make_a_user_unknown() {
+        for (lookup, is_unknown) in [(Err(Errno::EIO), false), (Ok(None), true)] {
+            let access =
+                Access { clients: vec![Who::after(lookup, "web".into())], ..Access::default() };
+            assert_eq!(access.check_lookups().is_ok(), is_unknown);
+            assert_eq!(access.unknown() == ["web"], is_unknown);
+        }
     }
 }

@@ -7,7 +7,6 @@ use std::{
 };
 
 use amalgam_core::{Fatal, Time, log::is_full};
-use sd_notify::NotifyState;
 
 use crate::stop::Stop;
 
@@ -30,7 +29,8 @@ pub fn wait_for<T>(
             let status =
                 format!("the disk of {} is full; waiting for room to start", log.display());
             tracing::error!(%error, "{status}");
-            _ = sd_notify::notify(&[NotifyState::Status(&status)]);
+            // Otherwise the start of the whole machine would wait too.
+            crate::supervisor::say(&status);
         }
         // Each try reads the log again, which must not keep the disk busy.
         thread::sleep(began.elapsed().max(RETRY_INTERVAL_MIN));
@@ -38,5 +38,32 @@ pub fn wait_for<T>(
         if stop.deadline.is_some() {
             return Err(error.into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{io::ErrorKind, os::unix::net::UnixDatagram};
+
+    use super::*;
+
+    #[test]
+    fn the_service_manager_does_not_wait_for_a_daemon_that_waits_for_room() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("notify");
+        let manager = UnixDatagram::bind(&path).unwrap();
+        manager.set_nonblocking(true).unwrap();
+        // SAFETY: each test has a process of its own, and this one starts no thread.
+        #[allow(unsafe_code)]
+        unsafe {
+            std::env::set_var("NOTIFY_SOCKET", &path)
+        };
+
+        let mut stop = Stop::listen(&crate::poller::Poller::new().unwrap()).unwrap();
+        let mut results = [Err(Fatal::Disk(ErrorKind::StorageFull.into())), Ok(())].into_iter();
+        wait_for(directory.path(), &mut stop, || results.next().unwrap()).unwrap();
+        let mut heard = [0; 7];
+        manager.recv(&mut heard).unwrap();
+        assert_eq!(&heard, b"READY=1");
     }
 }

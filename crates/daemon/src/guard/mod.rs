@@ -174,6 +174,11 @@ impl Guard {
         self.remeasure(client, Resource::BufferBytes, bytes)
     }
 
+    /// How long a transaction may hold its locks, also through checkpoints.
+    pub fn transaction_time(&self) -> std::time::Duration {
+        self.limits.transaction_time()
+    }
+
     /// How much of the log each server may take.
     pub fn log_bytes_max(&self) -> u64 {
         self.limits.log_bytes()

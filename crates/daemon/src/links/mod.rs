@@ -189,7 +189,7 @@ impl Links {
     }
 
     pub fn accept(&mut self, turn: &mut Turn) -> io::Result<()> {
-        for socket in self.listener.accept(&turn.poller)? {
+        for socket in self.listener.accept(turn.now, &turn.poller)? {
             self.make_room();
             if let Err(error) = self.open(socket, None, turn) {
                 self.complain(None, &error, turn.now);
@@ -211,12 +211,13 @@ impl Links {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.timers.first().map(|(due, _)| *due)
+        self.timers.first().map(|(due, _)| *due).into_iter().chain(self.listener.resumes_at).min()
     }
 
     /// Fires timers, dials, and writes what this turn has gathered. Returns the number of writes.
     pub fn flush(&mut self, turn: &mut Turn) -> u64 {
-        while self.wake_at().is_some_and(|due| due <= turn.now)
+        self.listener.resume_if_due(turn.now, &turn.poller);
+        while self.timers.first().is_some_and(|(due, _)| *due <= turn.now)
             && let Some((_, timer)) = self.timers.pop_first()
         {
             self.fire(timer, turn);

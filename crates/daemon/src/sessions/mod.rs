@@ -44,14 +44,11 @@ const RESERVE_FRACTION: usize = 16;
 const TURNED_AWAY_MAX: usize = 16;
 /// A flood of refusals must not flood the operator's log too.
 const COMPLAINT_INTERVAL: Duration = Duration::from_millis(100);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct Sessions {
     listener: Listener,
     /// Every connection is closed through this, and never just dropped.
     descriptors: Descriptors,
-    /// When it tries to accept again, after it had to stop.
-    accept_at: Option<Time>,
     open: FxHashMap<SessionId, Session>,
     /// Leaves half of the open files, at least, to links and the log.
     open_max: usize,
@@ -120,14 +117,13 @@ impl Sessions {
         Ok(Self {
             listener,
             descriptors,
-            accept_at: None,
             open: FxHashMap::default(),
             open_max: SESSIONS_MAX.min(files_max / 2) as usize,
             accepted: 0,
             guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max)
                 .on_host(config.host),
             shares: FxHashMap::default(),
-            reloader: Reloader::new(config.path.clone()),
+            reloader: Reloader::new(config),
             complaints: Complaints::default(),
             turned_away: VecDeque::new(),
             waiting: Vec::new(),
@@ -138,10 +134,10 @@ impl Sessions {
 
     pub fn accept(&mut self, turn: &Turn) -> io::Result<()> {
         if self.descriptors.are_closers_behind() {
-            self.accept_at.get_or_insert(turn.now + ACCEPT_PAUSE);
+            self.listener.pause(turn.now);
             return Ok(());
         }
-        for socket in self.listener.accept(&turn.poller)? {
+        for socket in self.listener.accept(turn.now, &turn.poller)? {
             let identity = self.descriptors.adopt(&socket).and_then(|()| identity::of(&socket));
             let Ok(identity) = identity else {
                 self.descriptors.close(socket.into());
@@ -167,7 +163,7 @@ impl Sessions {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.accept_at.into_iter().chain(self.reloader.wake_at()).min()
+        self.listener.resumes_at.into_iter().chain(self.reloader.wake_at()).min()
     }
 
     fn admit(&mut self, identity: Identity) -> Result<Client, String> {
@@ -249,9 +245,7 @@ impl Sessions {
     /// Writes what this turn has gathered, and drops a client that makes the daemon keep too much.
     pub fn flush(&mut self, turn: &mut Turn) {
         let Turn { poller, inputs, now, .. } = turn;
-        if self.accept_at.is_some_and(|at| at <= *now) {
-            self.accept_at = self.listener.watch_again(poller).err().map(|_| *now + ACCEPT_PAUSE);
-        }
+        self.listener.resume_if_due(*now, poller);
         self.due.sort_unstable();
         self.due.dedup();
         while let Some(id) = self.due.pop() {

@@ -12,6 +12,7 @@ use anyhow::{Result, anyhow};
 use crate::{HostConfig, privacy};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(2);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A session, and the tag of its request.
 type Asker = (SessionId, u64);
@@ -22,11 +23,23 @@ pub(super) struct Reloader {
     waiting: Vec<Asker>,
     reading: Option<(JoinHandle<Result<HostConfig>>, Vec<Asker>)>,
     look_at: Time,
+    /// Set while the policy in force lacks users, because they could not be looked up at the start.
+    retry_at: Option<Time>,
 }
 
 impl Reloader {
-    pub fn new(file: PathBuf) -> Self {
-        Self { file, waiting: Vec::new(), reading: None, look_at: Time(0) }
+    pub fn new(config: &HostConfig) -> Self {
+        let retry_at = config.access.check_lookups().err().map(|error| {
+            tracing::warn!("{error}; it has no rights until that succeeds");
+            Time(0)
+        });
+        Self {
+            file: config.path.clone(),
+            waiting: Vec::new(),
+            reading: None,
+            look_at: Time(0),
+            retry_at,
+        }
     }
 
     pub fn ask(&mut self, asker: Asker) {
@@ -38,13 +51,18 @@ impl Reloader {
         self.look_at = now + LOOK_INTERVAL;
         if let Some((thread, askers)) = self.reading.take_if(|(thread, _)| thread.is_finished()) {
             let config = thread.join().unwrap_or_else(|_| Err(anyhow!("cannot read the config")));
+            self.retry_at.take_if(|_| config.is_ok());
             return Some((config, askers));
         }
-        if self.reading.is_none() && !self.waiting.is_empty() {
+        if self.reading.is_none()
+            && (!self.waiting.is_empty() || self.retry_at.is_some_and(|at| at <= now))
+        {
+            self.retry_at = self.retry_at.map(|_| now + RETRY_INTERVAL);
             let (file, askers) = (self.file.clone(), std::mem::take(&mut self.waiting));
             let read = move || {
                 privacy::protect_policy(&file)?;
-                HostConfig::load(&file)
+                let config = HostConfig::load(&file)?;
+                config.access.check_lookups().map(|()| config)
             };
             match thread::Builder::new().name("reload".into()).spawn(read) {
                 Ok(thread) => self.reading = Some((thread, askers)),
@@ -55,6 +73,6 @@ impl Reloader {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.reading.as_ref().map(|_| self.look_at)
+        self.reading.as_ref().map(|_| self.look_at).or(self.retry_at)
     }
 }

@@ -157,6 +157,7 @@ impl Sessions {
             host.note_process(id, session.client.identity.pid, session.client.identity.uid);
         }
         host.allow_log_bytes(self.guard.log_bytes_max());
+        host.allow_chain_time(self.guard.transaction_time());
         let own_bytes = match &request {
             Request::Write(write) if write.txn.is_none() => Some(write.data.len()),
             _ => None,

@@ -560,3 +560,27 @@ fn a_force_that_a_copy_on_write_disk_refuses_shows_as_a_shortage_until_it_is_dur
     give_room(&mut rig);
     assert!(rig.synced == refused && !rig.log.is_short_of_space());
 }
+
+fn assert_loss_is_told_beside_an_unreadable_mirror(harm: fn(&mut MemoryStorage, Location)) {
+    let mut rig = after_forces(2);
+    let last = rig.force(100);
+    harm(&mut rig.disk, last);
+    rig.disk.lose_sector(last.segment + 1, last.offset.into());
+    assert!(start(&mut rig.disk).unwrap().is_none(), "a force was dropped in silence");
+}
+
+#[test]
+fn a_damaged_last_force_whose_mirror_cannot_be_read_is_no_torn_tail() {
+    assert_loss_is_told_beside_an_unreadable_mirror(|disk, last| {
+        disk.flip_bit(last.segment, u64::from(last.offset + HEADER_BYTES), 0)
+    });
+}
+
+// Known issue: journal/bugs/erased-force-beside-an-unreadable-mirror.md
+#[test]
+#[should_panic(expected = "a force was dropped in silence")]
+fn an_erased_last_force_whose_mirror_cannot_be_read_is_noticed() {
+    assert_loss_is_told_beside_an_unreadable_mirror(|disk, last| {
+        disk.write(last.segment, last.offset.into(), &[0; 120]).unwrap()
+    });
+}

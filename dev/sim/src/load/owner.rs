@@ -101,6 +101,7 @@ pub struct Owner {
 
 struct Try {
     index: usize,
+    asked_at: Time,
     walk: Option<Walk>,
     committing_since: Option<Time>,
 }
@@ -127,7 +128,8 @@ impl Owner {
             let can_yield = Some(Transaction::can_yield(retries, story.aborts.len() as u32));
             self.retries_asking += usize::from(age.is_some());
             self.last_try += 1;
-            self.tries.insert(self.last_try, Try { index, walk: None, committing_since: None });
+            let it = Try { index, asked_at: cx.now, walk: None, committing_since: None };
+            self.tries.insert(self.last_try, it);
             cx.send(Begin {
                 tag: Walk::tag(self.last_try, 0),
                 timeout_ms,
@@ -200,6 +202,7 @@ impl Actor for Owner {
                 let it = self.tries.get_mut(&number).expect("it asked to begin");
                 let entry = &mut self.place.borrow_mut().entries[it.index];
                 self.retries_asking -= usize::from(entry.age.replace(begun.age).is_some());
+                entry.story.held_back += cx.now.since(it.asked_at);
                 let walk = it.walk.insert(Walk::new(number, begun.txn, None));
                 walk.start(&self.plan, entry.steps, cx);
             }

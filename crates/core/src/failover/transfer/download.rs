@@ -90,11 +90,19 @@ impl Download {
         self.overdue_at.take_if(|_| read.from == self.rest.from);
     }
 
-    /// The next records, if they have come.
-    pub fn take(&mut self) -> Option<Vec<Data>> {
+    /// The next records, if they have come: as many as begin within so many bytes.
+    pub fn take(&mut self, bytes_max: usize) -> Option<Vec<Data>> {
         let is_next = |lsn: &Lsn, page: &(_, Vec<_>)| *lsn == self.rest.from && !page.1.is_empty();
-        let (until, records) =
+        let (mut until, mut records) =
             self.pages.first_entry().filter(|it| is_next(it.key(), it.get()))?.remove();
+        let starts = records
+            .iter()
+            .scan(0, |bytes, it| Some(std::mem::replace(bytes, *bytes + it.data.len())));
+        let rest = records.split_off(starts.take_while(|&start| start < bytes_max).count());
+        if !rest.is_empty() {
+            let from = until - rest.len() as u64;
+            self.pages.insert(from, (std::mem::replace(&mut until, from), rest));
+        }
         (self.rest.from, self.patience) = (until, PATIENCE_MIN.max(self.patience / 2));
         Some(records)
     }

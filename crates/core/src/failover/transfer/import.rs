@@ -13,7 +13,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-use super::download::Download;
+use super::{download::Download, window::Window};
 use crate::{
     context::Context,
     ledger::{Ledger, Settlement, Stream},
@@ -26,6 +26,7 @@ const SEGMENTS_LEFT: u64 = 2;
 
 pub(super) struct Import {
     pub download: Download,
+    window: Window,
     /// As it was last written.
     importing: Importing,
     source: Stream,
@@ -94,16 +95,14 @@ impl Import {
             None => (first, 0),
         };
         let download = Download::new(holder, outline.end, &server(), first..until, pages);
-        Self { download, importing, source, decided, fits, settlement }
+        Self { download, window: Window::new(), importing, source, decided, fits, settlement }
     }
 
     /// True once all is written.
     pub fn flush(&mut self, cx: &mut Context) -> bool {
-        // More would only make the commits of other servers wait. With much less, a busy service could outrun its standby.
-        let backlog_max = cx.config.segment_bytes as usize / 2;
-        while cx.replicas.backlog_bytes() < backlog_max
+        while let room @ 1.. = self.window.room(cx)
             && !self.lacks_room(cx)
-            && let Some(records) = self.download.take()
+            && let Some(records) = self.download.take(room)
         {
             cx.out.add("records_imported", records.len() as u64);
             cx.out.add(
@@ -118,7 +117,7 @@ impl Import {
                 }
                 self.write(cx, record);
             }
-            cx.replicas.force();
+            self.window.force(cx);
         }
         self.download.flush(cx);
         if let Some(settlement) = self.settlement.take_if(|_| self.download.is_done())

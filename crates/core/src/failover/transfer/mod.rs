@@ -15,6 +15,7 @@
 mod download;
 mod import;
 mod source;
+mod window;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

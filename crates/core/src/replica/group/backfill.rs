@@ -11,7 +11,7 @@
 //! - A bad disk counts as bad until it has no gaps.
 //! - Members change only when the newcomer and a majority have no gaps ([`mover`](super::mover)).
 //!
-//! The ward needs the records themselves, so it does not open until it has them.
+//! The ward needs the records themselves, so it does not open until it has them, and fetches them first.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -30,7 +30,11 @@ use crate::{
 /// How long to wait for records, which the holder must read. The wait doubles, twice at most.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// The ward may be this far ahead of the pace. So its host's other replicas get only the turns that it leaves.
+const HEAD_START: Duration = Duration::from_millis(50);
+
 pub struct Backfill {
+    is_ward: bool,
     /// The record with which the first gap began when it last looked.
     wanted: Option<(String, Lsn)>,
     /// It grows by one whenever it turns to another record, since an empty answer names none.
@@ -72,7 +76,9 @@ impl Backfill {
         let has_room = !disk.log.is_cramped(0)
             || store.has_holes() && disk.is_held_by_hole() && !planted!("hole-waits-for-room");
         // The readback may yet find on this disk what would be fetched.
-        Some(disk.bulk_at().filter(|_| has_room && !disk.log.is_reading_back())?.max(self.due_at))
+        let at = disk.bulk_at().filter(|_| has_room && !disk.log.is_reading_back())?;
+        let head_start = if self.is_ward { HEAD_START } else { Duration::ZERO };
+        Some(self.due_at + at.since(self.due_at).saturating_sub(head_start))
     }
 }
 
@@ -81,6 +87,7 @@ impl Group {
     pub(super) fn start_backfill(&mut self, holder: Seat, turn: &mut Turn) {
         if self.store.lacks_records() {
             let backfill = self.backfill.get_or_insert_with(|| Backfill {
+                is_ward: self.seat == WARD,
                 wanted: None,
                 id: turn.rng.random(),
                 turns: 0,

@@ -258,15 +258,20 @@ impl Indexer {
         }
     }
 
-    /// Reads so many segments at once, so that even a run that is soon over gets to clean some.
+    /// Reads at once until a stride of segments can be cleaned, so that even a run that is soon over
+    /// gets to clean some. That takes all of the log if they have a hole, or an entry whose fate only the end shows.
     pub fn read_now(
         &mut self,
-        segments: u64,
+        stride: u64,
         disk: &mut Disk,
         storage: &mut impl Storage,
     ) -> Result<(), Fatal> {
-        let until = disk.log.segments().start() + segments;
-        while disk.log.reads_back_at().is_some_and(|segment| segment < until) {
+        let oldest = *disk.log.segments().start();
+        while let Some((unread, complete)) = disk.log.reads_back_at().zip(self.complete_below(disk))
+            && (unread <= oldest + 2 * stride
+                || complete < oldest + stride
+                || disk.first_hole.is_some())
+        {
             disk.log.read_back_now(storage)?;
             self.step(disk, &mut Outbox::default())?;
         }

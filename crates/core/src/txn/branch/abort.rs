@@ -15,7 +15,7 @@ use amalgam_wire::{
     record::Pledge,
 };
 
-use super::{Branch, Role, State, Unproved, returns::forgotten_call};
+use super::{Branch, Role, State, Unproved};
 use crate::{
     SessionId, Time,
     context::Context,
@@ -27,6 +27,7 @@ use crate::{
         digest_of, lost_its_part, not_open,
         owner::{self, Owner},
         participants::Ending,
+        unknown_cause,
     },
 };
 
@@ -34,7 +35,7 @@ use crate::{
 const PATIENCE_MIN: Duration = Duration::from_millis(50);
 const PATIENCE_MAX: Duration = Duration::from_secs(1);
 const PATIENCE_ROUND_TRIPS: u32 = 4;
-/// The least wait if the owner can learn the cause only from those returns. Each may need several forces even on
+/// The least wait for the next of those returns, if only they can tell the cause. Each may need several forces even on
 /// healthy hosts, and without them a veto is reported as a failure, which the owner retries.
 const CAUSE_PATIENCE: Duration = Duration::from_millis(400);
 /// A branch that is not bound waits so many times as long for the root's word, which takes a force too.
@@ -166,10 +167,11 @@ impl Branch {
         self.advance_abort(cx, shared);
     }
 
+    /// A failure that names no lost host may only follow from the stop, as when a bearer was turned away.
     pub(super) fn note_cause(&mut self, cause: &Abort) {
         if let State::Stopped(stop) = &mut self.state
             && stop.is_cause_unknown
-            && stop.abort != *cause
+            && (cause.reason() != Reason::Failure || cause.lost_host.is_some())
         {
             (stop.abort, stop.is_cause_unknown, stop.was_accounted_for) =
                 (cause.clone(), false, false);
@@ -287,8 +289,10 @@ impl Branch {
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let is_hopeless = self.calls.hosts().any(|host| Some(host) == abort.lost_host);
-        let is_overdue =
-            waited >= patience && (!stop.cause_needs_returns() || waited >= CAUSE_PATIENCE);
+        let hopes_for_cause = stop.cause_needs_returns()
+            && cx.now.since(self.moved_at) < CAUSE_PATIENCE
+            && waited < PATIENCE_MAX;
+        let is_overdue = waited >= patience && !hopes_for_cause;
         if !self.calls.is_empty() && (is_overdue || is_hopeless) || planted!("cancel-not-awaited") {
             cx.out.count("cancels_given_up");
             if !planted!("cancel-not-awaited") {
@@ -312,6 +316,7 @@ impl Branch {
             if self.is_relied_on && !planted!("no-news-on-letting-go") {
                 self.declare_dead(cx);
             }
+            shared.left.insert(cx.now, self.txn);
             self.abort(cx, shared, abort, Word::None);
         }
     }
@@ -354,7 +359,8 @@ impl Branch {
         let is_overdue = cx.now.since(stop.since) >= UNFORCED_TIME_MAX || not_open(cx).is_some();
         if !stop.is_announced && (is_forced && knows_cause || is_overdue) {
             if is_unsound_veto {
-                abort = forgotten_call(cx);
+                let detail = "a server vetoed it, but its hosts did not all confirm their calls";
+                abort = Abort::new(Reason::Failure, detail);
             } else if abort.reason() == Reason::Vetoed && !is_forced {
                 abort = Abort::lost(cx.config.host, "its birth host could not log a veto");
             } else if let Some(host) = deposed.filter(|_| abort.reason() == Reason::Vetoed) {
@@ -551,11 +557,6 @@ impl Branch {
         }
         self.advance_abort(cx, shared);
     }
-}
-
-/// Stands in for a cause that may yet come with a return.
-fn unknown_cause() -> Abort {
-    Abort::new(Reason::Failure, "another of its hosts has had to stop it")
 }
 
 /// The log limits the rate of each statement apart, so a storm of overload hides no deadlock.

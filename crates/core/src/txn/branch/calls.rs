@@ -10,12 +10,12 @@
 use amalgam_wire::{
     Abort, Answer, HostId, Marks, Reason, Stamp,
     local::Invoke,
-    peer::{self, CallChain, CallKind, HostTerm},
+    peer::{self, Audit, CallChain, CallKind, HostTerm},
     record::Data,
 };
 use bytes::Bytes;
 
-use super::{Branch, State, Unproved, returns::forgotten_call};
+use super::{Branch, State, Unproved};
 use crate::{
     Recipient, SessionId,
     context::Context,
@@ -23,7 +23,6 @@ use crate::{
     txn::{
         Shared, already_ended,
         call::{Call, Callee, Caller, Payload},
-        digest_of,
         held::Invocation,
         lost_its_part,
         owner::refuse,
@@ -39,7 +38,7 @@ pub(in crate::txn) enum Target {
     /// The process that has shown a token, by the request with this id.
     Bearer(Stamp),
     /// Nothing but the return. The callee may have to confirm that it has made a call.
-    Confirmation(Option<CallChain>),
+    Confirmation(Option<CallChain>, Option<Audit>),
 }
 
 impl Branch {
@@ -111,12 +110,17 @@ impl Branch {
         host: HostId,
         target: Target,
     ) {
-        let confirms = if let Target::Confirmation(call) = target { call } else { None };
+        let (confirms, audit) = match target {
+            Target::Confirmation(call, audit) => (call, audit),
+            _ => (None, None),
+        };
         let (service, payload, kind, redeems) = match target {
             Target::Service(service, Some(payload)) => (service, payload, None, None),
             Target::Service(service, None) => (service, Bytes::new(), Some(CallKind::Last), None),
             Target::Bearer(id) => (String::new(), Bytes::new(), None, Some(id)),
-            Target::Confirmation(_) => (String::new(), Bytes::new(), Some(CallKind::Confirm), None),
+            Target::Confirmation(..) => {
+                (String::new(), Bytes::new(), Some(CallKind::Confirm), None)
+            }
         };
         if host >= cx.config.placement.hosts()
             || redeems.is_none() && cx.peers.is_down(cx.now, host)
@@ -144,6 +148,7 @@ impl Branch {
             kind: kind.map(Into::into),
             redeems,
             confirms,
+            audit,
             marks: cx.marks.of(self.txn),
             is_chained: self.chain.is_chained.then_some(true),
             trace: self.observed.trace(),
@@ -199,7 +204,7 @@ impl Branch {
         cx.out.count("votes_retracted");
         let caller = Caller::Retraction(invocation.call);
         self.retracting.push(invocation);
-        self.call_peer(cx, shared, caller, self.txn.birth, Target::Confirmation(None));
+        self.call_peer(cx, shared, caller, self.txn.birth, Target::Confirmation(None, None));
     }
 
     pub(super) fn handle_retracted(&mut self, cx: &mut Context, shared: &mut Shared, call: u64) {
@@ -257,84 +262,6 @@ impl Branch {
             traceparent: self.traceparent(cx.config.host, call),
         };
         cx.servers.invoke(server, invoke, &mut cx.out);
-    }
-
-    /// The owner or a handler wants to be sure of what it has read, without ending the transaction. This host and
-    /// each one that it rests on prove that they still have their branches. A handler's callers also prove that they
-    /// still wait for it: one that was rolled back may have forgotten the call, and the locks behind its argument.
-    pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
-        cx.out.count("views_confirmed");
-        let digest = digest_of("confirm", (self.txn, shared.next_stamp()));
-        self.pledge = shared.proofs.pledge(cx, digest);
-        let origin = self.origin_of(caller).filter(|_| !planted!("callers-unconfirmed"));
-        let towards_root = origin.map_or(self.txn.birth, |it| it.host);
-        // With no call outstanding the tree is complete, and its links are known to work.
-        let mut hosts = match self.is_root() && self.calls.is_empty() {
-            true => Vec::from_iter(self.subordinates.iter().map(|below| below.host)),
-            false => self.rests_on.iter().map(|it| it.host).chain([towards_root]).collect(),
-        };
-        hosts.sort_unstable();
-        hosts.dedup();
-        self.collect_confirmations(cx, shared, caller, hosts, origin);
-    }
-
-    /// Another host asks for a confirmation. One that names a call of this branch is passed on to the host that
-    /// has led to that call. Otherwise the superior's is for the whole subtree.
-    pub fn handle_confirmation(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        (from, caller): (HostId, Caller),
-        confirms: Option<CallChain>,
-    ) {
-        let Some(CallChain { last, digest, .. }) = confirms else {
-            let below = self.subordinates.iter().filter(|_| self.superior() == Some(from));
-            let hosts = below.map(|it| it.host).collect();
-            return self.collect_confirmations(cx, shared, caller, hosts, None);
-        };
-        let is_it = |it: &&Call| (it.callee, it.digest) == (Callee::Peer(from), digest);
-        let Some(call) = self.calls.get(last).filter(is_it) else {
-            let abort = forgotten_call(cx);
-            return self.fail_call(cx, shared, caller, abort);
-        };
-        let origin = self.origin_of(call.caller);
-        let hosts = Vec::from_iter(origin.map(|it| it.host));
-        self.collect_confirmations(cx, shared, caller, hosts, origin);
-    }
-
-    fn collect_confirmations(
-        &mut self,
-        cx: &mut Context,
-        shared: &mut Shared,
-        caller: Caller,
-        hosts: Vec<HostId>,
-        origin: Option<CallChain>,
-    ) {
-        // It stands for the confirmation until all the others have been made.
-        let own = Callee::Peer(cx.config.host);
-        let Some(stamp) = self.track(cx, shared, caller, own) else { return };
-        for host in hosts.into_iter().filter(|&host| Callee::Peer(host) != own) {
-            if self.calls.get(stamp.sequence).is_some() && self.failure().is_none() {
-                let target = Target::Confirmation(origin.filter(|it| it.host == host));
-                self.call_peer(cx, shared, caller, host, target);
-            }
-        }
-        if self.untrack(cx, shared, stamp.sequence, |_| true).is_some() && self.failure().is_none()
-        {
-            self.answer(cx, shared, caller, Answer::Reply(Bytes::new()).into());
-        }
-    }
-
-    /// The call from another host that a caller on this one works for, if there is one.
-    fn origin_of(&self, mut caller: Caller) -> Option<CallChain> {
-        loop {
-            let token = if let Caller::Token(stamp) = caller { Some(stamp.sequence) } else { None };
-            let outer = self.calls.get(caller.within().or(token)?)?;
-            if let Caller::Peer { host, call } = outer.caller {
-                return Some(CallChain { host, last: call.sequence, digest: outer.digest });
-            }
-            caller = outer.caller;
-        }
     }
 
     /// A server writes a record for the transaction. False if the record cannot count.

@@ -5,14 +5,20 @@ use std::time::Duration;
 
 use amalgam_wire::{Abort, HostId, TxnId, peer::Heir};
 
+use roaring::RoaringTreemap;
+
 use super::{Branch, DEADLINE_SLACK, Role, Subordinate};
-use crate::{context::Context, replica::Ticket};
+use crate::{Time, context::Context, replica::Ticket};
 
 #[derive(Default)]
 pub(super) struct Chain {
     /// It has a previous one, if not on this host.
     pub is_chained: bool,
     previous: Option<TxnId>,
+    /// At the root: the sequence numbers of all earlier ones, and when the first began. Only the latest has them.
+    forebears: Option<Box<(RoaringTreemap, Time)>>,
+    /// Its deadline is that of the whole chain.
+    pub is_last_in_time: bool,
     pub next: Option<Heir>,
     /// The force of the last vote that it has given with an heir.
     pub vote_force: Option<Ticket>,
@@ -55,6 +61,9 @@ impl Branch {
         }
         if self.is_root() {
             heir.ballots = self.ballots.without_votes();
+            let first = || Box::new((RoaringTreemap::new(), self.arrived_at));
+            let forebears = self.chain.forebears.take().unwrap_or_else(first);
+            heir.chain.forebears.insert(forebears).0.insert(self.txn.sequence);
         }
         heir.user = self.user;
         heir.observed = self.observed.clone();
@@ -66,6 +75,21 @@ impl Branch {
     /// The transaction whose locks this one inherits.
     pub fn previous(&self) -> Option<TxnId> {
         self.chain.previous
+    }
+
+    /// At the root: whether it is the latest of the chain in which that transaction came earlier.
+    pub fn descends_from(&self, txn: TxnId) -> bool {
+        (txn.birth, txn.term) == (self.txn.birth, self.txn.term)
+            && self.chain.forebears.as_ref().is_some_and(|it| it.0.contains(txn.sequence))
+    }
+
+    /// At the root: keeps the deadline within this time of the chain's beginning, since the locks are held throughout.
+    pub fn limit_chain(&mut self, most: Duration) {
+        if let Some(end) = self.chain.forebears.as_ref().map(|it| it.1 + most)
+            && end < self.deadline
+        {
+            (self.deadline, self.chain.is_last_in_time) = (end, true);
+        }
     }
 
     /// Who gets its locks if it commits.

@@ -61,11 +61,15 @@ impl Branch {
             return self.fail(cx, shared, abort);
         }
         // Volatile changes need a decision too, or a root that died while telling them would leave a
-        // mix. So does a chained transaction, or a reader that asked would abort the next one.
+        // mix. So does a chained transaction, or a reader that asked would abort the next one. And the
+        // host of a one-phase server may have to ask.
         let strongest = self.participants.strongest().max(self.ballots.strongest());
         let has_changed =
             strongest > if planted!("volatile-unlogged") { Vote::Volatile } else { Vote::ReadOnly };
-        if has_changed || self.chain.next.is_some() && !planted!("checkpoint-unlogged") {
+        if has_changed
+            || self.ballots.has_one_phase_server()
+            || self.chain.next.is_some() && !planted!("checkpoint-unlogged")
+        {
             cx.replicas.write(Decided { txn, parts: self.ballots.take_parts(txn) }.into());
             self.enter(cx.now, State::Deciding(shared.proofs.force(cx, txn)));
             if planted!("ack-before-force") {

@@ -23,6 +23,7 @@ mod abort;
 mod calls;
 mod chain;
 mod commit;
+mod confirm;
 mod observed;
 mod returns;
 mod timing;
@@ -30,7 +31,10 @@ mod tokens;
 mod voting;
 mod watch;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use amalgam_wire::{
     Abort, HostId, Lsn, Stamp, TxnId, inspect,
@@ -88,6 +92,8 @@ pub(super) struct Branch {
 
     calls: Calls,
     accounts: Accounts,
+    /// The [audits](confirm) that it has passed on.
+    audits: BTreeSet<(HostId, u64)>,
     participants: Participants,
     subordinates: Vec<Subordinate>,
     ballots: Ballots,
@@ -207,6 +213,7 @@ impl Branch {
             is_relied_on: false,
             calls: Calls::default(),
             accounts: Accounts::default(),
+            audits: BTreeSet::new(),
             participants: Participants::default(),
             subordinates: Vec::new(),
             ballots: Ballots::default(),

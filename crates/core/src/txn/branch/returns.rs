@@ -43,16 +43,22 @@ impl Branch {
         cx: &mut Context,
         shared: &mut Shared,
         server: ServerId,
-        reply: Reply,
+        mut reply: Reply,
     ) {
         if !self.calls.is_for(reply.call, server) {
             return;
+        }
+        // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
+        if let Some(Answer::Aborted(abort)) = &mut reply.result.answer
+            && abort.reason() == Reason::Deadlock
+        {
+            *abort = Abort::new(Reason::Conflict, &abort.detail);
         }
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
         let is_held = |(_, it): &(_, Unproved)| matches!(it, Unproved::Reply(to, _) if to.within() == Some(reply.call));
         if self.calls.has_any_within(reply.call) || self.unproved.iter().any(is_held) {
             let abort = match reply.result.answer {
-                Some(Answer::Aborted(abort)) if abort.reason() != Reason::Deadlock => abort,
+                Some(Answer::Aborted(abort)) => abort,
                 _ => veto("a server replied before its own calls had returned"),
             };
             return self.fail(cx, shared, abort);
@@ -68,10 +74,6 @@ impl Branch {
         }
         let (offer, locks_are_logged) = (reply.offer(), reply.locks_are_logged());
         match reply.result.answer {
-            // Only a confirmed cycle may be called a deadlock, and only the root confirms one.
-            Some(Answer::Aborted(abort)) if abort.reason() == Reason::Deadlock => {
-                self.fail_call(cx, shared, caller, veto(&abort.detail))
-            }
             Some(Answer::Aborted(abort)) => self.fail_call(cx, shared, caller, abort),
             None => self.fail_call(cx, shared, caller, veto("a reply was empty")),
             Some(_) => {

@@ -173,8 +173,13 @@ impl Branch {
                 format!("host {} no longer answers for it", self.txn.birth),
             ))
         } else if is_overdue {
-            let what =
-                if self.is_late { "the votes did not come in time" } else { "its deadline passed" };
+            let what = match self.is_late {
+                true => "the votes did not come in time",
+                false if self.chain.is_last_in_time => {
+                    "with its checkpoints, it has lasted for limits.transaction_s"
+                }
+                false => "its deadline passed",
+            };
             Some(Abort::new(Reason::Timeout, what))
         } else {
             let is_down = |&host: &HostId| self.gives_up(cx, host);

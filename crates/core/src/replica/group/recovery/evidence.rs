@@ -102,7 +102,7 @@ impl Group {
         let is_group_new = holding.founding()
             && roster.epoch == roster.founded
             && holding.last.index <= roster.after.index
-            && (roster.epoch > 0 || self.node.last().index == 0);
+            && (roster.epoch > 0 || self.node.last().index == 0 && self.may_believe_founder(turn));
         if is_group_new && std::mem::take(&mut self.store.promises.rebuilding) {
             self.store.promises.believed_founder = Some(true);
             self.store.end_salvage();
@@ -115,6 +115,20 @@ impl Group {
         if let Some(recovery) = self.role.recovery_mut() {
             recovery.evidence.note(from, holding);
         }
+    }
+
+    /// The founder's disk may be in use for a second time. A smaller group finds that out from the answers of all. One
+    /// that goes by a count must look first, or its lost disks would count as logs.
+    fn may_believe_founder(&self, turn: &Turn) -> bool {
+        let Some(recovery) = self.role.recovery().filter(|_| self.needs_count(turn.directory))
+        else {
+            return true;
+        };
+        let tally = &recovery.tally;
+        tally.has_count(&self.asker(recovery, turn.directory))
+            && tally.of(WARD).is_some()
+            && tally.others().all(|seat| tally.last_of(seat).is_none_or(|last| last.index == 0))
+            && !self.is_founder_behind(recovery)
     }
 
     /// It writes down that it is behind, or a pull and a restart would hide that.

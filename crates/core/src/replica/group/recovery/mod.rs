@@ -33,11 +33,8 @@ use self::{
 use super::{Group, Role, backoff};
 use crate::{
     State, Time,
-    replica::{Quorums, Seat, Turn, WARD, directory::Directory},
+    replica::{Quorums, STRAGGLER_WAIT, Seat, Turn, WARD, directory::Directory},
 };
-
-/// A replica that has its count waits this long for the rest, whose answers may make up for a third bad disk.
-const STRAGGLER_WAIT: Duration = Duration::from_millis(150);
 
 /// Where no disk is ever restored, a replica does without its count after this long. That is many times what
 /// a slow host takes to answer, and leaves most of the 5 s in which a decision is due.

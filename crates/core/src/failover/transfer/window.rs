@@ -1,0 +1,42 @@
+//! How much of an import may be on its way to the guardians.
+//!
+//! All that the host logs waits behind it, and so do its answers to pings. So the window shrinks while forces are slow,
+//! or a host on a narrow link would count as down. With much less than its largest size, a busy service could outrun its standby.
+
+use std::time::Duration;
+
+use crate::{Time, context::Context, replica::Ticket};
+
+/// Well below the time after which a silent host counts as down.
+const FORCE_TIME_MAX: Duration = Duration::from_millis(100);
+/// The largest window is half a segment. The smallest is that, halved so often.
+const HALVINGS_MAX: u32 = 4;
+
+pub(super) struct Window {
+    halvings: u32,
+    /// One force is timed at once.
+    timed: Option<(Ticket, Time)>,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        Self { halvings: HALVINGS_MAX, timed: None }
+    }
+
+    /// How many more bytes may be written now. Others may fill the window, so each force makes room for one record.
+    pub fn room(&mut self, cx: &Context) -> usize {
+        if let Some((_, since)) = self.timed.take_if(|(force, _)| *force <= cx.replicas.forced()) {
+            self.halvings = match cx.now.since(since) <= FORCE_TIME_MAX {
+                true => self.halvings.saturating_sub(1),
+                false => HALVINGS_MAX.min(self.halvings + 1),
+            };
+        }
+        let bytes = (cx.config.segment_bytes as usize / 2) >> self.halvings;
+        bytes.saturating_sub(cx.replicas.backlog_bytes()).max(usize::from(self.timed.is_none()))
+    }
+
+    pub fn force(&mut self, cx: &mut Context) {
+        let force = cx.replicas.force();
+        self.timed.get_or_insert((force, cx.now));
+    }
+}

@@ -1,0 +1,123 @@
+//! What owners and operators are told about a transaction.
+
+use std::time::Duration;
+
+use amalgam_wire::{
+    Abort, Outcome, Reason, Style, TxnId, Vote,
+    inspect::{Inspect, Question},
+    local::{Checkpoint, Notice, Reply},
+    peer::Message,
+};
+
+use crate::stage::{Process, Stage, hears};
+
+fn owner_and_store(stage: &mut Stage) -> (Process, Process) {
+    (stage.owner(0), stage.server(1, "store"))
+}
+
+#[test]
+fn a_cluster_that_is_restored_in_place_gives_out_no_id_again() {
+    let mut stage = Stage::new(4);
+    let copies = [0, 1, 2, 3].map(|host| stage.backup(host));
+    let [lost, _] = [(); 2].map(|()| {
+        (0..).zip(&copies).for_each(|(host, disk)| stage.put_disk(host, disk.clone()));
+        stage.restart_all_at(stage.now);
+        stage.pass_ms(3000);
+        let (owner, store) = owner_and_store(&mut stage);
+        stage.transact(owner, &[store])
+    });
+    assert_ne!(stage.outcome(2, lost), Outcome::Committed);
+}
+
+// Known issue: journal/bugs/rollback-repeats-an-id.md
+#[test]
+#[should_panic(expected = "work that never began is called committed")]
+fn a_machine_that_is_rolled_back_gives_out_no_id_again() {
+    let [(mut stage, (owner, store)), (snapshot, _)] = [(); 2].map(|()| {
+        let mut stage = Stage::with(6, |it| it.placement = amalgam_core::Placement::ring(6, 6));
+        let processes = owner_and_store(&mut stage);
+        (stage, processes)
+    });
+    stage.transact(owner, &[store]);
+    stage.pass_ms(1000);
+    stage.set_back(0, snapshot);
+    let second = stage.begin(owner);
+    assert!(
+        stage.outcome(2, second) != Outcome::Committed,
+        "work that never began is called committed"
+    );
+}
+
+#[test]
+fn a_deadlock_that_only_a_handler_claims_is_a_conflict() {
+    let mut stage = Stage::new(4);
+    let (owner, store) = owner_and_store(&mut stage);
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, store);
+    let (call, result) =
+        (hears!(stage, store, Invoke).call, Abort::new(Reason::Deadlock, "").into());
+    stage.ask(store, Reply { call, result, ..Reply::default() });
+    assert_eq!(stage.returned(owner), Err(Reason::Conflict));
+}
+
+fn checkpoint(stage: &mut Stage, owner: Process, txn: TxnId) -> TxnId {
+    stage.pass_ms(1000);
+    stage.ask(owner, Checkpoint { tag: 1, txn, timeout_ms: 2500 });
+    hears!(stage, owner, Begun).txn
+}
+
+#[test]
+fn checkpoints_do_not_extend_the_longest_time_that_a_host_allows() {
+    let mut stage = Stage::new(4);
+    stage.host(0).allow_chain_time(Duration::from_millis(2500));
+    let owner = stage.owner(0);
+    let first = stage.begin(owner);
+    let last = (0..2).fold(first, |txn, _| checkpoint(&mut stage, owner, txn));
+    stage.pass_ms(600);
+    stage.commit(owner, last);
+    assert_eq!(stage.finished(owner), Err(Reason::Timeout));
+}
+
+#[test]
+fn a_birth_host_names_the_running_heir_of_any_checkpoint() {
+    let mut stage = Stage::new(4);
+    let (owner, operator) = (stage.owner(0), stage.owner(2));
+    let [first, stranger] = [(); 2].map(|()| stage.work(owner, &[], Vote::ReadOnly));
+    let last = (0..3).fold(first, |txn, _| checkpoint(&mut stage, owner, txn));
+    for (txn, heirs) in [(first, vec![last]), (stranger, vec![])] {
+        let question = Question { about: vec![txn], ..Question::default() };
+        stage.ask(operator, Inspect { tag: 1, host: 0, question });
+        assert_eq!(hears!(stage, operator, Inspected).report.unwrap().heirs, heirs);
+    }
+}
+
+#[test]
+fn a_one_phase_server_that_misses_a_readers_commit_hears_of_it_later() {
+    let mut stage = Stage::new(4);
+    let (owner, scratch) = (stage.owner(0), stage.styled_server(1, "scratch", Style::Standard));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, scratch]);
+    stage.lose(|_, _, it| matches!(it, Message::Commit(_)));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.pass_ms(3000);
+    assert!(stage.ended(scratch), "it hears that the transaction aborted");
+}
+
+// Known issue: journal/bugs/second-volatile-call-needs-the-birth-host.md
+#[test]
+#[should_panic(expected = "the second call fails")]
+fn a_volatile_store_can_be_called_twice_without_a_link_to_the_birth_host() {
+    let mut stage = Stage::new(12);
+    let (owner, store) = (stage.owner(0), stage.server(8, "store"));
+    let relay = stage.styled_server(4, "relay", Style::Stateless);
+    stage.lose(|from, to, _| (from.min(to), from.max(to)) == (0, 8));
+    let txn = stage.begin(owner);
+    stage.offer(store, txn, Vote::Volatile);
+    stage.call(txn, &[owner, relay, store]);
+    stage.send_call(owner, None, txn, relay);
+    let within = hears!(stage, relay, Invoke).call;
+    stage.send_call(relay, Some(within), txn, store);
+    stage.pass_ms(3000);
+    assert!(matches!(stage.next(store), Some(Notice::Invoke(_))), "the second call fails");
+}

@@ -1,0 +1,18 @@
+# After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was
+
+Found by the audit. Open.
+
+## How it showed
+A machine is rolled back with its memory, under a hypervisor that shows no generation. It gives out an id again under which it had committed. The second owner is shown nothing and cannot commit, but `outcome` answers for the first.
+
+## The cause
+An id is given out before any other machine has heard of it. The rolled-back machine holds the same bits as one that was only paused, so it gives the same id.
+
+## What was tried
+Nothing was built. These were worked through:
+- A proof before each begin is sound. It adds a round trip and a log entry to every transaction, and no transaction could begin while guardians are slow.
+- Random bits in each id are sound if the machine's randomness does not go back too. But a log keeps a day's outcomes at one bit each, and would need 64 bits or more, in a new format. Tokens, events and users' databases hold ids too.
+- Leasing ids for a time fails, since the clock goes back with the machine.
+
+## Tests
+`a_machine_that_is_rolled_back_gives_out_no_id_again` is expected to fail, with six replicas.
