@@ -22,3 +22,5 @@ Tables must be locked before a cursor is opened, not only before it is used. A c
 ## An independent check
 On real processes, the case that had given an old answer is now vetoed. **So is a sound one that used to commit:** a cursor on one table is open, and a second is declared on another table and fetched from.
 The adapter does not know which cursor moves, and the second table was locked after the first cursor was opened. It commits if both tables are locked first, or if the first cursor is closed. No wrong answer was seen.
+
+That veto is gone too: a plain `FETCH` or `MOVE` is now judged by the cursor that it names, unless stored code may move one. The test is `a_second_cursor_can_be_read_beside_the_first`.

@@ -1,6 +1,6 @@
 # The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** hang or crash. It takes ordinary faults, and the recommended synchronous standby.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeats:** 2 of 2, on PostgreSQL 15 and 18. **Control:** without the restart, the service commits the sale on B, and serves.
 
 **Cause:** the new run ends the session that waits for the standby, so commit X shows on A alone. `janitor::settle` then forgets the earlier commit P as `Superseded`. On B, X is only prepared, so P has the highest floor, and `History::unlogged` finds that no promise names it. That passes only if P is of this run. By reading, another restart mends it only until the log has been checkpointed past P, and an asynchronous standby that lacks just the last `COMMIT PREPARED` does the same. The floors of prepared commits that the log knows should count, or those should be committed before `check_log`.
+
+**Fix:** Rows that are older than a commit which is only prepared there are not judged until that has been finished. Nothing is served before then.
+
+**Test:** `a_standby_that_has_only_prepared_the_last_commit_is_not_taken_to_be_ahead`.

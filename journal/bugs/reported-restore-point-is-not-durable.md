@@ -1,6 +1,6 @@
 # `backup` reports a PostgreSQL restore point that a crash of the database then erases
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other: a confirmed cut cannot be restored for its database. It takes an ordinary fault, in a short window.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeated:** 2 of 4 runs with PostgreSQL's default `wal_writer_delay`, and 3 of 3 with 10 s, as in the script. With the default, a crash two seconds later did no harm in 3 runs. **Control:** without the crash, recovery stops at the point.
 
 **Cause:** `pg_create_restore_point` does not flush its record, and the statement commits without an id, so nothing waits for the WAL. `RestorePoints::make` (`crates/postgres/src/restore_points.rs`) reports success at once. It could force the WAL past the point before it answers, after it has let commits go on.
+
+**Fix:** It is [the same fault that the audit found](restore-point-lost-in-a-crash.md).
+
+**Test:** `a_restore_point_is_on_disk_when_the_backup_ends`.

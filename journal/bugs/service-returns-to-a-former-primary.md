@@ -1,6 +1,6 @@
 # After a promotion, the PostgreSQL adapter goes back to the former primary when that restarts, and confirms commits there.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data. It takes ordinary faults, and a former primary that starts by itself when its machine is back.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeats:** 3 of 3, on PostgreSQL 15 and 18. **Control:** if A stays down, B has both sales.
 
 **Cause:** `Tenure::note` (`crates/postgres/src/connection.rs`) takes whichever server was reached last for the current one, and `history::verify` accepts A because no commit has been made on B yet. Nothing compares timelines, although B's is higher. By reading, if B has had a commit, the connection to A is refused, but only after it has ended B's tenure, and `dial::first_fit` never goes on to B. So the service is then down while A runs. Keeping the highest timeline in the service's log, and passing over a server with a lower one in `open`, would mend both.
+
+**Fix:** The service forces a server's timeline to its log once that server has passed its checks, and before it serves there. It passes over any server on an earlier one. A promoted standby that lacks a commit is not logged, so its primary can still come back. It costs a force at each start and promotion, and a return to a former primary needs `--moved`.
+
+**Test:** `a_former_primary_that_starts_again_gets_no_commit_and_stops_none`.

@@ -1,6 +1,6 @@
 # A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other: a wrong reason, and needless retries. It takes plain use.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeats:** 2 of 2, on PostgreSQL 15 and 18. **Control:** a statement with a typo is vetoed after one run.
 
 **Cause:** `RESERVED`, in `crates/postgres/src/sql.rs`, lacks `copy`, so the statement is sent and its connection breaks. `reason`, in `reasons.rs`, takes any driver error whose source is an `io::Error` for a cut connection, but `tokio-postgres` uses that type for messages that it cannot encode or parse too.
+
+**Fix:** `COPY` and too many parameters are vetoed before they are sent. A message that the driver cannot encode or read is no longer taken for a cut connection.
+
+**Test:** `a_statement_that_cannot_be_sent_is_vetoed`.

@@ -31,6 +31,7 @@ use crate::{
     reasons::Place,
     restore_points::RestorePoints,
     restores::Restores,
+    timelines::Timelines,
     watch::Watch,
 };
 
@@ -45,6 +46,7 @@ pub struct Adapter {
     pub names: Names,
     pub promises: Promises,
     pub restores: Restores,
+    pub timelines: Arc<Timelines>,
     pub pool: Pool,
     pub control: Control,
     pub janitor: Janitor,
@@ -57,6 +59,19 @@ pub struct Adapter {
 }
 
 impl Adapter {
+    /// For a database whose history is in order.
+    pub async fn accept(&self, connection: &Connection) -> Result<(), Trouble> {
+        self.restores.accept(self, connection).await?;
+        self.timelines.accept(connection).await
+    }
+
+    pub fn checkpoint(&self) -> Result<()> {
+        self.promises.checkpoint(|| {
+            self.restores.copy();
+            self.timelines.write();
+        })
+    }
+
     pub fn note_cut_short(&self, backend: Backend) {
         let mut pids = lock(&self.cut_short);
         pids.truncate(4 * self.pool.size);
@@ -245,6 +260,6 @@ impl Server for Postgres {
     }
 
     async fn checkpoint(&self) -> Result<()> {
-        self.adapter.promises.checkpoint(&self.adapter.restores)
+        self.adapter.checkpoint()
     }
 }

@@ -27,6 +27,7 @@ use crate::{
     rivals,
     socket::{Socket, Stream},
     stamps,
+    timelines::Timelines,
 };
 
 /// For the adapter's own statements, none of which waits for long. After this they are tried anew.
@@ -65,6 +66,8 @@ const GREETING: &str = "
            pg_is_in_recovery() AS is_standby, current_setting('transaction_read_only')::bool AS is_read_only,
            current_setting('max_prepared_transactions')::int > 0 AS can_prepare,
            current_setting('track_counts')::bool AS counts_scans,
+           CASE WHEN NOT pg_is_in_recovery()
+                THEN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int::oid END AS timeline,
            pg_postmaster_start_time() AS server, pid, backend_start
     FROM pg_control_system(), pg_stat_get_activity(pg_backend_pid())";
 
@@ -133,6 +136,7 @@ pub struct Address {
     /// The name by which a connection claims the database. One without it only looks.
     pub application: Option<String>,
     pub latest_server: LatestServer,
+    pub timelines: Arc<Timelines>,
     pub era: Era,
     /// Why a database without the table of commits will not do. Nothing if it is to get one.
     pub needs_table: Option<String>,
@@ -169,6 +173,7 @@ pub struct Connection {
     pub raw: Raw,
     pub backend: Backend,
     pub origin: String,
+    pub timeline: u32,
     pub file: File,
     /// Asks for the number of that file as it is now.
     file_query: String,
@@ -260,6 +265,8 @@ impl Address {
                  moved on purpose, use Database::moved, or --moved"
             )));
         }
+        let timeline = row.get("timeline");
+        self.timelines.check(timeline)?;
         history::make_table(&client, self.needs_table.as_deref()).await?;
         let file = client.query_typed_one(FILE, &[]).await?;
         let file = File { table: file.get(0), node: file.get::<_, Option<_>>(1).unwrap_or(0) };
@@ -267,13 +274,19 @@ impl Address {
         let (role, isolation) = (defaults.get("role"), defaults.get("isolation"));
         let backend = Backend { pid: row.get("pid"), started: row.get("backend_start") };
         let latest_server = self.latest_server.clone();
-        let tenure = lock(&latest_server).note(row.get("server"));
+        let tenure = {
+            let mut latest = lock(&latest_server);
+            // A successor may have been accepted meanwhile.
+            self.timelines.check(timeline)?;
+            latest.note(row.get("server"))
+        };
         let statements = Mutex::default();
         Ok(Connection {
             client,
             raw: Raw::new(raw),
             backend,
             origin,
+            timeline,
             file,
             file_query: format!(
                 "SELECT pg_catalog.pg_relation_filenode({}::oid)::text",

@@ -4,14 +4,19 @@
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 
 use amalgam::Reason;
+use futures::{StreamExt, stream::FuturesUnordered};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpStream, UnixStream, lookup_host};
+use tokio::time::timeout;
 use tokio_postgres::{
     Config,
     config::{Host, SslMode},
 };
 
 use crate::{connection::Trouble, socket::Stream};
+
+/// A server that is silent for this long does not keep the next from being tried.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 enum Endpoint {
     Tcp(SocketAddr),
@@ -38,26 +43,43 @@ pub async fn first_fit<T, F: Future<Output = Result<T, Trouble>>>(
     }
     let unreachable =
         |error| Trouble::Refused(Reason::Failure, format!("error connecting to server: {error}"));
-    let mut last = wrong("names no host");
+    let greet = &greet;
+    let attempt = move |endpoint| async move {
+        let attempt = async { greet(connect(endpoint, config).await.map_err(unreachable)?).await };
+        let patience = config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
+        timeout(patience, attempt).await.unwrap_or(Err(Trouble::Away("it does not answer")))
+    };
+    let mut servers = Vec::new();
     for (host, port) in
         hosts.iter().zip(ports.iter().copied().cycle().chain([5432].into_iter().cycle()))
     {
-        let endpoints = resolve(host, port).await.unwrap_or_else(|error| {
-            last = unreachable(error);
-            Vec::new()
+        let attempt = &attempt;
+        servers.push(async move {
+            let mut attempts = Vec::new();
+            for endpoint in resolve(host, port).await.map_err(unreachable)? {
+                attempts.push(attempt(endpoint));
+            }
+            in_turn(attempts, wrong("names a host without an address")).await
         });
-        for endpoint in endpoints {
-            last = match connect(endpoint, config).await {
-                Ok(stream) => match greet(stream).await {
-                    Ok(greeted) => return Ok(greeted),
-                    Err(trouble @ (Trouble::Unfit(_) | Trouble::Taken(_))) => return Err(trouble),
-                    Err(trouble) => trouble,
-                },
-                Err(error) => unreachable(error),
-            };
+    }
+    in_turn(servers, wrong("names no host")).await
+}
+
+/// Begins each attempt once those before it have failed or had their head start, and gives the first success.
+async fn in_turn<T>(
+    attempts: Vec<impl Future<Output = Result<T, Trouble>>>,
+    mut last: Trouble,
+) -> Result<T, Trouble> {
+    let (mut attempts, mut running) = (attempts.into_iter(), FuturesUnordered::new());
+    loop {
+        running.extend(attempts.next());
+        match timeout(HEAD_START, running.next()).await {
+            Ok(Some(done @ (Ok(_) | Err(Trouble::Unfit(_) | Trouble::Taken(_))))) => return done,
+            Ok(Some(Err(trouble))) => last = trouble,
+            Ok(None) => return Err(last),
+            Err(_) => {}
         }
     }
-    Err(last)
 }
 
 async fn resolve(host: &Host, port: u16) -> io::Result<Vec<Endpoint>> {
@@ -72,8 +94,7 @@ async fn connect(endpoint: Endpoint, config: &Config) -> io::Result<Box<dyn Stre
         Endpoint::Unix(path) => return Ok(Box::new(UnixStream::connect(path).await?)),
         Endpoint::Tcp(address) => address,
     };
-    let patience = config.get_connect_timeout().copied().unwrap_or(Duration::MAX);
-    let stream = tokio::time::timeout(patience, TcpStream::connect(address)).await??;
+    let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_user_timeout(config.get_tcp_user_timeout().copied())?;

@@ -232,9 +232,15 @@ impl History {
         voted: &[(String, Promise)],
     ) -> impl Iterator<Item = &String> {
         let has_voted = adapter.promises.made() > 0;
+        // A standby may have only prepared the commit that stands for the others. Once that is finished, it shows.
+        let unfinished = voted
+            .iter()
+            .filter(|(gid, it)| it.is_committed() && self.find(gid, it) == Found::Prepared);
+        let forgotten =
+            unfinished.filter_map(|(gid, _)| position_of(gid)).fold(self.floor, Lsn::max);
         let rows = self.committed.iter().filter(move |&(gid, &floor)| {
             let is_signature = txn_of(gid).is_some_and(|txn| txn.term == 0);
-            position_of(gid).unwrap_or(floor) >= self.floor
+            position_of(gid).unwrap_or(floor) >= forgotten
                 && !is_signature
                 && (!has_voted || adapter.names.is_inherited(gid))
                 && voted.iter().all(|(known, _)| known != gid)
@@ -323,7 +329,7 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
             is_sure = false;
         }
         if is_sure {
-            return adapter.restores.accept(adapter, connection).await;
+            return adapter.accept(connection).await;
         }
         adapter.promises.catch_up().await?;
     }

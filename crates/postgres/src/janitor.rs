@@ -146,7 +146,7 @@ async fn settle(adapter: &Adapter, connection: &Connection) -> Result<bool, Trou
         is_done &= finish(connection, gid, entry, false).await?;
     }
     history.tidy(adapter, connection).await?;
-    adapter.restores.accept(adapter, connection).await?;
+    adapter.accept(connection).await?;
     leave_bookmark(adapter, None).await?;
     let defaults: String = promptly(connection.query(DEFAULTS, &[])).await?[0].get(0);
     let former = lock(&adapter.janitor.defaults).replace(defaults.clone());

@@ -16,7 +16,7 @@
 //! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
 //! | [`proxy`], `settings` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
-//! | `history`, `restores`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
+//! | `history`, `restores`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
 //! | `watch`, `lookout` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
@@ -62,6 +62,7 @@ mod sql;
 mod stamps;
 mod succession;
 mod tables;
+mod timelines;
 mod values;
 mod watch;
 
@@ -108,7 +109,8 @@ impl Database {
     }
 
     /// Accepts a database other than the one that the service last used, as after `pg_upgrade`.
-    /// It must still have all of the old one's commits.
+    /// It must still have all of the old one's commits. This also accepts a former primary, and in a
+    /// restored cluster, a database that was not recovered with it.
     ///
     /// It lets a service start that would refuse; there is no gain to measure. It is off because a
     /// wrong address would otherwise serve the wrong data. Turn it on for the first start after

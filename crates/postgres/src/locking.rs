@@ -19,6 +19,7 @@ use crate::{
     claims::{Claim, Claimant},
     connection::{Connection, Trouble},
     keyed::Keyed,
+    lexer::{Lexeme, lex},
     lock, outsiders,
     part::Part,
     query::{Done, Prepared, Query},
@@ -404,8 +405,13 @@ impl Locking<'_> {
             outsiders::check(self.connection, query).await?;
         }
         let after = Scans::look(self.connection).await?;
+        let mut moved = None;
+        if query.begins_with(&["fetch", "move"]) && !self.may_move_cursor(CHECK_DEFERRED).await? {
+            moved = lex(query.text).filter(|it| !it.is(";")).last().map(Lexeme::name);
+        }
         if may_move_cursor
-            && let Some(table) = after.locked_too_late(&before, &lock(&self.part.cursors))
+            && let Some(table) =
+                after.locked_too_late(&before, &lock(&self.part.cursors), moved.as_deref())
         {
             let why = format!(
                 "it may have read {table} by a cursor that is older than that table's lock. Lock it first"

@@ -14,7 +14,6 @@ use tokio::sync::{Notify, watch};
 use crate::{
     connection::{Era, Trouble},
     names::txn_of,
-    restores::Restores,
 };
 
 /// Follows the gid in a record. Earlier versions wrote the gid alone, and no row.
@@ -247,14 +246,14 @@ impl Promises {
     }
 
     /// The last commits are copied, or they would hold the tail back for as long as no other follows.
-    pub fn checkpoint(&self, restores: &Restores) -> Result<()> {
+    pub fn checkpoint(&self, copy_the_rest: impl FnOnce()) -> Result<()> {
         let state = self.state.borrow();
         let tail = self.log.next().min(state.oldest());
         for (gid, Promise { lsn, has_row, .. }) in state.kept.iter().filter(|it| it.1.lsn < tail) {
             self.log
                 .write(None, format!("{COPY}{lsn} {gid}{}", if *has_row { HAS_ROW } else { "" }))?;
         }
-        restores.copy();
+        copy_the_rest();
         self.log.write(None, self.header.clone())?;
         self.log.move_tail(tail);
         Ok(())

@@ -28,7 +28,10 @@ pub fn reason(trouble: &Trouble) -> Reason {
         Trouble::Sql(report) => report,
         Trouble::Refused(reason, _) => return *reason,
         Trouble::Driver(error) => {
-            let is_cut = error.is_closed() || error.source().is_some_and(|it| it.is::<io::Error>());
+            // It has the same type for a message that it cannot encode or read.
+            let cause = error.source().and_then(|it| it.downcast_ref::<io::Error>());
+            let is_cut = error.is_closed()
+                || cause.is_some_and(|it| it.kind() != io::ErrorKind::InvalidInput);
             return if is_cut { Reason::Failure } else { Reason::Vetoed };
         }
         _ => return Reason::Failure,

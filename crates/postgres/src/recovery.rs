@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -21,6 +22,7 @@ use crate::{
     reasons::{Place, reason},
     restores::{Known, Restores},
     succession::{self, Warrant},
+    timelines::{Served, Timelines},
     watch::Watch,
 };
 
@@ -45,6 +47,7 @@ struct Logged {
     known: Option<(String, String)>,
     is_of_this_format: bool,
     promises: HashMap<String, Promise>,
+    served: Served,
     tables: Known,
     told: HashSet<u64>,
     /// A successor's mark for which no word has been given yet, and that one's host.
@@ -62,6 +65,8 @@ impl Logged {
             if let Some((identity, origin)) = header.and_then(|rest| rest.split_once(' ')) {
                 logged.known = Some((identity.to_owned(), origin.to_owned()));
                 logged.is_of_this_format = text.starts_with(HEADER);
+            } else if let Some(served) = Served::read(&text) {
+                logged.served = served;
             } else if text == RESUMED {
                 resumed = record.lsn;
             } else if text == RELEASED {
@@ -127,7 +132,7 @@ async fn resume(
 ) -> Result<Adapter> {
     let Start { host, log, waits, .. } = start;
     logged.check_format(&names::place(host, service), database)?;
-    let Logged { known, promises, tables, told, mark, .. } = logged;
+    let Logged { known, promises, served, tables, told, mark, .. } = logged;
     if known.is_none() && log.next() > log.tail() {
         return Err(Error::Unrecoverable(format!("{service:?} has another kind of server's log")));
     }
@@ -140,9 +145,11 @@ async fn resume(
     let (vouched, adopter) = (database.predecessor.as_deref(), database.adopter.as_deref());
     let warrant = Warrant { vouched, adopter, own_name, mark, told };
     let (identity, origin) = known.unzip();
+    let origin = origin.filter(|_| !database.has_moved);
     let mut address = Address {
+        timelines: Arc::new(Timelines::new(log.clone(), origin.as_ref().map(|_| served))),
         config: database.config.clone(),
-        origin: origin.filter(|_| !database.has_moved),
+        origin,
         identity: identity.clone().unwrap_or_default(),
         application: None,
         latest_server: Default::default(),
@@ -176,6 +183,7 @@ async fn resume(
         names,
         promises: Promises::new(log.clone(), header, promises, address.era.clone()),
         restores: Restores::new(log.clone(), tables),
+        timelines: address.timelines.clone(),
         pool: Pool::new(address.clone(), database.connections),
         control: Control::new(address.clone()),
         janitor: Janitor::new(Control::new(address)),
@@ -197,7 +205,7 @@ async fn resume(
     persist(|| janitor::leave_bookmark(&adapter, Some(run))).await?;
     // Only now, or the tail would pass a mark that has had no word, or be held back by a commit that is still open.
     if database.lost.is_some() {
-        adapter.promises.checkpoint(&adapter.restores)?;
+        adapter.checkpoint()?;
         log.force().await?;
     }
     persist(|| async {

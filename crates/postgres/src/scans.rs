@@ -40,7 +40,7 @@ const LOOK: &str = "
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids, ARRAY(
-              SELECT concat(name, extract(epoch FROM creation_time)) FROM pg_cursors WHERE name <> '') AS cursors
+              SELECT concat(extract(epoch FROM creation_time), ' ', name) FROM pg_cursors WHERE name <> '') AS cursors
           FROM held WHERE locktype = 'transactionid') AS whole
     CROSS JOIN (SELECT sum(pg_stat_get_xact_numscans(id))::bigint AS object_scans,
                        sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
@@ -95,7 +95,7 @@ pub struct Scans {
     tables: HashMap<u32, Table>,
     /// A savepoint gets an id of its own, beside its transaction's, when it first writes.
     pub has_written_in_savepoint: bool,
-    /// Each by its name and the time at which it was opened.
+    /// Each by the time at which it was opened, a space, and its name.
     cursors: Vec<String>,
     object_scans: i64,
     object_writes: i64,
@@ -216,8 +216,16 @@ impl Scans {
         }
     }
 
-    /// A table that has been read since `before`, and was locked only after some cursor had been opened.
-    pub fn locked_too_late(&self, before: &Self, known: &Cursors) -> Option<&str> {
+    /// A table that has been read since `before`, and was locked only after a cursor had been opened. `moved`
+    /// is the name of the only one that can have moved, if that is known.
+    pub fn locked_too_late(
+        &self,
+        before: &Self,
+        known: &Cursors,
+        moved: Option<&str>,
+    ) -> Option<&str> {
+        let named = before.cursors.iter().find(|it| it.split_once(' ').map(|it| it.1) == moved);
+        let cursors = named.map_or(&before.cursors[..], std::slice::from_ref);
         let (_, table) = self.tables.iter().find(|(id, table)| {
             let lacks_it = |cursor| known.get(cursor).is_none_or(|it| !it.contains(id));
             let is_read = |old: &Table| {
@@ -225,7 +233,7 @@ impl Scans {
                     || table.blocks != old.blocks && table.inserts == old.inserts
             };
             before.tables.get(id).is_some_and(|old| old.is_covered() && is_read(old))
-                && before.cursors.iter().any(lacks_it)
+                && cursors.iter().any(lacks_it)
         })?;
         Some(table.name.as_deref().unwrap_or("a table"))
     }

@@ -12,9 +12,9 @@ use crate::{
     query::{Action, Done, Query},
 };
 
-/// The adapter alone may do what these do.
-const RESERVED: [&str; 8] =
-    ["abort", "begin", "commit", "deallocate", "end", "prepare", "rollback", "start"];
+/// The adapter alone may do what these do, and it has no way to carry a `COPY`.
+const RESERVED: [&str; 9] =
+    ["abort", "begin", "commit", "copy", "deallocate", "end", "prepare", "rollback", "start"];
 
 /// A handler's way to its transaction's connection. It is also a [`Caller`].
 ///
@@ -97,6 +97,11 @@ impl Sql {
         let verb = first_word(query.text);
         if RESERVED.iter().any(|it| it.eq_ignore_ascii_case(verb)) {
             return Err(self.veto(&format!("a handler may not run {verb}")));
+        }
+        if query.parameters.len() > u16::MAX.into() {
+            return Err(
+                self.veto("a statement may have 65,535 parameters at most. Pass arrays instead")
+            );
         }
         if self.is_late() {
             return Err(self.veto("it ran SQL while votes were collected"));

@@ -173,3 +173,13 @@ async fn a_service_waits_for_a_database_that_allows_no_connections() {
     admin.batch_execute(&allow(true)).await.unwrap();
     assert_eq!(fleet.read(1, 0).await, 0);
 }
+
+#[tokio::test]
+async fn a_statement_that_cannot_be_sent_is_vetoed() {
+    let fleet = Fleet::start(1).await;
+    assert_vetoed(&fleet, "COPY cells FROM STDIN", "COPY").await;
+    assert_vetoed(&fleet, "SELECT '\0'", "null").await;
+    let parameters = Vec::from_iter((1..66_000).map(|it| format!("${it}::int"))).join(",");
+    let error = fleet.commit(&format!("SELECT ARRAY[{parameters}]")).await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Vetoed), "{error}");
+}

@@ -106,7 +106,7 @@ async fn a_former_primary_that_lives_on_gives_no_old_answer() {
 
 /// Serves a primary on host 3, and returns it, its standby, and the path of the primary's socket. New
 /// connections go to the standby only if nothing is at that path.
-async fn serve_a_pair(fleet: &Fleet) -> (Instances, [Client; 2], String) {
+pub async fn serve_a_pair(fleet: &Fleet) -> (Instances, [Client; 2], String) {
     serve_a_pair_by(fleet, fleet.cluster.socket(3)).await
 }
 
@@ -131,7 +131,7 @@ fn assert_is_not_old(read: Result<String>, commits: u8) {
     assert!(is_right, "{read:?} after {commits} commits");
 }
 
-/// An old connection comes back to the pool late, when the janitor's new one has led to its server again.
+/// An old connection comes back to the pool late, when the janitor's new one has tried its server again.
 #[tokio::test]
 async fn nor_does_one_that_new_connections_reach_again() {
     let fleet = Fleet::with_settings(2, Default::default()).await;
@@ -150,9 +150,11 @@ async fn nor_does_one_that_new_connections_reach_again() {
     let has = async |which: &str| {
         !primary.query(&format!("SELECT {ours} AND {which}"), &[]).await.unwrap().is_empty()
     };
+    standby.batch_execute(&format!("SELECT pg_terminate_backend(pid) {ours}")).await.unwrap();
+    let is_new = format!("backend_start > '{now}'");
+    let at_standby = format!("SELECT {ours} AND {is_new}");
     eventually(async || {
-        standby.batch_execute(&format!("SELECT pg_terminate_backend(pid) {ours}")).await.unwrap();
-        has(&format!("backend_start > '{now}'")).await
+        has(&is_new).await || !standby.query(&at_standby, &[]).await.unwrap().is_empty()
     })
     .await;
     signal("-CONT", &pid);

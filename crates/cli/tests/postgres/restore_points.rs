@@ -110,6 +110,16 @@ async fn a_restore_drill_cannot_take_over_the_live_database() {
     assert_eq!(fleet.read(1, 0).await, 2);
 }
 
+#[tokio::test]
+async fn a_restore_drill_cannot_take_over_the_database_of_a_service_that_is_down() {
+    let mut fleet = Fleet::start(2).await;
+    order(&fleet.hosts[0]).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    amalgam(&fleet, "backup --dir . --to vault").await;
+    assert_a_drill_is_refused(&fleet).await;
+}
+
 async fn assert_a_drill_is_refused(fleet: &Fleet) {
     amalgam(fleet, "restore vault --dir new").await;
     let spec = Spec::new(BINARY, fleet.cluster.directory().join("new"), 0);

@@ -239,7 +239,7 @@ impl Modes {
 }
 
 /// The name of the setting at the start of a clause, and whether the clause gives it its default.
-fn setting(clause: &[Lexeme]) -> (String, bool) {
+pub fn setting(clause: &[Lexeme]) -> (String, bool) {
     let texts = Vec::from_iter(clause.iter().map(|it| it.text()));
     let texts = Vec::from_iter(texts.iter().map(|it| &**it));
     let dots = texts.iter().skip(1).step_by(2).take_while(|it| **it == ".").count();

@@ -10,7 +10,7 @@
 //! | `listener`, `client`, `login` | accept a client, frame its messages, and let it in |
 //! | `protocol` | the simple and the extended query protocols: statements, portals and `Sync` |
 //! | `commands`, `session` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
-//! | `variables`, `set_config` | check and keep a client's settings |
+//! | `variables`, `set_config`, `read_back` | check and keep a client's settings |
 //! | `work` | the call in which a client's statements run |
 //! | `unjoined` | keeps the rest of a request from committing by itself |
 
@@ -19,6 +19,7 @@ mod commands;
 mod listener;
 mod login;
 mod protocol;
+mod read_back;
 mod session;
 mod set_config;
 mod unjoined;

@@ -1,6 +1,6 @@
 //! What a client's statements mean: its transaction blocks, and the proxy's own commands.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use amalgam::{Abort, Error, Reason};
 use bytes::{BufMut, BytesMut};
@@ -16,7 +16,6 @@ use super::{
     Proxy,
     client::Client,
     commands::{Argument, Command, Function, Modes, unsupported},
-    set_config::SetConfig,
     unjoined::{self, LastJoin},
     variables::{self, Variables},
     work::{Work, client_has_gone},
@@ -28,18 +27,17 @@ use crate::{
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
     report::Report,
-    values::literal,
 };
 
 pub struct Session {
-    proxy: Arc<Proxy>,
+    pub(super) proxy: Arc<Proxy>,
     pub variables: Variables,
     /// Idle outside a block, where statements form one transaction up to the next `ReadyForQuery`.
     pub status: TransactionStatus,
     modes: Modes,
     /// Its block has failed where PostgreSQL's would have gone on, so its driver may expect a commit.
     is_spoiled: bool,
-    work: Option<Work>,
+    pub(super) work: Option<Work>,
     last_join: Option<LastJoin>,
     cancelled: Arc<Notify>,
 }
@@ -147,12 +145,12 @@ impl Session {
         self.check_not_failed(&statement.command)?;
         let mut answer = Answer::default();
         let tag = match &statement.command {
-            Command::Sql => return self.run(statement, binding, client).await,
+            Command::Sql => return self.run_code(statement, binding, client).await,
             Command::Configure(calls) => {
                 return self.configure(calls, statement, binding, client).await;
             }
             Command::CloseAll | Command::UnlockAll if self.work.is_some() => {
-                return self.run(statement, binding, client).await;
+                return self.run_code(statement, binding, client).await;
             }
             Command::CloseAll => "CLOSE CURSOR ALL",
             Command::UnlockAll => return self.one_value(statement, "", client).await,
@@ -239,7 +237,7 @@ impl Session {
             (self.modes, Query { text: &statement.text, parameters: &[], relayed: None });
         let is_forced = !self.is_read_only() && !query.locks_for(&["update", "no", "share", "key"]);
         self.modes.is_read_only = Some(is_forced || self.is_read_only());
-        let answer = self.run(statement, binding, client).await;
+        let answer = self.run_code(statement, binding, client).await;
         self.modes = modes;
         match answer {
             Err(report) if is_forced && report.code() == "25006" => unsupported(
@@ -370,12 +368,12 @@ impl Session {
         }
     }
 
-    async fn run(
+    pub(super) async fn run(
         &mut self,
         statement: &Statement,
         binding: &Binding,
         client: &mut Client,
-    ) -> Result<Answer, Report> {
+    ) -> Result<Done, Report> {
         let locks_reads = self.variables.locks_reads();
         let isolation = self.modes.isolation.unwrap_or(self.variables.isolation()).to_uppercase();
         if !locks_reads && !isolation.starts_with("READ") {
@@ -383,71 +381,15 @@ impl Session {
                 "{isolation} with unlocked reads. Ask for READ COMMITTED, or SET amalgam.reads = locked"
             ));
         }
-        Ok(self.relay(statement, binding, Action::Run { locks_reads }, client).await?.answer)
-    }
-
-    /// Runs a statement with these calls, and makes the values that they set the client's own, as if it had said `SET`.
-    async fn configure(
-        &mut self,
-        calls: &[SetConfig],
-        statement: &Statement,
-        binding: &Binding,
-        client: &mut Client,
-    ) -> Result<Answer, Report> {
-        let values = &binding.values[..];
-        let are_all_named = calls.iter().all(|it| it.name(values).is_some());
-        let (names, calls): (Vec<_>, Vec<_>) =
-            calls.iter().filter_map(|it| Some((it.name(values)?, it))).unzip();
-        let mut scopes = HashMap::new();
-        for (name, call) in names.iter().zip(&calls) {
-            if *scopes.entry(name).or_insert(call.is_local(values)) != call.is_local(values) {
-                return unsupported(
-                    "set_config for both the session and the transaction in one statement",
-                );
-            }
-        }
-        let before = match calls.iter().all(|it| it.is_sure) {
-            true => Vec::new(),
-            false => self.read_settings(&names, client).await?,
-        };
-        let answer = self.run(statement, binding, client).await?;
-        let after = self.read_settings(&names, client).await?;
-        for (place, ((name, call), value)) in names.iter().zip(calls).zip(after).enumerate() {
-            let is_local = call.is_local(values);
-            if call.is_sure || value != before[place] {
-                self.work
-                    .iter()
-                    .for_each(|it| lock(&it.sql.part.applied).note_setting(name, value.clone()));
-                self.variables.keep(&self.proxy, name, value, is_local).await?;
-            } else if !is_local
-                && self.variables.lasting(&self.proxy, name).await? != value.unwrap_or_default()
-            {
-                return unsupported(
-                    "set_config under a condition, for a setting that the transaction has changed. Use SET",
-                );
-            }
-        }
-        if let Some(work) = self.work.as_ref().filter(|_| are_all_named) {
-            lock(&work.sql.part.applied).note_seen();
-        }
-        Ok(answer)
-    }
-
-    async fn read_settings(
-        &mut self,
-        names: &[String],
-        client: &mut Client,
-    ) -> Result<Vec<Option<String>>, Report> {
-        let columns = Vec::from_iter(
-            names.iter().map(|it| format!("pg_catalog.current_setting({}, true)", literal(it))),
-        );
-        let answer = self.consult(format!("SELECT {}", columns.join(", ")), client).await?;
-        let row = answer.first_row().unwrap_or_default().into_iter();
-        Ok(row.map(|it| it.map(|it| String::from_utf8_lossy(it).into())).collect())
+        self.relay(statement, binding, Action::Run { locks_reads }, client).await
     }
 
     /// Runs a query of the proxy's own, which reads no table, under the client's settings.
-    async fn consult(&mut self, text: String, client: &mut Client) -> Result<Answer, Report> {
+    pub(super) async fn consult(
+        &mut self,
+        text: String,
+        client: &mut Client,
+    ) -> Result<Answer, Report> {
         let statement = Statement { text, command: Command::Sql, types: Vec::new() };
         Ok(self.relay(&statement, &Binding::default(), Action::Consult, client).await?.answer)
     }

@@ -1,8 +1,8 @@
 //! Finds a statement's calls of `set_config`, so that the proxy can treat each like a `SET`.
 
-use super::commands::{operand, unsupported};
+use super::commands::{operand, setting, unsupported};
 use crate::{
-    lexer::{Kind, Lexeme},
+    lexer::{Kind, Lexeme, lex},
     raw::Parameter,
     report::Report,
 };
@@ -62,6 +62,27 @@ impl SetConfig {
     pub fn is_local(&self, values: &[Parameter]) -> bool {
         self.is_local.is_true(values)
     }
+}
+
+/// The settings that a function's source may make for the whole session, as far as it spells their names out.
+pub fn lasting_in(source: &str) -> Vec<String> {
+    let lexemes = Vec::from_iter(lex(";").chain(lex(source)));
+    let calls = SetConfig::all_in(&lexemes).unwrap_or_default();
+    let is_lasting =
+        |it: &&SetConfig| matches!(it.is_local, Operand::Constant(_)) && !it.is_local(&[]);
+    let mut names = Vec::from_iter(calls.iter().filter(is_lasting).filter_map(|it| it.name(&[])));
+    let is_any = |it: &Lexeme, words: &[&str]| words.iter().any(|word| it.is(word));
+    for statement in lexemes.split(|it| is_any(it, &[";", "begin", "then", "else", "loop"])) {
+        if let [verb, first, rest @ ..] = statement
+            && is_any(verb, &["set", "reset"])
+            && !is_any(first, &["local", "constraints", "transaction", "all"])
+        {
+            let has_scope = first.is("session") && !rest.first().is_some_and(|it| it.is("."));
+            names.push(setting(if has_scope { rest } else { &statement[1..] }).0);
+        }
+    }
+    names.retain(|it| !it.is_empty());
+    names
 }
 
 /// Splits what follows a call's opening bracket.

@@ -32,7 +32,7 @@ const REPORTED: [&str; 12] = [
 const READS: &str = "amalgam.reads";
 const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
 /// The adapter relies on these, and the value of `seed` cannot be read back.
-const FIXED: [&str; 8] = [
+pub const FIXED: [&str; 8] = [
     "standard_conforming_strings",
     "session_authorization",
     "seed",
@@ -180,10 +180,11 @@ impl Variables {
         Ok(())
     }
 
-    /// What a setting would be after a commit. It is empty if it is unknown.
-    pub async fn lasting(&self, proxy: &Proxy, name: &str) -> Result<String, Report> {
+    /// What a setting is in this transaction, or else after its commit. It is empty if it is unknown.
+    pub async fn value(&self, proxy: &Proxy, name: &str, is_local: bool) -> Result<String, Report> {
         let get = format!("pg_catalog.current_setting({}, true)", literal(name));
-        Ok(self.session.clone().look(proxy, "", &[&get]).await?.concat())
+        let values = if is_local { &self.current } else { &self.session };
+        Ok(values.clone().look(proxy, "", &[&get]).await?.concat())
     }
 
     pub fn reset_all(&mut self) {

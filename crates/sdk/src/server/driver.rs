@@ -52,7 +52,7 @@ impl<S: Server> Door<Visit<S>> {
             };
             let timer = Timer::new();
             let waits = Waits::new(link.clone(), timer.clock());
-            let log = Log::new(link.clone(), &attached);
+            let log = Log::new(link.clone(), &attached, welcome.restored_in);
             let in_doubt = attached.in_doubt;
             let start =
                 Start { host: welcome.host, log: log.clone(), in_doubt, waits: waits.clone() };

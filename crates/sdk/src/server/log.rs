@@ -25,6 +25,7 @@ pub struct Log {
     pub(super) link: Link,
     extent: Arc<Mutex<Extent>>,
     handlers: Watchers,
+    restored_in: Option<u64>,
 }
 
 /// The handlers that are running, by their transaction and call.
@@ -45,14 +46,20 @@ struct Extent {
 }
 
 impl Log {
-    pub(super) fn new(link: Link, attached: &Attached) -> Self {
+    pub(super) fn new(link: Link, attached: &Attached, restored_in: Option<u64>) -> Self {
         let extent = Extent { tail: attached.tail, next: attached.next };
-        Self { link, extent: Arc::new(Mutex::new(extent)), handlers: Arc::default() }
+        Self { link, restored_in, extent: Arc::new(Mutex::new(extent)), handlers: Arc::default() }
     }
 
     pub(super) fn watch(&self, call: u64, handler: &Caller) -> Watch {
         lock(&self.handlers).insert((handler.id(), call), handler.clone());
         Watch(self.handlers.clone(), (handler.id(), call))
+    }
+
+    /// The term in which its cluster began, if that was restored from a backup. The cluster that was backed up may
+    /// still use whatever the server keeps outside its log.
+    pub fn restored_in(&self) -> Option<u64> {
+        self.restored_in
     }
 
     /// The first record that is kept.

@@ -84,6 +84,30 @@ async fn a_setting_is_made_although_a_function_has_changed_it() {
 }
 
 #[tokio::test]
+async fn what_a_function_sets_for_the_session_lasts() {
+    assert_alike(
+        "CREATE FUNCTION become(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('app.a', $1, false); SET LOCAL app.b = 'é\\'; END$$
+         SET app.a = 'ada'; SET app.b = 0
+         SELECT become('bob')
+         SELECT current_setting('app.a') || current_setting('app.b')
+         BEGIN; SELECT become('cy'); ROLLBACK; SHOW app.a
+         DO 'BEGIN SET ROLE guest; END'
+         SELECT current_user",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_second_cursor_can_be_read_beside_the_first() {
+    assert_alike(
+        "CREATE TABLE notes AS SELECT 7
+         BEGIN; DECLARE a CURSOR FOR TABLE cells; DECLARE b CURSOR FOR TABLE notes; FETCH b
+         FETCH a",
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn resetting_the_authorization_drops_the_role() {
     assert_alike(
         "SET ROLE guest; SET SESSION AUTHORIZATION DEFAULT; SELECT current_user

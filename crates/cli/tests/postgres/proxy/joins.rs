@@ -158,3 +158,32 @@ async fn lastval_and_currval_give_no_number_of_a_trial_or_of_another_call() {
     let texts = [order, order, "SELECT currval('orders_id_seq')"];
     assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, REFUSED);
 }
+
+// Known issue: journal/bugs/postgres-second-commit-on-a-new-connection.md
+#[tokio::test]
+#[should_panic(expected = "it committed by itself")]
+async fn a_requests_write_on_a_new_connection_does_not_commit_by_itself() {
+    let (fleet, proxy) = &Proxy::start().await;
+    let request = |token| async move {
+        ask(&proxy.connect().await, &format!("SELECT amalgam_join('{token}'); COMMIT")).await;
+        ask(&proxy.connect().await, &bump(1)).await
+    };
+    let answer = fleet.begin().await.carry(request, |_, _| true).await.unwrap();
+    assert_eq!(answer, REFUSED, "it committed by itself");
+}
+
+// Known issue: journal/bugs/postgres-digest-is-optional.md
+#[tokio::test]
+#[should_panic(expected = "it committed with a response that this run did not give")]
+async fn a_response_of_another_run_is_noticed_without_a_digest() {
+    let (fleet, proxy) = &Proxy::start().await;
+    let request = |token| async move {
+        ask(&proxy.connect().await, &format!("SELECT amalgam_join('{token}'); {}; COMMIT", get(0)))
+            .await;
+        // As from a run that a rollback of the callee's machine has undone.
+        "1"
+    };
+    let txn = fleet.begin().await;
+    let is_noticed = txn.carry(request, |_, _| true).await.is_err() || txn.commit().await.is_err();
+    assert!(is_noticed, "it committed with a response that this run did not give");
+}
