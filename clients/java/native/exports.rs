@@ -80,6 +80,7 @@ fn throw(env: &mut JNIEnv, error: &Thrown) -> jni::errors::Result<()> {
         Some(Error::Aborted(abort)) => (abort.reason().word(), abort.to_string()),
         Some(Error::Rejected(why)) => ("rejected", why.clone()),
         Some(Error::Unknown(txn)) => ("unknown", txn.to_string()),
+        Some(refusal) if refusal.is_over_limit() => ("overload", refusal.to_string()),
         _ => ("other", error.to_string()),
     };
     let (kind, text) = (env.new_string(kind)?, env.new_string(text)?);

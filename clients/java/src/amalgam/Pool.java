@@ -188,16 +188,31 @@ final class Pool implements DataSource {
       if (isNew) {
         session.remember();
       }
-      if (receipts != null && isNew) {
-        receipts.check(session);
-      } else if (receipts != null) {
-        receipts.recheck(session);
+      if (receipts != null) {
+        checkReceipts(session, isNew);
       }
       session.limitSilence(0);
       return session;
     } catch (SQLException | RuntimeException error) {
       session.close();
       throw error;
+    }
+  }
+
+  /** At SERIALIZABLE, PostgreSQL would count these reads as conflicts with every branch. */
+  private void checkReceipts(Session session, boolean isNew) throws SQLException {
+    boolean lowersLevel =
+        session instanceof PostgresSession && isolation == Connection.TRANSACTION_SERIALIZABLE;
+    if (lowersLevel) {
+      session.connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    }
+    if (isNew) {
+      receipts.check(session);
+    } else {
+      receipts.recheck(session);
+    }
+    if (lowersLevel) {
+      session.connection.setTransactionIsolation(isolation);
     }
   }
 
