@@ -1,5 +1,7 @@
 # Java, JTA and XA
 
+[A later entry](java-pool.md) replaces what this says about the pool, its table, and when a vote is dropped.
+
 **The problem.** Java programs could not own a transaction, and MariaDB could not take part. Java's users expect JTA, through which their
 frameworks already work, and XA for their databases and queues.
 

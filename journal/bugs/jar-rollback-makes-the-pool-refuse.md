@@ -1,6 +1,6 @@
 # A Java program that goes back to the earlier jar and is upgraded again is refused its sound database
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind** other.
 
@@ -13,3 +13,9 @@ Found by an independent check. Open.
 **Control** With the new jar throughout the last transaction commits.
 
 **Cause** The earlier jar's checkpoint moves the log's tail past the `count` records, which it does not know. The log's counter is then 0, and the database's is not. A mark in the log that only the new jar keeps would tell this from a restore.
+
+**Fix** A log that has no counter takes the database's.
+
+**Cost** A loss while the earlier jar ran goes unnoticed.
+
+**Test** `logWithoutCounterTakesThatOfItsDatabase`.

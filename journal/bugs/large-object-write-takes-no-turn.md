@@ -1,6 +1,6 @@
 # A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind** wrong answer.
 
@@ -13,3 +13,9 @@ Found by an independent check. Open.
 **Control** With the value in a table, the reader sees neither half, or is vetoed.
 
 **Cause** `TurnTaker.seal` judges by table locks whether a branch has written, and `TABLES` leaves out `pg_catalog`, where `pg_largeobject` is. With an empty set it neither waits for the turn nor overtakes its rivals. JDBC's `Blob.setBytes` writes to the same table.
+
+**Fix** The table of large objects counts like any other. A weaker branch also takes its turn if it has used up a command number, as any change to the catalog does.
+
+**Cost** One more statement for a weaker reader. One that has locked rows or opened a large object now waits for its turn too.
+
+**Test** `weakerWriterOfLargeObjectOrTheCatalogWaitsForItsTurn`, `outerTransactionIsNotShownAnOutdatedLargeObject`.

@@ -1,6 +1,6 @@
 # After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind** wrong answer.
 
@@ -13,3 +13,9 @@ Found by an independent check. Open.
 **Control** If the new jar made the branch, at the same level, the reader waits and sees both.
 
 **Cause** A reader relies on the turn's advisory lock alone, and the earlier jar's branches hold none. After taking the turn it could wait for prepared branches whose qualifier has the old form, as a read outside a transaction does.
+
+**Fix** After taking the turn, a branch waits for those of Amalgam's that were prepared without one. A program that still runs the earlier jar takes no turn, so reads are safe only once all of a database's programs are upgraded.
+
+**Cost** One query for each branch.
+
+**Test** `readerWaitsForBranchThatWasPreparedWithoutTurn`.

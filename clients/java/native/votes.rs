@@ -23,7 +23,8 @@ pub struct Votes {
     /// Drawn once, and part of each Xid. It tells our branches from those of other hosts and clusters.
     identity: String,
     open: Mutex<HashMap<TxnId, Cast>>,
-    counter: Mutex<u64>,
+    /// None in a new log, and after a checkpoint of an earlier release. The database's is then taken.
+    counter: Mutex<Option<u64>>,
 }
 
 struct Cast {
@@ -44,7 +45,7 @@ enum Stage {
 
 impl Votes {
     pub async fn recover(log: Log, in_doubt: &[TxnId]) -> Result<Self> {
-        let (mut identity, mut open, mut counter) = (None, HashMap::new(), 0);
+        let (mut identity, mut open, mut counter) = (None, HashMap::new(), None);
         let mut records = log.scan(log.tail());
         while let Some(record) = records.next().await? {
             if let Some(txn) = record.txn.filter(|_| !record.aborted) {
@@ -54,7 +55,7 @@ impl Votes {
             } else if let Some(words) = record.data.strip_prefix(COUNT.as_bytes())
                 && let Some((count, txns)) = parse_count(String::from_utf8_lossy(words).split(' '))
             {
-                counter = counter.max(count);
+                counter = counter.max(Some(count));
                 txns.iter().for_each(|txn| _ = open.remove(txn));
             } else if let Some(known) = record.data.strip_prefix(HEADER.as_bytes()) {
                 identity = Some(String::from_utf8_lossy(known).into_owned());
@@ -102,18 +103,19 @@ impl Votes {
     pub fn claim(&self) -> String {
         let open = self.open.lock();
         let owed = open.iter().filter(|it| it.1.has_receipt && it.1.stage == Stage::Committed);
-        format!("{} {}", self.identity, format_count(*self.counter.lock(), owed.map(|it| it.0)))
+        let count = self.counter.lock().map_or(-1, i128::from);
+        format!("{} {}", self.identity, format_count(count, owed.map(|it| it.0)))
     }
 
     /// Logs a step of the database's counter. False if it is not the next one.
     pub async fn settle(&self, count: u64, txns: &[TxnId]) -> Result<bool> {
         {
             let (mut open, mut counter) = (self.open.lock(), self.counter.lock());
-            if count != *counter + 1 {
+            if counter.is_some_and(|last| count != last + 1) {
                 return Ok(false);
             }
             self.write_count(count, txns)?;
-            *counter = count;
+            *counter = Some(count);
             txns.iter().for_each(|txn| _ = open.remove(txn));
         }
         self.log.force().await.map(|()| true)
@@ -164,8 +166,9 @@ impl Votes {
         // Before the force, since a vote may be dropped only after the record that settles it is safe.
         let tail = {
             let open = self.open.lock();
-            let count = self.write_count(*self.counter.lock(), &[])?;
-            open.values().map(|cast| cast.lsn).fold(count, Lsn::min)
+            let next = self.log.next();
+            self.counter.lock().map(|count| self.write_count(count, &[])).transpose()?;
+            open.values().map(|cast| cast.lsn).fold(next, Lsn::min)
         };
         self.force_header().await?;
         self.log.move_tail(tail);
@@ -173,7 +176,7 @@ impl Votes {
     }
 }
 
-fn format_count<'t>(count: u64, txns: impl IntoIterator<Item = &'t TxnId>) -> String {
+fn format_count<'t>(count: impl ToString, txns: impl IntoIterator<Item = &'t TxnId>) -> String {
     txns.into_iter().fold(count.to_string(), |words, txn| words + " " + &txn.to_string())
 }
 

@@ -250,4 +250,14 @@ public class PoolTest extends Fixture {
     }
     assertEquals("0 0", Rig.both(cell));
   }
+
+  @Test
+  public void userVariableOfTheUrlIsThereInEachTransaction() throws Exception {
+    var database = new MariaDbDataSource(Rig.url() + "&sessionVariables=@tenant=7");
+    var own = amalgam.dataSource(cell, database);
+    for (int round = 0; round < 3; round++) {
+      var step = "SELECT @tenant := @tenant + 1";
+      assertEquals(List.of("8"), amalgam.transact(txn -> Biller.sql(own, step)));
+    }
+  }
 }

@@ -191,4 +191,49 @@ public class ReadTest extends PostgresFixture {
     Callable<?> work = () -> read() + Rig.sql(change, cell) + addToBoth(cell);
     assertEquals("CONFLICT", result(once(10, work)));
   }
+
+  @Test
+  public void weakerWriterOfLargeObjectOrTheCatalogWaitsForItsTurn() throws Exception {
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    for (var write : List.of("SELECT lo_from_bytea(0, 'x')", "COMMENT ON SCHEMA public IS 'x'")) {
+      manager.setTransactionTimeout(60);
+      manager.begin();
+      count(books);
+      assertEquals("committed", result(once(10, () -> count(weak))));
+      assertEquals("TIMEOUT", result(once(1, () -> Biller.sql(weak, write))));
+      manager.commit();
+    }
+  }
+
+  @Test
+  public void outerTransactionIsNotShownAnOutdatedLargeObject() throws Exception {
+    outside("SELECT lo_from_bytea(777, 'old')");
+    manager.begin();
+    count(books);
+    var outer = manager.suspend();
+    amalgam.transact(txn -> Biller.sql(books, "SELECT lo_put(777, 0, 'new')"));
+    manager.resume(outer);
+    var error = assertThrows(SQLException.class, () -> Biller.sql(books, "SELECT lo_get(777)"));
+    assertEquals(Reason.VETOED, reason(error));
+    manager.rollback();
+  }
+
+  /** As the branches of an earlier release are. */
+  @Test
+  public void readerWaitsForBranchThatWasPreparedWithoutTurn() throws Exception {
+    var database = Hooks.around(XADataSource.class, postgres(url), point -> hooks.at(point));
+    var resource = amalgam.register(cell, () -> Rig.handle(database));
+    var own = database.getXAConnection();
+    var statement = own.getConnection().createStatement();
+    hooks = Hooks.failing("before-commit");
+    amalgam.transact(
+        txn -> {
+          resource.enlist(own.getXAResource());
+          return statement.execute("INSERT INTO " + cell + " VALUES (1)");
+        });
+    own.close();
+    assertEquals("TIMEOUT", result(once(1, () -> count(books))));
+    hooks = point -> {};
+    assertEquals("1", amalgam.transact(txn -> count(books)));
+  }
 }

@@ -5,6 +5,7 @@ import static org.junit.Assert.assertTrue;
 import amalgam.Amalgam;
 import amalgam.AmalgamException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -185,5 +186,32 @@ public class ReceiptTest extends Fixture {
       hooks = point -> {};
       Rig.stopOtherClusters();
     }
+  }
+
+  /** A checkpoint of an earlier release leaves such a log. */
+  @Test
+  public void logWithoutCounterTakesThatOfItsDatabase() throws Exception {
+    var xids = new ArrayList<String>();
+    Hooks list =
+        point -> {
+          if (point.equals("after-prepare")) {
+            try (var session = Rig.mariadb().getConnection()) {
+              var listed = session.createStatement().executeQuery("XA RECOVER");
+              listed.next();
+              xids.add(listed.getString("data"));
+            }
+          }
+        };
+    try (var first = Rig.connect(0)) {
+      var resource = first.register(cell, () -> Rig.handle(Rig.mariadb()));
+      var own = Rig.handle(Hooks.around(XADataSource.class, Rig.mariadb(), list));
+      first.transactionManager().begin();
+      resource.enlist(own.xa());
+      first.transactionManager().commit();
+      own.connection().close();
+    }
+    Rig.sql("INSERT amalgam_branches VALUES (?, 'counter', '0', 9)", xids.get(0).split(":")[0]);
+    pool = reopen(amalgam, Rig.mariadb());
+    assertEquals("committed", result(once(10, () -> addToBoth(cell))));
   }
 }

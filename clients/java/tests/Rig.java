@@ -37,7 +37,7 @@ final class Rig {
   private static Process database;
 
   static {
-    Runtime.getRuntime().addShutdownHook(new Thread(Rig::stop));
+    Runtime.getRuntime().addShutdownHook(new Stop());
     try {
       start();
     } catch (Exception error) {
@@ -64,9 +64,13 @@ final class Rig {
     eventually(() -> Files.readString(DIRECTORY.resolve("up.log")).endsWith("\n\n"));
   }
 
-  private static void stop() {
-    var children = ProcessHandle.current().descendants().toList();
-    children.forEach(ProcessHandle::destroyForcibly);
+  /** A class of its own, so that it also runs if this one has failed to start. */
+  private static final class Stop extends Thread {
+    @Override
+    public void run() {
+      var children = ProcessHandle.current().descendants().toList();
+      children.forEach(ProcessHandle::destroyForcibly);
+    }
   }
 
   static int freePort() throws IOException {

@@ -47,7 +47,9 @@ final class MariaDbSession extends Session {
           + " AND variable_name NOT RLIKE '^C.*_DATABASE$' ORDER BY variable_name";
 
   private final List<Object> settings = new ArrayList<>();
+  /** Null if it cannot be made as new. */
   private String restore;
+
   private String[] identity;
   private volatile Label label;
 
@@ -58,6 +60,9 @@ final class MariaDbSession extends Session {
   @Override
   void remember() throws SQLException {
     identity = rows(IDENTITY).get(0);
+    if (hasUserVariables()) {
+      return;
+    }
     StringJoiner assignments = new StringJoiner(", ", "SET ", "");
     for (String[] setting : rows(SETTINGS)) {
       assignments.add(setting[0] + " = ?");
@@ -68,8 +73,20 @@ final class MariaDbSession extends Session {
     restore = assignments.toString();
   }
 
+  /** Those of a new session could not be given back with their exact types. */
+  private boolean hasUserVariables() {
+    try {
+      return value("SELECT variable_name FROM information_schema.USER_VARIABLES") != null;
+    } catch (SQLException unknown) {
+      return true;
+    }
+  }
+
   @Override
   boolean reset() throws SQLException {
+    if (restore == null) {
+      return false;
+    }
     run("SET @amalgam_used = 1");
     try {
       sendReset();

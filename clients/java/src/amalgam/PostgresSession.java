@@ -117,9 +117,9 @@ final class PostgresSession extends Session {
 
   @Override
   void insertReceipt(String sql, Object... values) throws SQLException {
-    String[] row = rows(sql + " RETURNING ctid, txid_current() % 4294967296", values).get(0);
-    turns.noteReceipt(row[0]);
-    xid = row[1];
+    String[] row = rows(sql + " RETURNING ctid, cmin, txid_current() % 4294967296", values).get(0);
+    turns.noteReceipt(row[0], Long.parseLong(row[1]));
+    xid = row[2];
   }
 
   @Override

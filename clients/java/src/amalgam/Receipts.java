@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * receipt or a step.
  */
 final class Receipts {
-  /** What the log says: its counter, and the commits whose receipts it has not seen. */
+  /** What the log says: its counter or else -1, and the commits whose receipts it has not seen. */
   private record Claim(String resource, long counter, List<String> txns) {}
 
   static final String TABLE =
@@ -98,7 +98,7 @@ final class Receipts {
       throw refuse("lacks the commit " + missing.iterator().next());
     } else if (counter < before.counter()) {
       throw refuse("lacks commits: it has gone back in time, or is another database");
-    } else if (counter > after.counter() + 1) {
+    } else if (after.counter() >= 0 && counter > after.counter() + 1) {
       throw refuse("has commits that the cluster lacks, as after a restore of the cluster alone");
     }
     String own = owner();

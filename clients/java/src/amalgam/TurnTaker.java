@@ -6,6 +6,8 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Takes the {@link Turn} for the branches of one PostgreSQL session, in place of the locks that
@@ -21,8 +23,10 @@ final class TurnTaker {
   private static final String TABLES =
       "SELECT relnamespace::regnamespace || '.' || relname FROM pg_class"
           + " WHERE relkind IN ('r', 'p', 'm')"
-          + " AND relnamespace <> 'pg_catalog'::regnamespace AND relname <> 'amalgam_branches'"
+          + " AND (relnamespace <> 'pg_catalog'::regnamespace OR relname = 'pg_largeobject')"
+          + " AND relname <> 'amalgam_branches'"
           + (" AND oid IN (SELECT relation" + PostgresSession.LOCKS + " AND pid = ? AND mode ~ ?)");
+  private static final String LARGE_OBJECTS = "pg_catalog.pg_largeobject";
   private static final String WRITTEN = "Exclusive";
   /** An UPDATE reads too. */
   private static final String USED = "";
@@ -32,6 +36,9 @@ final class TurnTaker {
   private volatile Turn.Member member;
 
   private volatile boolean isReader;
+  // Where the branch has its receipt, and which of its commands wrote that.
+  private volatile String ctid;
+  private volatile long command;
 
   TurnTaker(PostgresSession session) {
     this.session = session;
@@ -47,6 +54,7 @@ final class TurnTaker {
       return passOn("_shared" + GUESTS);
     }
     await(TURN);
+    awaitBranchesWithoutTurn();
     member = new Turn().join(session.label, session.receipts);
     return passOn(TURN);
   }
@@ -54,7 +62,7 @@ final class TurnTaker {
   /** A branch with weaker reads waits only now, if it has written, and not for others like it. */
   void seal(List<Session> kin, Chores observer) throws SQLException {
     Set<String> written = tables(session, WRITTEN);
-    if (!written.isEmpty() && !isReader) {
+    if (!isReader && (!written.isEmpty() || hasChangedCatalog())) {
       String lock = joinKin(kin) ? "_shared" + GUESTS : await("_shared" + TURN);
       session.run(passOn(lock));
     }
@@ -66,7 +74,9 @@ final class TurnTaker {
     checkReads(observer);
   }
 
-  void noteReceipt(String ctid) {
+  void noteReceipt(String ctid, long command) {
+    this.ctid = ctid;
+    this.command = command;
     if (member != null) {
       member.ctid = ctid;
     }
@@ -116,11 +126,13 @@ final class TurnTaker {
 
   /**
    * Having missed the rival's receipt, this branch comes first for PostgreSQL. So PostgreSQL fails
-   * the rival if that misses one of our changes. It watches only SERIALIZABLE transactions.
+   * the rival if that misses one of our changes. It watches only SERIALIZABLE transactions, and no
+   * large objects.
    */
   private void overtake(Turn.Member rival, Set<String> written) throws SQLException {
     if (isReader && rival.ctid != null && rival.receipts.equals(session.receipts)) {
       readReceipt(rival);
+      written.stream().filter(LARGE_OBJECTS::equals).forEach(rival.outdated::add);
     } else {
       rival.outdated.addAll(written);
     }
@@ -133,6 +145,22 @@ final class TurnTaker {
             + " SELECT 1 FROM %s WHERE ctid = '%s';"
             + " ROLLBACK TO amalgam; RELEASE amalgam";
     session.run(read.formatted(session.ownRole, of.receipts, of.ctid));
+  }
+
+  /** A change to the catalog may leave no lock on a table, but it uses up a command number. */
+  private boolean hasChangedCatalog() throws SQLException {
+    String touch = "UPDATE %s SET number = number WHERE ctid = '%s' RETURNING cmin";
+    return Long.parseLong(session.value(touch.formatted(session.receipts, ctid))) > command + 1;
+  }
+
+  /** Those of an earlier release, and of enlisted connections, are prepared without one. */
+  private void awaitBranchesWithoutTurn() throws SQLException {
+    List<BranchId> prepared = session.prepared();
+    prepared.removeIf(BranchId::isPooled);
+    while (!prepared.isEmpty()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      prepared.retainAll(session.prepared());
+    }
   }
 
   private String await(String lock) throws SQLException {
