@@ -2,9 +2,10 @@
 //!
 //! Such an attempt may never have asked to commit, so `decision` does not time it. It shows only in
 //! those who want its locks: a request stays unanswered although nobody who still runs can hold that
-//! lock, and no fault is in the way.
+//! lock, and no fault is in the way. An answer that needs several locks may wait only while one of
+//! them has such an excuse.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Rule, Verdict,
@@ -26,40 +27,68 @@ pub fn check(index: &Index, verdict: &mut Verdict) {
     let limit_us = LIMIT_US.saturating_add(index.clock_error_us);
     let attempts = &index.history.attempts;
     let uses = || attempts.iter().flat_map(|it| it.ops.iter().map(move |op| (it, op)));
-    let waited_long = |it: &Use| length_us(&pending(*it)) > limit_us && is_alone(*it);
-    let mut users: FxHashMap<_, Vec<Use>> =
-        uses().filter(waited_long).map(|(_, op)| (op.address(), Vec::new())).collect();
+    let waited_long = |it: &Use| length_us(&pending(*it)) > limit_us;
+    let wanted = uses().filter(waited_long).flat_map(awaited);
+    let mut users: FxHashMap<_, Vec<Use>> = wanted.map(|op| (op.address(), Vec::new())).collect();
     if users.is_empty() {
         return;
     }
     for (attempt, op) in uses() {
         users.entry(op.address()).and_modify(|users| users.push((attempt, op)));
     }
+    let locks = FxHashMap::from_iter(users.iter().map(|(cell, it)| (cell, Lock::new(index, it))));
+    let stranded = |(waiter, op): Use| {
+        let wanted = Vec::from_iter(awaited((waiter, op)).map(|it| (it, &locks[&it.address()])));
+        let wait = pending((waiter, op));
+        let excuses = wanted.iter().flat_map(|(_, lock)| lock.excuses_for(waiter));
+        let excuses = excuses.filter(|it| !overlap(it, &wait).is_empty()).cloned().collect();
+        let sleeps = wanted.iter().filter(|(op, _)| !op.nested).filter_map(|(op, _)| op.sleep_us);
+        let limit_us = sleeps.fold(limit_us, u64::saturating_add);
+        let span = longest_unexcused(wait, excuses).filter(|it| length_us(it) > limit_us)?;
+        let lost = wanted.iter().flat_map(|&(op, lock)| lock.lost.iter().map(move |it| (op, it)));
+        let (wanted, &((holder, _), _)) = lost
+            .filter(|(op, ((_, held), lost_us))| held.conflicts_with(op) && lost_us <= span.start())
+            .max_by_key(|(_, (_, lost_us))| lost_us)?;
+        let (from, to) = (At(*span.start()), At(*span.end()));
+        let sentence = format!(
+            "{} waited for {} from {from} to {to}, although {} had lost its owner or birth \
+             host, and nobody else can have held it.",
+            waiter.name(),
+            wanted.cell(),
+            holder.name(),
+        );
+        Some(tell(sentence, [waiter, holder]))
+    };
     for users in users.values() {
-        let excuses: Vec<_> = users.iter().flat_map(|&it| excuses(index, it)).collect();
-        let lost = users.iter().filter_map(|&(it, op)| Some((it, op, lost_us(index, it)?)));
-        let lost: Vec<_> = lost.collect();
-        let stranded = |(waiter, wanted): Use| {
-            let span = longest_unexcused(pending((waiter, wanted)), excuses.clone())?;
-            let could_block = |(_, op, lost_us): &&(_, &Op, u64)| {
-                op.conflicts_with(wanted) && lost_us <= span.start()
-            };
-            let (holder, ..) = lost.iter().filter(could_block).max_by_key(|it| it.2)?;
-            (length_us(&span) > limit_us).then(|| {
-                let (from, to) = (At(*span.start()), At(*span.end()));
-                let sentence = format!(
-                    "{} waited for {} from {from} to {to}, although {} had lost its owner or birth \
-                     host, and nobody else can have held it.",
-                    waiter.name(),
-                    wanted.cell(),
-                    holder.name(),
-                );
-                tell(sentence, [waiter, *holder])
-            })
-        };
         if let Some(story) = users.iter().copied().filter(waited_long).find_map(stranded) {
             verdict.violate(Rule::StrandedLock, || story);
         }
+    }
+}
+
+/// What a history shows of one cell's lock.
+struct Lock<'a> {
+    /// When each user may rightly have kept others from it.
+    held: Vec<(&'a Attempt, Span)>,
+    /// When a fault may have.
+    hindered: FxHashSet<Span>,
+    /// The users that lost their owner or birth host, and when.
+    lost: Vec<(Use<'a>, u64)>,
+}
+
+impl<'a> Lock<'a> {
+    fn new(index: &Index, users: &[Use<'a>]) -> Self {
+        Self {
+            held: users.iter().filter_map(|&it| Some((it.0, held(index, it)?))).collect(),
+            hindered: users.iter().flat_map(|&it| hindrances(index, it)).collect(),
+            lost: users.iter().filter_map(|&it| Some((it, lost_us(index, it.0)?))).collect(),
+        }
+    }
+
+    /// Nobody waits for a lock of their own.
+    fn excuses_for(&self, waiter: &Attempt) -> impl Iterator<Item = &Span> {
+        let others = self.held.iter().filter(move |(holder, _)| !std::ptr::eq(*holder, waiter));
+        others.map(|(_, span)| span).chain(&self.hindered)
     }
 }
 
@@ -67,15 +96,15 @@ fn pending((attempt, op): Use) -> Span {
     op.sent_us..=attempt.over_us(op)
 }
 
-/// Whether it is answered as soon as it has this lock. Its call must take no other. Nor may it end together with a
-/// call that has a nested one, since the root holds all replies until it has heard of that from both ends.
-fn is_alone((attempt, op): Use) -> bool {
-    let ends_with_it = |it: &Op| {
-        let over_us = attempt.over_us(op);
-        let together = over_us.saturating_sub(TOGETHER_US)..=over_us.saturating_add(PROOF_US);
-        it.sent_us < over_us && together.contains(&attempt.over_us(it))
-    };
-    !attempt.ops.iter().any(|it| it.nested && (it.sent_us == op.sent_us || ends_with_it(it)))
+/// The operations whose locks its answer may wait for: itself, the rest of its call, and any call with a nested one
+/// that ends together with it, since the root holds all replies until it has heard of that from both ends.
+fn awaited<'a>((attempt, op): Use<'a>) -> impl Iterator<Item = &'a Op> {
+    let over_us = attempt.over_us(op);
+    let together = over_us.saturating_sub(TOGETHER_US)..=over_us.saturating_add(PROOF_US);
+    let ends_with_it = |it: &Op| it.sent_us < over_us && together.contains(&attempt.over_us(it));
+    let delays = |it: &&Op| it.nested && (it.sent_us == op.sent_us || ends_with_it(it));
+    let calls = Vec::from_iter(attempt.ops.iter().filter(delays).map(|it| it.sent_us));
+    attempt.ops.iter().filter(move |it| std::ptr::eq(*it, op) || calls.contains(&it.sent_us))
 }
 
 /// When it lost its owner or birth host, if it may have. A history cannot tell an owner that
@@ -87,15 +116,18 @@ fn lost_us(index: &Index, attempt: &Attempt) -> Option<u64> {
     host_lost_us.or(is_left.then_some(attempt.end_us))
 }
 
-/// When this user of a lock may rightly have kept others from it, or a fault may have.
-fn excuses(index: &Index, (attempt, op): Use) -> Vec<Span> {
-    let running = op.sent_us..=lost_us(index, attempt).unwrap_or(attempt.end_us);
-    // An answer that a fault holds up hides that the lock was granted.
+/// When this user of a lock may rightly have kept others from it.
+fn held(index: &Index, (attempt, op): Use) -> Option<Span> {
+    let is_alone = awaited((attempt, op)).count() == 1;
+    let granted_us = if is_alone { op.done_us? } else { op.sent_us };
+    Some(granted_us..=lost_us(index, attempt).unwrap_or(attempt.end_us)).filter(|it| !it.is_empty())
+}
+
+/// When a fault may have hidden that this user had the lock, or kept its host from freeing it.
+fn hindrances(index: &Index, (attempt, op): Use) -> Vec<Span> {
     let unseen = index.outages.disturbances(attempt);
     let unseen = unseen.into_iter().map(|span| overlap(&span, &pending((attempt, op))));
-    let granted_us = if is_alone((attempt, op)) { op.done_us } else { Some(op.sent_us) };
-    let held = granted_us.map(|us| us..=*running.end());
     let unheard = index.outages.excuses_for_freeing(attempt.from, op);
     let unheard = unheard.into_iter().map(|span| overlap(&span, &(op.sent_us..=u64::MAX)));
-    unseen.chain(held).chain(unheard).filter(|span| !span.is_empty()).collect()
+    unseen.chain(unheard).filter(|span| !span.is_empty()).collect()
 }

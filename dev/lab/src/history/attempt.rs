@@ -240,6 +240,9 @@ pub struct Op {
     /// A service ran it on the owner's behalf, so its times are those of its outermost operation.
     #[serde(default, skip_serializing_if = "is_false")]
     pub nested: bool,
+    /// Our addition: how long the steps under its `then` sleep, in all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sleep_us: Option<u64>,
 }
 
 impl Op {

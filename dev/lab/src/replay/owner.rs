@@ -168,5 +168,17 @@ impl Ops {
 fn note(op: &Op, sent_us: u64, nested: bool) -> history::Op {
     let Op { host, service, delta, min, .. } = *op;
     let (kind, key) = (op.kind(), op.key.clone());
-    history::Op { kind, host, service, key, delta, min, sent_us, nested, ..history::Op::default() }
+    let sleep_us = Some(trace::sleep_us(&op.then)).filter(|&us| us > 0);
+    history::Op {
+        kind,
+        host,
+        service,
+        key,
+        delta,
+        min,
+        sent_us,
+        nested,
+        sleep_us,
+        ..history::Op::default()
+    }
 }

@@ -12,7 +12,7 @@ use std::io::{self, BufRead, Write};
 pub use fault::{FaultLine, parse_hosts, parse_us};
 pub use file::{Event, Reader, TraceError};
 use serde::{Deserialize, Serialize};
-pub use step::{Op, Step, ops};
+pub use step::{Op, Step, ops, sleep_us};
 pub use stream::TraceFile;
 
 use crate::history::Header;

@@ -73,6 +73,16 @@ impl Op {
     }
 }
 
+/// The sum of all sleeps in `steps`, nested ones too.
+pub fn sleep_us(steps: &[Step]) -> u64 {
+    let of_step = |step: &Step| match step {
+        Step::Op(op) => sleep_us(&op.then),
+        Step::All(steps) => sleep_us(steps),
+        Step::Sleep { us } => *us,
+    };
+    steps.iter().map(of_step).fold(0, u64::saturating_add)
+}
+
 /// Every read and add in `steps`, nested ones too, in the order in which they are written.
 pub fn ops(steps: &[Step]) -> impl Iterator<Item = &Op> {
     let (mut current, mut suspended) = (steps.iter(), Vec::new());

@@ -57,22 +57,64 @@ fn a_wait_for_the_next_holder_is_no_stranded_lock() {
     let vanished = || holding().at(2000).abort(Reason::Requested);
     let next = || txn(3, 2000).add("a", 1, EMPTY).at(9000).abort(Reason::Vetoed);
     run([vanished(), next(), waiter(9000)]).passes();
-    // A nested operation may have its lock long before its call is answered.
-    let nested = txn(3, 2000).wait_to_add("a").but(|op| op.nested = true);
-    run([vanished(), nested.at(9000).abort(Reason::Vetoed), waiter(9000)]).passes();
+}
+
+/// It holds `b` from the start until this time, and keeps its owner.
+fn holding_b(until_ms: u64) -> Attempt {
+    txn(4, 0).add("b", 1, EMPTY).at(until_ms).abort(Reason::Vetoed)
+}
+
+/// The handler of its first call goes on to ask for `b`.
+fn then_b(mut attempt: Attempt) -> Attempt {
+    attempt.ops.push(Op { key: "b".into(), nested: true, ..attempt.ops[0].clone() });
+    attempt
 }
 
 #[test]
-fn a_reply_that_is_held_for_a_nested_call_is_no_wait_for_its_lock() {
-    let beside_nested = |done_us| {
+fn an_unanswered_call_may_hold_one_lock_while_it_waits_for_another() {
+    let vanished = holding().at(2000).abort(Reason::Requested);
+    let next = then_b(txn(3, 2000).wait_to_add("a").at(9000).abort(Reason::Vetoed));
+    run([vanished, next, holding_b(9000), waiter(9000)]).passes();
+}
+
+#[test]
+fn a_call_with_a_nested_one_waits_five_seconds_at_most_for_locks_that_nobody_holds() {
+    let vanished = || holding().at(2000).abort(Reason::Requested);
+    run([vanished(), then_b(waiter(7000))]).passes();
+    run([vanished(), then_b(waiter(7001))]).breaks(Rule::StrandedLock);
+    run([vanished(), holding_b(4000), then_b(waiter(9000))]).passes();
+    run([vanished(), holding_b(3999), then_b(waiter(9000))]).breaks(Rule::StrandedLock);
+}
+
+#[test]
+fn a_handlers_sleep_is_no_wait_for_a_lock() {
+    let asleep = |us| {
+        let mut waiter = then_b(waiter(9000));
+        waiter.ops[0].sleep_us = Some(us);
+        run([holding().at(2000).abort(Reason::Requested), waiter])
+    };
+    asleep(2_000_000).passes();
+    asleep(1_999_000).breaks(Rule::StrandedLock);
+}
+
+#[test]
+fn the_lock_of_a_nested_call_may_be_the_stranded_one() {
+    let vanished = txn(1, 0).add("b", 1, EMPTY).at(2000).abort(Reason::Requested);
+    run([vanished, then_b(waiter(9000))]).breaks(Rule::StrandedLock);
+}
+
+#[test]
+fn a_reply_may_be_held_for_a_nested_call_only_while_that_has_a_reason_to_wait() {
+    let beside_nested = |done_us, b_is_held_ms| {
         let mut waiter = waiter(9000);
         let (key, sent_us) = ("b".into(), waiter.ops[0].sent_us + 1);
         let saw = Option::map(done_us, |_| EMPTY);
         waiter.ops.push(Op { key, sent_us, done_us, saw, nested: true, ..waiter.ops[0].clone() });
-        run([holding().at(2000).abort(Reason::Requested), waiter])
+        run([holding().at(2000).abort(Reason::Requested), holding_b(b_is_held_ms), waiter])
     };
-    beside_nested(None).passes();
-    beside_nested(Some(1_500_000)).breaks(Rule::StrandedLock);
+    beside_nested(None, 9000).passes();
+    beside_nested(None, 1400).breaks(Rule::StrandedLock);
+    beside_nested(Some(1_500_000), 1400).breaks(Rule::StrandedLock);
 }
 
 #[test]
@@ -82,7 +124,7 @@ fn a_held_reply_may_come_one_round_trip_before_that_of_the_nested_call() {
         (waiter.ops[0].done_us, waiter.ops[0].saw) = (Some(8_000_000), Some(EMPTY));
         let (key, sent_us, done_us) = ("b".into(), waiter.ops[0].sent_us + 1, Some(8_000_000 + us));
         waiter.ops.push(Op { key, sent_us, done_us, nested: true, ..waiter.ops[0].clone() });
-        run([holding().at(2000).abort(Reason::Requested), waiter])
+        run([holding().at(2000).abort(Reason::Requested), holding_b(7900), waiter])
     };
     nested_later_by(12_000).passes();
     nested_later_by(60_000).breaks(Rule::StrandedLock);
