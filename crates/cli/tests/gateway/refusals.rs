@@ -182,5 +182,7 @@ async fn unix_socket_without_a_password_serves_only_its_own_user() {
     eventually(async || ask_as(geteuid().as_raw()).await.contains("\"ready\":true")).await;
     if geteuid().is_root() {
         assert!(ask_as(NOBODY).await.contains("serves only its own user"));
+    } else {
+        eprintln!("skipped: only root can ask as another user");
     }
 }
