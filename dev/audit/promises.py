@@ -1,9 +1,12 @@
 """A verdict for each number of docs/promises.md: the scenarios that try it, and the rules that judge it there.
 
 "held" means only that these rules found nothing in these scenarios. Few promises are tried in all that they say.
+"unproved" means that they found nothing, but that the runs lacked something which the promise is about.
 """
 
 from fnmatch import fnmatch
+
+from verdicts import Verdicts
 
 COUNT = 125
 
@@ -12,7 +15,7 @@ NO_MIX = "no_owner_sees_a_mix no_handler_sees_a_mix aborts_see_their_own_writes 
 SERIAL = "strictly_serializable commits_see_their_own_writes commits_kept_their_locks"
 FRESH = "reads_are_fresh old_copies_tell_nothing_stale"
 RIGHT = f"{WHOLE} {NO_MIX} {SERIAL} {FRESH} outcomes_are_remembered volatile_state_dies rejections_are_true"
-DECIDED = "decided_in_5_s locks_are_freed_in_5_s"
+DECIDED = "decided_in_5_s unasked_outcomes_come_in_5_s locks_are_freed_in_5_s"
 CYCLES = "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields"
 MENDS = "runs_to_its_end honest_work_commits stalls_pass work_commits_in_calm written_cells_have_finals"
 AS_TOLD = "expectations_are_met runs_to_its_end"
@@ -65,7 +68,7 @@ TRIED = {
     39: ("blackout_* five_replicas_* dead_for_good guardian_lacks_much long_logs_restart one_disk_hangs", DECIDED),
     40: ("no_majority a_power_loss_* restarts_in_doubt operators_look_on", f"{RIGHT} {AS_TOLD}"),
     41: ("a_restart_waits_and_says_why", f"{RIGHT} {AS_TOLD}"),
-    42: ("a_restart_waits_for_nobody stopped_hosts_wait_for_nobody stopped_hosts_that_are_never_restored_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
+    42: ("a_restart_*waits_for_nobody stopped_hosts_wait_for_nobody stopped_hosts_that_are_never_restored_wait_for_nobody", f"{RIGHT} {AS_TOLD}"),
     43: ("forgotten_locks readers_outlive_their_locks", f"{RIGHT} {MENDS}"),
     44: ("*", MENDS),
     45: ("old_copies_wake machines_are_replaced old_copy_*", f"{RIGHT} {AS_TOLD}"),
@@ -142,6 +145,41 @@ TRIED = {
 # The commit that these scenarios put at risk is outside their histories, so only an expectation can miss it.
 ALSO_TRIED = dict.fromkeys([1, 5, 7, 8], ("three_backups_* a_machine_*", "expectations_are_met"))
 
+# Without this evidence in its scenarios, a promise's rules had nothing to judge.
+NEEDS = {
+    1: ["commits just before a crash", "lost locks", "views of doomed handlers"],
+    2: ["unknown outcomes"],
+    3: ["deadlocks"],
+    4: ["deadlocks", "timeouts"],
+    5: ["answers"],
+    8: ["commits just before a crash"],
+    11: ["commits"],
+    12: ["lost locks"],
+    13: ["rejections"],
+    17: ["timeouts"],
+    23: ["heirs"],
+    93: ["reverts"],
+    94: ["confirmed views"],
+    102: ["restores"],
+    103: ["restores"],
+    106: ["scans"],
+    107: ["orders"],
+    108: ["events"],
+    109: ["large values"],
+    113: ["failovers"],
+    114: ["failovers"],
+    115: ["failovers"],
+    118: ["restores"],
+}
+
+# Parts of a promise that no scenario plays.
+NEVER_TRIED = {96: ["streamed body"], 119: ["check of its 2 s", "second process"]}
+
+
+def lacking(verdicts: Verdicts, number: int, ran: set[str]) -> list[str]:
+    missing = [kind for kind in NEEDS.get(number, ()) if not any(verdicts.scenarios[each][kind] for each in ran)]
+    return missing + NEVER_TRIED.get(number, [])
+
 
 def lines(verdicts):
     for number in range(1, COUNT + 1):
@@ -152,4 +190,6 @@ def lines(verdicts):
             broken += [each for each in tried if each not in broken and any(each in verdicts.broken.get(rule, ()) for rule in rules)]
             ran.update(tried)
         verdict = f"BROKEN in {', '.join(broken)}" if broken else f"held in {len(ran)} scenarios" if ran else "unchecked"
+        if ran and not broken and (missing := lacking(verdicts, number, ran)):
+            verdict = f"unproved in {len(ran)} scenarios: no {', no '.join(missing)}"
         yield f"P{number:<3} {verdict}"

@@ -91,6 +91,12 @@ def runs_agree(runs: list[dict]) -> bool:
     return len({repr(committed(run) and [op.get("saw") for op in run["ops"]]) for run in answered}) <= 1
 
 
+def fails_after_its_commit(runs: list[dict]) -> bool:
+    """The one change of answer that `runs_agree` leaves out."""
+    answered = [run for run in runs if "commit_us" in run and run["outcome"] != "unknown"]
+    return any(committed(answered[0]) and run.get("reason") == "failure" for run in answered[1:])
+
+
 def told(attempt):
     """When the owner knew the outcome."""
     return attempt.get("resolved_us", inf) if attempt["outcome"] == "unknown" else attempt["end_us"]

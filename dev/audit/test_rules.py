@@ -7,10 +7,10 @@ from collections import Counter
 from pathlib import Path
 
 import promises
-from record import MS, SECOND, Record, places, runs_agree
+from record import MS, SECOND, Record, fails_after_its_commit, places, runs_agree
 from rules import RULES, judge
 from traffic import SERVICES, add, read, sleep
-from verdicts import PROMISES, Verdicts
+from verdicts import PROMISES, Verdicts, is_known_by_chance
 
 A, B, P, Q, R, V = (0, 0, "a"), (1, 0, "b"), (0, 1, "p"), (1, 1, "q"), (1, 1, "r"), (3, 2, "v")
 RING = {"ring": 0, "yielding_ring": 0}
@@ -68,6 +68,15 @@ class Story:
 
 def saw(writer, value):
     return {"writer": writer, "value": value}
+
+
+def new_findings(story):
+    return {rule for rule, found in story.broken_rules().items() if not all(is_known_by_chance(rule, each) for each in found)}
+
+
+def waits_for_a_resident(story, until_ms):
+    story.history[12].update(resident=True, outcome="unknown", resolved="committed", resolved_us=60 * SECOND)
+    story.run(13, 5000, until_ms, [(read(P), 5000)], {"reason": "requested"})
 
 
 def write_skew(story):
@@ -265,6 +274,7 @@ DOCTORINGS = [
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut", [1, 2, 3], at_s=3))),
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut_link", [0, 1], at_s=3))),
     ("decided_in_5_s", lambda story: (heard_late(story, informants=[1]), beside(story, "cut", [0], at_s=3))),
+    ("unasked_outcomes_come_in_5_s", lambda story: waits_for_a_resident(story, 10_001)),
     ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),
     ("work_commits_in_calm", lambda story: story.history[0].update(commits_in_calm=0.9)),
     ("stalls_pass", lambda story: story.trace[4].update(after_a_stall=True)),
@@ -324,9 +334,9 @@ class Rules(unittest.TestCase):
         saved = {int(number) for number in re.findall(r"^\| P(\d+) \|", page, flags=re.M)}
         self.assertEqual(saved, set(range(1, promises.COUNT + 1)))
         verdicts = Verdicts()
-        verdicts.add("hail", Counter(), {"reads_are_fresh": ["stale"]})
+        verdicts.add("hail", Counter(deadlocks=1), {"reads_are_fresh": ["stale"]})
         lines = {line.split()[0]: line.split()[1] for line in promises.lines(verdicts)}
-        self.assertEqual([lines[each] for each in ("P4", "P5", "P36")], ["held", "BROKEN", "unchecked"])
+        self.assertEqual([lines[each] for each in ("P3", "P4", "P5", "P36")], ["held", "unproved", "BROKEN", "unchecked"])
 
     def test_a_known_issue_hides_no_other_failure(self):
         known = "at 9, which work again was [False, False, False, False], not [True, True, True, True]"
@@ -334,6 +344,40 @@ class Rules(unittest.TestCase):
             verdicts = Verdicts()
             verdicts.add("stopped_hosts_wait_for_nobody", Counter(), {"expectations_are_met": found} if found else {})
             self.assertEqual(not verdicts.surprises(), is_expected)
+
+    def test_the_known_wait_after_a_blackout_hides_no_longer_wait_and_no_other_failure(self):
+        known = {
+            "decided_in_5_s": ["1.0 was undecided for 6940305 with a majority in reach"],
+            "locks_are_freed_in_5_s": ["2.7 got the locks of host 4 at 10510396: None"],
+            "no_false_alarm": ["3.0 at 7392711: failure: host 0 is not open: starting: waiting to hear from its guardians"],
+        }
+        for old, new in (("", ""), ("6940305", "16940305"), ("10510396", "inf"), ("7392711", "25392711"), ("is not open", "is silent")):
+            verdicts = Verdicts()
+            found = {rule: [each.replace(old, new)] for rule, [each] in known.items()}
+            verdicts.add("blackout_leaves_one_down_by_default", Counter(), found)
+            self.assertEqual(bool(verdicts.surprises()), old != new)
+
+    def test_a_known_issue_that_is_met_by_chance_fails_no_run_but_breaks_its_promise(self):
+        story, verdicts = Story(), Verdicts()
+        handler_sees(story, (B, None), (A, "1.0"))
+        beside(story, "revert", [1], at_s=1)
+        verdicts.add("hail", Counter(), {"no_handler_sees_a_mix": story.broken_rules()["no_handler_sees_a_mix"]})
+        self.assertEqual(verdicts.surprises(), [])
+        self.assertIn("P1   BROKEN in hail", promises.lines(verdicts))
+
+    def test_a_short_fault_does_not_excuse_votes_that_hang(self):
+        for for_ms, is_wrong in ((100, True), (1900, True), (2500, False)):
+            story = Story()
+            misses_votes(story, after_s=3)
+            beside(story, "pause", [0], at_s=3, for_us=for_ms * MS)
+            self.assertEqual("deadlines_are_kept" in story.broken_rules(), is_wrong)
+
+    def test_a_residents_locks_may_stay_for_five_seconds_or_while_there_is_no_majority(self):
+        for until_ms, paused in ((10_000, []), (12_000, [1, 2])):
+            story = Story()
+            waits_for_a_resident(story, until_ms)
+            beside(story, "pause", paused, at_s=4)
+            self.assertNotIn("unasked_outcomes_come_in_5_s", story.broken_rules())
 
     def test_on_a_slow_network_a_refusal_is_as_quick_as_a_call_that_met_nobody(self):
         for slowest_ms, refused_ms, has_waited in ((170, 165, False), (170, 175, True), (400, 255, False), (400, 265, True)):
@@ -426,12 +470,13 @@ class Rules(unittest.TestCase):
             beside(story, kind, hosts, **fields)
             self.assertNotIn("cycles_are_broken", story.broken_rules())
 
-    def test_a_reverted_machine_may_give_a_commits_id_only_to_one_who_is_shown_nothing(self):
+    def test_a_repeated_id_is_a_known_issue_only_if_its_second_owner_is_shown_nothing(self):
         for kind, shown, is_wrong in (("revert", False, False), ("revert", True, True), ("pause", False, True)):
             story = Story()
             story.history[8 if not shown else 4].update(txn="0.1.1", remembered="committed")
             beside(story, kind, [0], at_s=0.015)
-            self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong)
+            self.assertIn("outcomes_are_remembered", story.broken_rules())
+            self.assertEqual("outcomes_are_remembered" in new_findings(story), is_wrong)
 
     def test_a_relays_id_is_given_out_again_only_during_a_revert(self):
         for has_relays, at_s, is_wrong in ((True, 1, False), (True, 5, True), (False, 1, True)):
@@ -439,14 +484,16 @@ class Rules(unittest.TestCase):
             story.history[0].update(has_relays=has_relays)
             story.history[8].update(txn="0.1.2", remembered="committed")
             beside(story, "revert", [0], at_s=at_s)
-            self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong)
+            self.assertIn("outcomes_are_remembered", story.broken_rules())
+            self.assertEqual("outcomes_are_remembered" in new_findings(story), is_wrong)
 
-    def test_only_a_handler_on_or_below_a_reverted_machine_may_see_a_mix(self):
+    def test_a_handlers_mix_is_a_known_issue_only_on_or_below_a_reverted_machine(self):
         for reverted, at_s, is_wrong in ((0, 1, False), (1, 1, False), (2, 1, True), (1, 6, True)):
             story = Story()
             handler_sees(story, (B, None), (A, "1.0"))
             beside(story, "revert", [reverted], at_s=at_s)
-            self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)
+            self.assertIn("no_handler_sees_a_mix", story.broken_rules())
+            self.assertEqual("no_handler_sees_a_mix" in new_findings(story), is_wrong)
 
     def test_only_an_owner_that_has_only_read_may_hear_of_a_failure_after_its_commit(self):
         for op in ("read", "add"):
@@ -454,6 +501,8 @@ class Rules(unittest.TestCase):
             failure = commit | {"outcome": "aborted", "reason": "failure"}
             self.assertTrue(runs_agree([commit, commit]) and runs_agree([failure, failure]))
             self.assertEqual(runs_agree([commit, failure]), op == "read")
+            pairs = [commit, failure], [commit, commit], [failure, failure]
+            self.assertEqual([*map(fails_after_its_commit, pairs)], [True, False, False])
             self.assertFalse(runs_agree([failure, commit]))
             self.assertFalse(runs_agree([commit, failure | {"reason": "vetoed"}]))
             self.assertFalse(runs_agree([commit, commit | {"ops": [{"op": op, "saw": 2}]}]))
@@ -469,4 +518,4 @@ class Rules(unittest.TestCase):
             handler_sees(story, *sights)
             story.history[-1]["confirmed_us"] = confirmed_ms * MS
             beside(story, "revert", [1], at_s=1)
-            self.assertEqual("no_handler_sees_a_mix" in story.broken_rules(), is_wrong)
+            self.assertEqual("no_handler_sees_a_mix" in new_findings(story), is_wrong)

@@ -17,7 +17,7 @@ PROMISES = {
     ),
     "   Nor is a handler": (["views of doomed handlers", "confirmed views"], "no_handler_sees_a_mix"),
     "   A rejection is true": (["rejections"], "rejections_are_true"),
-    "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s locks_are_freed_in_5_s"),
+    "2. Decided in 5 s": (["requests to commit", "unknown outcomes"], "decided_in_5_s unasked_outcomes_come_in_5_s locks_are_freed_in_5_s"),
     "3. Cycles broken in 3 s": (
         ["deadlocks"],
         "cycles_are_broken rings_lose_only_victims no_ring_ends_by_yielding nobody_yields",
@@ -46,6 +46,13 @@ PROMISES = {
 }
 
 MISSES_A_COMMIT = {"expectations_are_met": ".*whether a committed read misses the confirmed commit.*"}
+NONE_WORKS_AGAIN = {
+    "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"
+}
+STILL_STARTING = (
+    r"host \d is not open: (starting: waiting to hear from its guardians|waiting for a majority of its replicas to elect it"
+    r'|comparing its log with what other hosts have seen of it)|the service "cells-\d" on host \d is not running'
+)
 
 # These rules must fail in these scenarios until the bug is fixed, and only in these words. They still count against their promises.
 KNOWN_ISSUES = {
@@ -56,24 +63,47 @@ KNOWN_ISSUES = {
     # journal/bugs/set-back-with-an-odd-number-of-replicas.md
     "a_machine_of_three_goes_back": MISSES_A_COMMIT,
     # journal/bugs/power-loss-with-a-host-down.md
-    "blackout_leaves_one_down_by_default": dict.fromkeys(["decided_in_5_s", "locks_are_freed_in_5_s", "no_false_alarm"], ".*"),
+    "blackout_leaves_one_down_by_default": {
+        # The missing hosts are down from 2 s to 9 s and from 12 s to 19 s. All must end soon after each return.
+        "decided_in_5_s": r"\S+ was undecided for [5-8]\d{6} with a majority in reach",
+        "locks_are_freed_in_5_s": r"\S+ got the locks of host \d at (9|1[0-3]|19|2[0-3])\d{6}: None",
+        "no_false_alarm": rf"\S+ at ([7-9]|10|1[7-9]|20)\d{{6}}: failure: ({STILL_STARTING})",
+    },
     "last_pages_are_lost_with_no_operator": {"enough_happened": r"only [34]\d\d commits, of 500"},
     # journal/bugs/three-of-five-replicas-wait.md
     "five_replicas_lose_two_hosts": {"expectations_are_met": ".*whether three of five commit in 5 s.*"},
     # journal/bugs/whole-group-waits-for-the-fleet.md
-    "stopped_hosts_wait_for_nobody": {
-        "expectations_are_met": r"at \d+, which work again was \[False, False, False, False\], not \[True, True, True, True\]"
+    "stopped_hosts_wait_for_nobody": NONE_WORKS_AGAIN,
+    # journal/bugs/one-dead-group-closes-all-stores.md
+    "a_restart_waits_for_nobody": NONE_WORKS_AGAIN,
+    # journal/bugs/two-empty-disks-of-six-wait.md
+    "six_lose_two_disks_with_no_operator": {
+        "expectations_are_met": r"at \d+, which hosts stay closed beside \('empty', 'empty'\) disks in \[.*\] was \[.*\], not \[\]"
     },
 }
+
+# Any scenario with a rollback or an old copy may meet these by chance. They fail no run, but count against their promises.
+KNOWN_BY_CHANCE = {
+    # journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
+    "no_handler_sees_a_mix": r"on or below a stale machine, .*",
+    # journal/bugs/rollback-repeats-an-id.md
+    "outcomes_are_remembered": r".* was aborted, and is now committed, since a revert gave its id out again",
+    # journal/bugs/reverted-reader-hears-two-answers.md
+    "expectations_are_met": r"at \d+, whether the reader \S+ hears of a failure after its commit was True, not False",
+}
+
+
+def is_known_by_chance(rule: str, violation: str) -> bool:
+    return rule in KNOWN_BY_CHANCE and bool(re.fullmatch(KNOWN_BY_CHANCE[rule], violation))
 
 
 class Verdicts:
     def __init__(self):
-        self.evidence, self.broken, self.scenarios = Counter(), defaultdict(dict), []
+        self.evidence, self.broken, self.scenarios = Counter(), defaultdict(dict), {}
 
     def add(self, scenario, evidence, broken):
         self.evidence += evidence
-        self.scenarios.append(scenario)
+        self.scenarios[scenario] = evidence
         for rule, violations in broken.items():
             self.broken[rule][scenario] = violations
 
@@ -83,7 +113,11 @@ class Verdicts:
 
     def is_as_expected(self, scenario):
         known = KNOWN_ISSUES.get(scenario, {})
-        broken = {rule: where[scenario] for rule, where in self.broken.items() if scenario in where}
+        broken = {
+            rule: found
+            for rule, where in self.broken.items()
+            if (found := [each for each in where.get(scenario, ()) if not is_known_by_chance(rule, each)])
+        }
         return broken.keys() == known.keys() and all(re.fullmatch(known[rule], each, re.S) for rule in known for each in broken[rule])
 
     def lines(self):

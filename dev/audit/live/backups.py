@@ -123,7 +123,8 @@ class Backups:
         try:
             await asyncio.sleep(0.5)
             own = [each for each in cells if each[:2] == (host, 0)]
-            cluster.history.append(cut | {"restored": await read_cells(cluster, services, own)})
+            restored = await read_cells(cluster, services, own)
+            cluster.history.append(cut | {"restored": restored, "as": name})
         finally:
             service.kill()
             await service.wait()
@@ -140,7 +141,8 @@ class Backups:
 
 
 def backed_up(trace: Any, each_round: storms.Round, **needs: int) -> Any:
-    trace.header["needs"] = {"commits": 1000, "restores": RESTORES, **needs}
+    restores = {"restores": RESTORES, "restores of one service": RESTORES // 2}
+    trace.header["needs"] = {"commits": 1000, **restores, **needs}
     return storms.beside(rounds(trace, each_round, seconds=30), Backups)
 
 

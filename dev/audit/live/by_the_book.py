@@ -182,10 +182,9 @@ def a_restart_waits_and_says_why(seed):
     return trace, script
 
 
-@hazard
-def a_restart_waits_for_nobody(seed):
-    """The same faults without the coordinator log. The copyset that is whole works again at once."""
-    trace = loaded(seed, 8, settings="coordinator_log = false\n")
+def restart_beside_a_dead_group(seed, **header):
+    """The same faults. The copyset that is whole must work again at once."""
+    trace = loaded(seed, 8, **header)
 
     async def script(cluster):
         await asyncio.sleep(4)
@@ -197,6 +196,16 @@ def a_restart_waits_for_nobody(seed):
         await asyncio.sleep(8)
 
     return trace, script
+
+
+@hazard
+def a_restart_waits_for_nobody(seed):
+    return restart_beside_a_dead_group(seed)
+
+
+@hazard
+def a_restart_in_plain_two_phase_commit_waits_for_nobody(seed):
+    return restart_beside_a_dead_group(seed, settings="coordinator_log = false\n")
 
 
 def waits_for_a_word(seed, down, wiped):

@@ -73,6 +73,16 @@ def failover_amid_moves(seed: str) -> Any:
 
 
 @hazard
+def failover_with_the_full_load(seed: str) -> Any:
+    return repeated(loaded(seed, {"failovers": 3}, is_full=True), lose_the_owner)
+
+
+@hazard
+def failover_with_moves_under_the_full_load(seed: str) -> Any:
+    return repeated(loaded(seed, {"moves": 3}, is_full=True), spoil_a_move)
+
+
+@hazard
 def failover_beside_reverts(seed: str) -> Any:
     return repeated(loaded(seed, {"moves": 3, "reverts": 3}), forget_a_move)
 

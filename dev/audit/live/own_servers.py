@@ -227,9 +227,9 @@ def forces_are_counted(seed):
     """While nothing else runs. Leeway of a quarter is for what the hosts force by the clock."""
 
     async def script(cluster):
-        async def forces():
+        async def total(counter):
             lines = [await Line().open(cluster.socket(host)) for host in range(4)]
-            counts = [(await line.ask(ask_status={"tag": 1})).counters["forces"] for line in lines]
+            counts = [(await line.ask(ask_status={"tag": 1})).counters.get(counter, 0) for line in lines]
             for line in lines:
                 line.writer.close()
             return sum(counts)
@@ -242,18 +242,21 @@ def forces_are_counted(seed):
                     await steps_of(cluster, tx).call(step((each, 1, "counted")))
 
             await host.transact(work)
-            before = await forces()
+            before = await total("forces")
             for _ in range(200):
                 await host.transact(work)
             await host.close()
-            return (await forces() - before) / 200
+            return (await total("forces") - before) / 200
 
         await asyncio.sleep(2)
         cluster.resting = True
         await asyncio.sleep(2)
+        late_before = await total("proofs_late")
         reading, writing = await forces_each(read), await forces_each(lambda cell: add(cell, 1))
         cluster.expect(f"whether a reader forces nothing, at {reading} each", True, reading < 0.25)
         cluster.expect(f"whether a commit forces once, at {writing} each", True, 0.75 < writing < 1.25)
+        late = await total("proofs_late") - late_before
+        cluster.expect(f"whether few proofs are late, at {late} in 400 transactions", True, late <= 20)
 
     return light(seed), script
 

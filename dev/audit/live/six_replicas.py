@@ -25,7 +25,7 @@ async def commits_soon(cluster: Any, host: int) -> bool:
     return False
 
 
-def power_losses(seed: str, hosts: int, disks: list[tuple[str, str]]) -> Any:
+def power_losses(seed: str, hosts: int, disks: list[tuple[str, str]], vouches: bool = True) -> Any:
     """Two replicas miss commits, and two forget them. One that has them is late, one stays down."""
     trace = loaded(seed, hosts, replicas=6)
 
@@ -46,7 +46,7 @@ def power_losses(seed: str, hosts: int, disks: list[tuple[str, str]]) -> Any:
         outage.start(host for host in up if host != late)
         await asyncio.sleep(5)
         outage.start([late])
-        if kinds == ("empty", "empty"):  # The fault model lets this group wait for the operator.
+        if vouches and kinds == ("empty", "empty"):
             await asyncio.sleep(5)
             is_said = "fleet vouch" in (await cluster.order("show")).stdout
             cluster.expect("whether the group asks for the operator's word", True, is_said)
@@ -73,6 +73,12 @@ def six_lose_power_and_two_disks(seed: str) -> Any:
 @hazard
 def six_lose_power_in_two_copysets(seed: str) -> Any:
     return power_losses(seed, 12, OLD_OR_EMPTY)
+
+
+@hazard
+def six_lose_two_disks_with_no_operator(seed: str) -> Any:
+    """The first round needs no operator, and gives the run its commits."""
+    return power_losses(seed, 6, [("old", "empty"), ("empty", "empty")], vouches=False)
 
 
 @hazard

@@ -63,10 +63,10 @@ def repeated(trace: Any, each_round: storms.Round, count: int = 6) -> Any:
     return rounds(trace, all_rounds, seconds=1)
 
 
-def loaded(seed: str, needs: dict[str, int], **header: Any) -> Any:
+def loaded(seed: str, needs: dict[str, int], is_full: bool = False, **header: Any) -> Any:
     trace = busy(seed, 8, **header)
     long_work(trace, 8, keys=150)
-    lingerers(thinned(trace), 8)
+    lingerers(trace if is_full else thinned(trace), 8)
     trace.header["needs"] = {"commits": 300, **needs}
     return named.with_standbys(with_a_slow_copyset(trace), *LISTS)
 

@@ -4,10 +4,11 @@ from collections import defaultdict
 from itertools import product
 from math import inf
 
-from record import MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
+from record import KILLS, MS, SECOND, cell, committed, ends, every_step, find_cycle, gaps, name, parts
 
 BROKEN_WITHIN = 3 * SECOND
 REFUSED_WITHIN = 100 * MS
+RESTARTS = KILLS | {"kill_service", "revert"}
 
 
 def pending_until(attempt, op):
@@ -169,12 +170,17 @@ def nobody_yields(record):
 
 
 def missed_its_votes(record, attempt):
-    """The votes have 3 s whatever the deadline, and a fault on its hosts or their guardians may use those up."""
+    """The votes have 3 s whatever the deadline, and faults on its hosts or their guardians may use those up.
+
+    They must have left the votes no whole second. A host that was killed gets one more to start.
+    """
     asked, end = attempt.get("commit_us", inf), attempt["end_us"]
     if "the votes did not come in time" not in attempt.get("detail", "") or end - asked < 3 * SECOND - MS:
         return False
     hosts = set().union(*({host} | record.group(host, asked, end) for host in record.hosts_of(attempt)))
-    return bool(record.faults_on(hosts, asked, end))
+    faults = record.faults_on(hosts, asked, end)
+    hindered = [(fault["at_us"] - record.landing, ends(fault) + SECOND * (fault["fault"] in RESTARTS)) for fault in faults]
+    return all(high - low < SECOND for low, high in gaps(asked, end, hindered))
 
 
 def deadlines_are_kept(record):

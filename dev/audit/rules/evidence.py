@@ -70,6 +70,7 @@ def evidence(record):
         "events": len(record.deliveries),
         "orders": len(record.orders),
         "restores": len(record.restores),
+        "restores of one service": sum("as" in cut for cut in record.restores),
         "restores that guardians supplied": sum(bool(cut["absent_hosts"]) for cut in record.restores),
         "faults": len(record.faults),
         "expectations": len(record.expectations),

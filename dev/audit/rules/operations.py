@@ -17,14 +17,16 @@ def outcomes_are_remembered(record):
     """At the end another host is asked about every attempt. One that changed nothing may be called aborted.
 
     One that was shown nothing and never asked to commit may have the id of a commit that its reverted machine has forgotten.
+    That is a wrong answer too, and is reported in words of its own.
     """
     for attempt in record.attempts:
         was_idle = "commit_us" not in attempt and not any("saw" in op for op in attempt["ops"])
-        if "remembered" in attempt and not (was_idle and may_have_a_commits_id(record, attempt)):
+        if "remembered" in attempt:
             wrote = any(op["op"] == "add" for op in attempt["ops"])
             allowed = ["aborted"] if not committed(attempt) else ["committed"] if wrote else ["committed", "aborted"]
             if attempt["remembered"] not in allowed:
-                yield f"{name(attempt)} ({attempt['txn']}) was {allowed[0]}, and is now {attempt['remembered']}"
+                why = ", since a revert gave its id out again" if was_idle and may_have_a_commits_id(record, attempt) else ""
+                yield f"{name(attempt)} ({attempt['txn']}) was {allowed[0]}, and is now {attempt['remembered']}{why}"
 
 
 def closed_hosts_stay_closed(record):

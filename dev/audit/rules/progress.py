@@ -1,8 +1,9 @@
 """Decisions come in 5 s, locks are not stranded, and work that nothing hinders is not aborted."""
 
+from collections.abc import Iterator
 from math import inf
 
-from record import SECOND, committed, ends, every_step, gaps, name, parts, sidelined, told
+from record import SECOND, Record, cell, committed, ends, every_step, gaps, name, parts, sidelined, told
 
 DECIDED_WITHIN = 5 * SECOND
 
@@ -29,7 +30,7 @@ def nobody_to_ask(record, attempt):
 def slow_decisions(record):
     """Each with the time at which its outcome was known."""
     for attempt in record.attempts:
-        is_unasked = "resident" in attempt and "resolved" in attempt  # Its outcome was read from the cells at the end.
+        is_unasked = "resident" in attempt and "resolved" in attempt  # `unasked_outcomes_come_in_5_s` times it.
         if told(attempt) - attempt.get("commit_us", inf) > DECIDED_WITHIN and not is_unasked:
             yield attempt, min(told(attempt), attempt.get("decided_us", inf) if daemon_stood_still(record, attempt) else inf)
 
@@ -41,6 +42,36 @@ def decided_in_5_s(record):
         took = longest_gap(attempt["commit_us"], known, excused)
         if took > DECIDED_WITHIN:
             yield f"{name(attempt)} was undecided for {took} with a majority in reach"
+
+
+def unasked_outcomes_come_in_5_s(record: Record) -> Iterator[str]:
+    """Nobody asks for the outcome of a resident's interrupted commit. So it is timed by those who want a cell that it wrote.
+
+    The lock counts as its own until another attempt may have had it: one that was answered, or whose answer a nested call may hold.
+    """
+    unasked = [attempt for attempt in record.attempts if "resident" in attempt and "resolved" in attempt and "commit_us" in attempt]
+    written = [(attempt, cell(op)) for attempt in unasked for op in attempt["ops"] if op["op"] == "add" and "saw" in op]
+    users = {address: [] for _, address in written}
+    for attempt in record.attempts if users else ():
+        for op in attempt["ops"]:
+            users.get(cell(op), []).append((attempt, op))
+    for attempt, address in written:
+        asked = attempt["commit_us"]
+        later = [(other, op) for other, op in users[address] if other["id"] != attempt["id"] and op.get("done_us", other["end_us"]) > asked]
+        freed = min((op["sent_us"] if has_nested_calls(record, other) else op.get("done_us", inf) for other, op in later), default=inf)
+        for waiter, op in later:
+            start, end = max(asked, op["sent_us"]), min(freed, waiter["end_us"])
+            if end - start > DECIDED_WITHIN:
+                hosts = record.hosts_of(waiter)
+                excused = [(fault["at_us"], ends(fault)) for fault in record.faults_on(hosts, start, end)]
+                excused += [span for host in hosts | {attempt["from"]} for span in record.without_majority(host, start, end)]
+                if (took := longest_gap(start, end, excused)) > DECIDED_WITHIN:
+                    yield f"{name(attempt)} kept {name(waiter)} from {address} for {took} after it had asked to commit"
+
+
+def has_nested_calls(record: Record, attempt: dict) -> bool:
+    steps = every_step(record.plans.get(attempt["id"], {}).get("steps", []))
+    return any(step.get("then") for step in steps) or any(op.get("nested") for op in attempt["ops"])
 
 
 def slow_decisions_can_be_judged(record):
@@ -132,6 +163,7 @@ def no_false_overload(record):
 
 RULES = [
     decided_in_5_s,
+    unasked_outcomes_come_in_5_s,
     slow_decisions_can_be_judged,
     locks_are_freed_in_5_s,
     honest_work_commits,

@@ -115,7 +115,7 @@ def no_handler_sees_a_mix(record):
     """A handler's view is what it read, what its own calls returned, and what its owner knew when it called.
 
     Only the audit's own services say what they were shown. A volatile cell that nobody has written is left out, since
-    a handler cannot tell in which life it saw that. One on a stale machine may see old values, but only committed ones.
+    a handler cannot tell in which life it saw that. A mix on a stale machine is reported in words of its own.
     Once a handler has confirmed its view, that is one state on any machine, and stood when it asked.
     """
     if not record.shown:
@@ -140,9 +140,9 @@ def no_handler_sees_a_mix(record):
         elif stale := [other for other in old if told(record.by_name[other]) + record.skew < line.get("confirmed_us", -inf)]:
             yield f"a handler of {who} confirmed what {stale[0]} had replaced in {old[stale[0]]}"
         elif path := chain(edges, rank, old, new):
-            if "confirmed_us" not in line and is_on_a_stale_machine(record, record.by_name[who], view[0][0]):
-                continue
-            yield f"a handler of {who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}"
+            is_stale = "confirmed_us" not in line and is_on_a_stale_machine(record, record.by_name[who], view[0][0])
+            where = "on or below a stale machine, " if is_stale else ""
+            yield f"{where}a handler of {who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}"
 
 
 def aborts_see_their_own_writes(record):
