@@ -278,3 +278,29 @@ An independent check read the changes to existing tests and judges, also those t
 | The audit's new scenarios of failover | While they were written, failures led to 30% of the load, fixed rounds, no load during the last resort, and a pause between tries. A second check judged these from [their journal](audit-of-failover.md) | For data, yes. **Not for time:** deadlines failed at the full load on a crowded machine, and no scenario now plays that. Nor is a named service's last resort played under load |
 | The simulator's `Reasons`, in fleets of over 48 | It [sees relayed fences](bugs/judge-missed-relayed-fences.md), and so has the excuse of smaller fleets | **Changed after a failure,** by the writer of this table. Nobody else has checked it yet |
 | The lab's `StrandedLock` | A reply counts as held for a nested call if it comes up to 200 ms before that call's, in place of 1 ms | **Looser, after a failure,** with reason: the nested reply may need one more proof, and the promises allow round trips of 200 ms. The failures needed 12 ms. A true stranded wait that ends in that window is now missed. One of [the three reports](one-force-on-vms.md) could not be checked again |
+
+## Checks that were restored, since `f5844a5e`
+An independent check listed the tests that had been loosened or could not fail. These are the replacements. **Nobody but their author has checked them yet.**
+
+| check | what it demands now | what it still lets pass |
+| --- | --- | --- |
+| The lab's `StrandedLock` | An answer that needs several locks may wait only while one of them has a living holder or a fault. That covers calls with nested calls, which were never judged. A history notes handlers' sleeps for it | Two unanswered calls with nested calls excuse each other at a cell that both want, since either may hold it |
+| Its tests | Three stories passed a wait of 7 s that nothing explained. They now give the nested call a holder to wait for, and such a wait fails without one | |
+| The power loss at full load | 5 s, in the simulator. Four seeds take 1.0 to 2.0 s | On real processes that load still has no time limit |
+| The two tests of [a false word](bugs/false-word-loses-commits.md) | They are expected failures again. No test demands the loss any more | |
+| Cycles in a rush | A milder rush must have a quarter of its cycles broken in time. A new expected failure shows that [most are never broken](bugs/cycles-in-a-rush.md) in the harder ones | The three older expected failures have no bound. Two can keep none, and the third was not measured |
+| A busy ward across the ends of segments | Three expected failures, each for one reason, and each with a bound. All 128 cases run, which showed [a new wait](bugs/force-waits-for-one-slow-disk.md) | |
+| Late proofs | None in the simulator's healthy fleet, and at most 20 in the audit's 400 transactions | The SDK's tests of costs still measure again after one |
+| Tests that a machine cannot run | `scripts/test` ends with a `NOT RUN` line for each | They fail no run |
+| The fuzzers' cluster | It must reach a fence that a takeover answers | Only 4 seeds of 200 get there, so it may try 600 in place of ten |
+| Audit: the blackout with the defaults | Its known issue names the times and the words | |
+| Audit: `deadlines_are_kept` | Faults excuse missing votes only if they left no whole second | |
+| Audit: residents' interrupted commits | `unasked_outcomes_come_in_5_s` times them by those who wait for their cells | One that nobody waits 5 s for |
+| Audit: handlers' mixes, reused ids, a reader's two answers | Each is reported, and counts against its promises | They come by chance, so they fail no run |
+| Audit: the promises | One is "unproved" if its runs lacked what it is about | Some have no scenario |
+| Audit: restarts, and six replicas | `a_restart_waits_for_nobody` has the defaults again, and `six_lose_two_disks_with_no_operator` gives no word. Both are known issues | |
+| Audit: failover | Two more scenarios run the full load. **Neither has passed yet:** one was tried on three busy cores, where it ran out of time, as did an older scenario beside it | The others keep 30%, and the last resort runs with none, since it may lose commits |
+| Audit: backups | Half of the restores of one service must really happen. No scenario has run with this floor yet | |
+
+Not restored: the excuse for a fault on an idle standby, in the audit and the lab, since a history does not say where a service ran. Nor were the simulator's excuses for a closed birth host, for a store that is being claimed and for a reused id,
+or its bounds on a disk's size and on the time to rest.

@@ -50,3 +50,6 @@ Starting the delay before a late proof from the first round trip that was timed 
 
 The second once seemed to pass. Since [a first start takes the census](first-disks-revive-an-ended-epoch.md), hosts this slow were not yet open when the trace began, and the test took the `failure` of a member for a broken cycle.
 `sim-load` now slows the processors only once the cluster is open, and both tests demand a deadlock. The 240 real hosts were not run again.
+
+**In the simulator most of these cycles are not just late.** With 20 s to wait, every seed at 6 ms and at 12 ms still had a cycle that never ended as a deadlock: its members failed, timed out or still waited. The quickest took 6 s.
+`no_cycle_outlasts_its_members_deadlines_after_a_rush` is expected to fail, and breaks 2 of 10. `many_cycles_are_broken_in_time_during_a_rush_on_processors_six_times_as_fast` passes with 12 of 20, so a detector that is silent in every rush is noticed.

@@ -21,7 +21,7 @@ The first half is closed by taking its premise away. `reopen` now [takes the ope
 The second half takes three restored disks, which is beyond [the bound](../../docs/guarantees.md#the-bound-on-bad-disks).
 
 ## Tests
-`backups_from_before_the_fleet_grew_revive_nothing` is expected to fail. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes, and also shows what a false word costs.
+`backups_from_before_the_fleet_grew_revive_nothing` is expected to fail. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes. [A false word](false-word-loses-commits.md) has an expected failure of its own.
 `a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote` passes. So does
 `backups_from_between_a_reopening_and_its_first_entry_revive_nothing`, which was a third way.
 

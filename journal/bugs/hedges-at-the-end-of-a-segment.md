@@ -16,3 +16,4 @@ That would also leave an idle log in a segment without a frame, whose [mirror](l
 
 ## Tests
 `a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too` is expected to fail. It is the first form of `a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow`, with its workload and limit, and fifteen more seeds.
+So is `forces_beside_a_slow_disk_take_the_usual_time_across_the_ends_of_segments`. The worst cases have 460 messages and 2 slow forces of 51. From 500 and 8 on, the tests fail outright.

@@ -18,4 +18,4 @@ One on the large side loses commits only by naming machines as off that run.
 
 ## Tests
 `an_operator_who_is_cut_off_with_a_minority_gives_up_no_log_whatever_they_say` and `a_majority_that_works_behind_a_cut_is_not_given_up_without_the_word_that_it_is_off` play the cut on real processes.
-They replace an expected failure that asked the survivor alone to tell a cut from death.
+[A false word still loses commits](false-word-loses-commits.md).

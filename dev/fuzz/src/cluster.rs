@@ -391,6 +391,21 @@ fn the_cluster_reaches_the_rarer_paths() {
 }
 
 #[test]
+fn the_cluster_reaches_a_fence_that_guardians_answer_by_taking_over() {
+    let reaches_it = |seed| {
+        let mut cluster = Cluster::new(seed);
+        // A crash clears a host's counters.
+        (0..100).any(|_| {
+            cluster.work(1, &mut |_| None);
+            let mut hosts = cluster.hosts.iter().flatten();
+            hosts.any(|host| host.status().counters.contains_key("fences_by_takeover"))
+        })
+    };
+    // About one seed in fifty gets there.
+    assert!((0..600).any(reaches_it));
+}
+
+#[test]
 fn the_cluster_sends_every_message_and_record_of_the_commit() {
     let mut missing = vec![
         "Witnessed(",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use amalgam_lab::{
-    trace::{Trace, Transaction},
+    trace::{Trace, Transaction, ops},
     workload::Workload,
 };
 use amalgam_sim::load::{Conditions, Ending, Story, play};
@@ -317,6 +317,36 @@ fn dead_hosts_and_a_partition_hold_nobody_back_and_nor_does_their_return() {
     }
 }
 
+/// The standard mix at its full load. Eleven hosts are back at 3.5 s, and host 11 stays down.
+#[test]
+fn what_a_power_loss_has_held_up_commits_within_five_seconds_of_the_start() {
+    const BACK_US: u64 = 3_500_000;
+    for seed in 1..=4 {
+        let faults = ["power_loss@3s+500ms:0-10", "power_loss@3s+8s:11"];
+        let faults = faults.map(|it| it.parse().unwrap()).into();
+        let standard = Workload::new(12, 2, 150.0, 9.0, seed);
+        let trace = Workload { retries: 64, ordered: true, faults, ..standard }.trace().collect();
+        let (stories, _) = play(&trace, Conditions { replicas: 6, ..wide(None) }, seed);
+        let needs_11 = |it: &Transaction| it.from == 11 || ops(&it.steps).any(|op| op.host == 11);
+        let owed = trace.transactions.iter().zip(&stories);
+        let owed = owed.filter(|(it, _)| it.at_us <= BACK_US && !needs_11(it));
+        let ends = owed.map(|(_, it)| it.end.filter(|end| end.1 != Ending::Aborted).unwrap().0);
+        let delays = Vec::from_iter(ends.filter_map(|us| us.checked_sub(BACK_US)));
+        assert!(delays.len() > 20, "the power loss has held up only {}", delays.len());
+        assert!(delays.iter().all(|&us| us < 5_000_000), "seed {seed}: {delays:?} µs");
+    }
+}
+
+#[test]
+fn no_proof_is_late_in_a_healthy_fleet() {
+    for replicas in [4, 6] {
+        let trace = Workload::new(12, 2, 150.0, 5.0, 1).trace().collect();
+        let (_, counters) = play(&trace, Conditions { replicas, ..wide(None) }, 1);
+        assert!(counters["votes_from_memory"] > 500);
+        assert_eq!(["proofs_late", "proofs_forced"].map(|it| counters.get(it)), [None; 2]);
+    }
+}
+
 #[test]
 fn a_crowd_of_idle_waits_costs_few_packets() {
     let packets = |seconds| {
@@ -386,7 +416,28 @@ fn no_rush() -> (Trace, Conditions) {
     (trace, conditions)
 }
 
-fn assert_cycles_are_broken((mut trace, conditions): (Trace, Conditions), slowness: u32) {
+#[test]
+fn many_cycles_are_broken_in_time_during_a_rush_on_processors_six_times_as_fast() {
+    let broken = [1, 2].map(|seed| cycles_broken(rush(), 1, seed, 3));
+    assert!(broken.iter().sum::<usize>() >= 5, "{broken:?} of ten");
+}
+
+// Known issue: journal/bugs/cycles-in-a-rush.md
+#[test]
+#[should_panic(expected = "are broken before their deadlines")]
+fn no_cycle_outlasts_its_members_deadlines_after_a_rush() {
+    let broken = cycles_broken(rush(), 3, 1, 20);
+    assert_eq!(broken, 10, "only {broken} cycles are broken before their deadlines");
+}
+
+fn assert_cycles_are_broken(load: (Trace, Conditions), slowness: u32) {
+    let broken = Vec::from_iter((1..=8).map(|seed| cycles_broken(load.clone(), slowness, seed, 3)));
+    assert!(broken == [10; 8], "a cycle stood: of ten, the seeds broke {broken:?} in time");
+}
+
+/// How many of ten cycles beside this load end as deadlocks within so many seconds.
+fn cycles_broken(load: (Trace, Conditions), slowness: u32, seed: u64, seconds: u64) -> usize {
+    let (mut trace, conditions) = load;
     const CLOSED_US: u64 = 1_500_000;
     let member = |id: u64| {
         let next = id / 3 * 3 + (id + 1) % 3;
@@ -399,16 +450,13 @@ fn assert_cycles_are_broken((mut trace, conditions): (Trace, Conditions), slowne
     let text = (0..30).fold(header, |text, id| text + "\n" + &member(id));
     trace.transactions.iter_mut().for_each(|it| it.at_us += 500_000);
     trace.transactions.splice(..0, Trace::read(text.as_bytes()).unwrap().transactions);
-    let (cpu, drain) = (conditions.cpu * slowness, Duration::from_secs(3));
-    let has_late_cycle = |&seed: &u64| {
-        let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, seed);
-        stories[..30].chunks(3).any(|ring| {
-            let mut aborts = ring.iter().flat_map(|story| &story.aborts);
-            !aborts.any(|&(at, why)| why == Reason::Deadlock && at < CLOSED_US + 3_000_000)
-        })
+    let (cpu, drain) = (conditions.cpu * slowness, Duration::from_secs(seconds));
+    let (stories, _) = play(&trace, Conditions { cpu, drain, ..conditions }, seed);
+    let is_broken = |ring: &&[Story]| {
+        let mut aborts = ring.iter().flat_map(|story| &story.aborts);
+        aborts.any(|&(at, why)| why == Reason::Deadlock && at < CLOSED_US + seconds * 1_000_000)
     };
-    let late = Vec::from_iter((1..=8).filter(has_late_cycle));
-    assert!(late.is_empty(), "a cycle stood with the seeds {late:?}");
+    stories[..30].chunks(3).filter(is_broken).count()
 }
 
 /// From the first moment, 48 hosts are offered a little more than their network carries.

@@ -26,6 +26,7 @@ fn time_to_commit_us(options: &str) -> u64 {
 }
 
 /// The commits on the hot key take turns, so the time for its backlog is the machine's speed.
+/// The simulator holds this load to 5 s, in `what_a_power_loss_has_held_up_commits_within_five_seconds_of_the_start`.
 #[test]
 fn all_of_the_standard_mix_that_needs_no_dead_host_commits() {
     assert!(time_to_commit_us("") > 0);

@@ -624,6 +624,42 @@ fn churn(world: &mut World, segments: u64) {
     }
 }
 
+// Known issue: journal/bugs/lost-record-lets-logs-grow.md
+#[test]
+#[should_panic(expected = "the log keeps its garbage")]
+fn a_record_that_no_replica_has_does_not_let_the_logs_grow_without_end() {
+    let segments_after_churn = |rotten| {
+        let mut world = after_power_loss(40, 3000);
+        harm_each_disk(&mut world, rotten, FLIP);
+        (0..4).for_each(|host| world.start(host));
+        idle(&mut world, 3000);
+        churn(&mut world, 100);
+        idle(&mut world, 3000);
+        world.process(1).storage.used_bytes() / u64::from(SEGMENT_BYTES)
+    };
+    assert!(segments_after_churn([20, 20, 20, 30]) < 50);
+    let kept = segments_after_churn([20; 4]);
+    assert!(kept < 50, "the log keeps its garbage: {kept} segments");
+}
+
+// Known issue: journal/bugs/logs-set-aside-together-wait.md
+#[test]
+#[should_panic(expected = "the group waits")]
+fn a_group_opens_although_three_hosts_have_set_their_logs_aside() {
+    let opens = |harmed: usize| {
+        let mut world = after_power_loss(40, 3000);
+        for disk in world.shelf.values_mut().take(harmed) {
+            // Only the files' labels are damaged, and no record.
+            disk.list().unwrap().into_iter().for_each(|(file, _)| disk.flip_bit(file, 20, 0));
+        }
+        (0..4).for_each(|host| world.start(host));
+        idle(&mut world, 30_000);
+        world.process(0).ward.is_open
+    };
+    assert!(opens(1));
+    assert!(opens(3), "the group waits");
+}
+
 #[test]
 fn damage_that_no_replica_can_mend_is_not_cleaned_away() {
     let mut world = after_power_loss(40, 3000);

@@ -130,3 +130,13 @@ fn a_ward_that_leads_a_working_group_refuses_the_last_resort() {
     let mut world = working(0);
     assert!(!world.agrees_when_asked_twice(0));
 }
+
+// Known issue: journal/bugs/false-word-loses-commits.md
+#[test]
+#[should_panic(expected = "it agrees to give up a log that works")]
+fn a_survivor_that_is_cut_off_with_the_operator_refuses_the_last_resort() {
+    let mut world = working(0);
+    world.cut_off(3);
+    world.force(1);
+    assert!(!world.agrees_when_asked_twice(3), "it agrees to give up a log that works");
+}

@@ -118,15 +118,19 @@ fn a_busy_ward_asks_only_a_majority_until_one_of_those_turns_slow() {
     }
 }
 
-// Known issue: journal/bugs/hedges-at-the-end-of-a-segment.md
-#[test]
-#[should_panic(expected = "across the ends")]
-fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
-    // The count depends on where the segments happen to end, so one seed may pass by chance.
+/// What a busy ward with small segments takes.
+struct Effort {
+    /// For 100 forces.
+    messages: u64,
+    /// How many of 51 forces beside a disk of 500 ms take longer than usual.
+    slow_forces: usize,
+    slowest: Duration,
+}
+
+/// It depends on where the segments happen to end, so this plays 128 cases.
+fn across_the_ends_of_segments() -> impl Iterator<Item = Effort> {
     let cases = (0..4).flat_map(|host| [(host, false), (host, true)]);
-    for (seed, (host, are_steady)) in
-        (0..16).flat_map(|seed| cases.clone().map(move |it| (seed, it)))
-    {
+    let play = |(seed, (host, are_steady))| {
         let mut world = open(seed, 4);
         if are_steady {
             world.weather.slow_disks.extend((0..4).map(|host| (host, ms(1))));
@@ -134,18 +138,44 @@ fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
         let usual = (0..50).map(|_| world.force(1)).max().unwrap();
         let before = world.messages_sent;
         (0..100).for_each(|_| _ = world.force(1));
-        assert!(
-            world.messages_sent - before < 100 * 9 / 2,
-            "{} messages across the ends",
-            world.messages_sent - before
-        );
+        let messages = world.messages_sent - before;
 
         world.weather.slow_disks.insert(host, ms(500));
-        assert!(world.force(1) < usual * 3, "host {host}");
+        let times = Vec::from_iter((0..51).map(|_| world.force(1)));
         // Among disks that take random times, any fifty forces may set a record by chance.
         let limit = if are_steady { usual } else { usual * 3 / 2 };
-        assert!((0..50).all(|_| world.force(1) <= limit), "slow across the ends: host {host}");
-    }
+        let slow_forces = times[1..].iter().filter(|&&it| it > limit).count();
+        let slow_forces = slow_forces + usize::from(times[0] >= usual * 3);
+        Effort { messages, slow_forces, slowest: times.into_iter().max().unwrap() }
+    };
+    (0..16).flat_map(move |seed| cases.clone().map(move |it| (seed, it))).map(play)
+}
+
+// Known issue: journal/bugs/hedges-at-the-end-of-a-segment.md
+#[test]
+#[should_panic(expected = "messages across the ends")]
+fn a_busy_ward_asks_only_a_majority_across_the_ends_of_segments_too() {
+    let most = across_the_ends_of_segments().map(|it| it.messages).max().unwrap();
+    assert!(most < 100 * 5, "with {most} messages, it asks everybody for every other force");
+    assert!(most < 100 * 9 / 2, "{most} messages across the ends");
+}
+
+// Known issue: journal/bugs/hedges-at-the-end-of-a-segment.md
+#[test]
+#[should_panic(expected = "slow forces across the ends")]
+fn forces_beside_a_slow_disk_take_the_usual_time_across_the_ends_of_segments() {
+    let most = across_the_ends_of_segments().map(|it| it.slow_forces).max().unwrap();
+    assert!(most < 8, "{most} of 51 forces are slow, far more than meet an end");
+    assert_eq!(most, 0, "slow forces across the ends");
+}
+
+// Known issue: journal/bugs/force-waits-for-one-slow-disk.md
+#[test]
+#[should_panic(expected = "a force has waited for the slow disk")]
+fn no_force_waits_for_one_slow_disk_across_the_ends_of_segments() {
+    let slowest = across_the_ends_of_segments().map(|it| it.slowest).max().unwrap();
+    assert!(slowest < ms(1500), "{slowest:?} is more than the slow disk explains");
+    assert!(slowest < ms(100), "a force has waited for the slow disk: {slowest:?}");
 }
 
 #[test]

@@ -157,6 +157,29 @@ fn restore_behind_a_cut() -> Stage {
     stage
 }
 
+// Known issue: journal/bugs/copies-of-different-times-serve-halves.md
+#[test]
+#[should_panic(expected = "it has read half of a transaction")]
+fn a_third_host_reads_no_half_of_a_transaction_from_copies_that_have_yet_to_meet() {
+    let mut stage = Stage::new(12);
+    let (owner, stores) = (stage.owner(0), [0, 4].map(|host| stage.server(host, "store")));
+    let mut transfer = || {
+        let before = back_up(&stage, LOW);
+        stage.transact(owner, &stores);
+        stage.pass_ms(15_000);
+        before
+    };
+    let [_, early] = [transfer(), transfer()];
+    stage.lose(|from, to, _| [(0, 4), (4, 0)].contains(&(from, to)));
+    restore(&mut stage, early);
+
+    let (reader, stores) = (stage.owner(8), [0, 4].map(|host| stage.server(host, "store")));
+    assert_eq!(stores.map(|store| stage.scan(store).len()), [1, 2]);
+    let txn = stage.work(reader, &stores, Vote::ReadOnly);
+    stage.commit(reader, txn);
+    assert_ne!(stage.finished(reader), Ok(Outcome::Committed), "it has read half of a transaction");
+}
+
 #[test]
 fn a_witness_that_was_cut_off_gets_no_call_served() {
     let mut stage = restore_behind_a_cut();

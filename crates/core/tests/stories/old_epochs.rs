@@ -113,6 +113,52 @@ fn former_members_with_old_or_empty_disks_wait_for_the_fleet_and_revive_nothing(
     }
 }
 
+// Known issue: journal/bugs/old-disks-undo-a-move.md
+#[test]
+#[should_panic(expected = "a confirmed commit is missing")]
+fn two_old_disks_in_each_group_lose_nothing_while_some_hosts_have_missed_a_move() {
+    let mut stage = Stage::new(8);
+    let backups = [0, 1, 2].map(|host| stage.backup(host));
+    stage.lose(|from, to, _| (3..6).contains(&from) != (3..6).contains(&to));
+    for (ward, from, to) in [(0, 3, 7), (0, 2, 6), (7, 2, 6)] {
+        let now = stage.now;
+        stage.host(ward).move_guardian(now, ward, from, Some(to)).unwrap();
+        stage.pass_ms(5000);
+        assert!(stage.host(ward).replicas().guardians(ward).contains(&to));
+    }
+    commit(&mut stage);
+
+    stage.lose(|from, to, _| (from < 6) != (to < 6));
+    (0..3).for_each(|host| stage.crash(host));
+    (0..).zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    stage.pass_ms(5000);
+    if stage.status(0).open {
+        let server = stage.server(0, "stock");
+        assert_eq!(stage.records(server).len(), 1, "a confirmed commit is missing");
+    }
+}
+
+// Known issue: journal/bugs/added-host-has-one-copy.md
+#[test]
+#[should_panic(expected = "one lost disk keeps it closed")]
+fn an_added_host_that_loses_its_disk_before_it_has_opened_needs_no_last_resort() {
+    let opens = |loses_disk: bool| {
+        let mut stage = Stage::new(4);
+        stage.lose(|from, to, _| from == 4 || to == 4);
+        let site = Site { guardians: vec![0, 1, 2], domain: 4, edge: false, state: State::Active };
+        stage
+            .change_map(|sites| sites.push(site), |config, disk| Host::join(config, disk).unwrap());
+        if loses_disk {
+            stage.swap_disk(4, MemoryStorage::new());
+        }
+        stage.heal();
+        stage.pass_ms(30_000);
+        stage.status(4).open
+    };
+    assert!(opens(false));
+    assert!(opens(true), "one lost disk keeps it closed");
+}
+
 #[test]
 fn a_group_that_lost_power_far_from_the_fleet_opens_on_the_operators_word() {
     let mut stage = Stage::new(8);

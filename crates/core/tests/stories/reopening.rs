@@ -567,37 +567,46 @@ fn forces_a_record(stage: &mut Stage) -> bool {
     matches!(stage.next(server), Some(Notice::Forced(_)))
 }
 
-/// The command takes the operator's word that those machines are off. Here they are turned on again
-/// with their old disks and maps, and reach only the ward, which has not heard of their shut-out either.
-/// If the word was false, and they have run all along, the three do commit.
+/// Whether a ward that is set back forces a record with the members that a reopening has left out. They have their
+/// old disks and maps, and reach only the ward, which has not heard of their shut-out either.
+fn forces_with_those_left_out(were_off: bool) -> bool {
+    let (mut stage, mut snapshot) = (Stage::new(8), Stage::new(8));
+    let [server, _] = [&mut stage, &mut snapshot].map(|it| it.server(0, "s"));
+    stage.lose(|from, to, _| [2, 3].contains(&from) != [2, 3].contains(&to));
+    let off = if were_off { &[2, 3][..] } else { &[] };
+    off.iter().for_each(|&host| stage.crash(host));
+    let reopening = Reopening::begin(&states(&mut stage, &[0, 1]), true).unwrap();
+    let members = reopening.members(|stayers| (6..8).find(|it| !stayers.contains(it))).unwrap();
+    let roster = agree_on(&mut stage, &reopening, &members, &[0, 1], 10).unwrap();
+    stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
+    stage.pass_ms(2000);
+    let txn = commit(&mut stage);
+
+    stage.lose(|from, to, _| [0, 2, 3].contains(&from) != [0, 2, 3].contains(&to));
+    stage.set_back(0, snapshot);
+    off.iter().for_each(|&host| stage.restart(host));
+    stage.pass_ms(3000);
+    stage.ask(server, Write { lsn: 0, txn: None, data: vec![1; 100].into() });
+    stage.ask(server, Force { tag: 1 });
+    stage.pass_ms(10_000);
+    let mut notices = std::iter::from_fn(|| stage.next(server));
+    let is_forced = notices.any(|it| matches!(it, Notice::Forced(_)));
+    stage.heal();
+    stage.pass_ms(5000);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+    is_forced
+}
+
 #[test]
 fn a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off() {
-    for were_off in [true, false] {
-        let (mut stage, mut snapshot) = (Stage::new(8), Stage::new(8));
-        let [server, _] = [&mut stage, &mut snapshot].map(|it| it.server(0, "s"));
-        stage.lose(|from, to, _| [2, 3].contains(&from) != [2, 3].contains(&to));
-        let off = if were_off { &[2, 3][..] } else { &[] };
-        off.iter().for_each(|&host| stage.crash(host));
-        let reopening = Reopening::begin(&states(&mut stage, &[0, 1]), true).unwrap();
-        let members = reopening.members(|stayers| (6..8).find(|it| !stayers.contains(it))).unwrap();
-        let roster = agree_on(&mut stage, &reopening, &members, &[0, 1], 10).unwrap();
-        stage.publish(roster, &[0, 1, 4, 5, 6, 7]);
-        stage.pass_ms(2000);
-        let txn = commit(&mut stage);
+    assert!(!forces_with_those_left_out(true));
+}
 
-        stage.lose(|from, to, _| [0, 2, 3].contains(&from) != [0, 2, 3].contains(&to));
-        stage.set_back(0, snapshot);
-        off.iter().for_each(|&host| stage.restart(host));
-        stage.pass_ms(3000);
-        stage.ask(server, Write { lsn: 0, txn: None, data: vec![1; 100].into() });
-        stage.ask(server, Force { tag: 1 });
-        stage.pass_ms(10_000);
-        let mut notices = std::iter::from_fn(|| stage.next(server));
-        assert_eq!(notices.any(|it| matches!(it, Notice::Forced(_))), !were_off);
-        stage.heal();
-        stage.pass_ms(5000);
-        assert_eq!(stage.outcome(0, txn), Outcome::Committed);
-    }
+// Known issue: journal/bugs/false-word-loses-commits.md
+#[test]
+#[should_panic(expected = "it commits in an epoch that has ended")]
+fn a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out() {
+    assert!(!forces_with_those_left_out(false), "it commits in an epoch that has ended");
 }
 
 #[test]

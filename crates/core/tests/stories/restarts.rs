@@ -85,6 +85,48 @@ fn redo_that_was_never_forced_comes_back_in_the_order_of_its_locks() {
     }
 }
 
+// Known issue: journal/bugs/one-dead-group-closes-all-stores.md
+#[test]
+#[should_panic(expected = "it waits for a group that never called it")]
+fn after_a_power_loss_a_store_opens_without_a_group_that_never_called_it() {
+    let (mut stage, owner, store) = one_store();
+    let (stranger, other) = (stage.owner(8), stage.server(0, "store"));
+    stage.warm_up(stranger, &[other]);
+    let txn = stage.transact(owner, &[store]);
+    stage.pass_ms(1000);
+    crash_all(&mut stage, 8..10);
+    lose_power(&mut stage);
+    let store = start_store(&mut stage);
+    stage.pass_ms(30_000);
+    let has_opened = stage.attached(store).is_some();
+
+    (8..10).for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    assert!(has_opened || stage.attached(store).is_some());
+    assert_eq!(committed(&mut stage, store), [Some(txn)]);
+    assert!(has_opened, "it waits for a group that never called it");
+}
+
+// Known issue: journal/bugs/locks-outlast-their-birth-group.md
+#[test]
+#[should_panic(expected = "the store keeps its locks")]
+fn work_that_never_asked_to_commit_frees_its_locks_without_its_birth_group() {
+    let (mut stage, owner, store) = one_store();
+    stage.work(owner, &[store], Vote::Recoverable);
+    let hears_abort = |stage: &mut Stage| {
+        let mut notices = std::iter::from_fn(|| stage.next(store));
+        notices.any(|it| matches!(it, local::Notice::End(end) if !end.committed))
+    };
+    crash_all(&mut stage, 0..2);
+    stage.pass_ms(30_000);
+    let is_freed = hears_abort(&mut stage);
+
+    (0..2).for_each(|host| stage.restart(host));
+    stage.pass_ms(5000);
+    assert!(is_freed || hears_abort(&mut stage));
+    assert!(is_freed, "the store keeps its locks");
+}
+
 #[test]
 fn much_redo_comes_back_in_pages() {
     let (mut stage, owner, store) = one_store();

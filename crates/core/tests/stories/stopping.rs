@@ -54,6 +54,36 @@ fn a_store_opens_without_its_birth_group_after_all_hosts_have_stopped_under_load
     }
 }
 
+// Known issue: journal/bugs/slow-shutdown-leaves-a-store-closed.md
+#[test]
+#[should_panic(expected = "the store stays closed")]
+fn a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart() {
+    let (mut stage, owner, store) = one_store();
+    stage.readers.push(store);
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    for guardian in 1..3 {
+        stop(&mut stage, &[(guardian, 0)]);
+        stage.pass_ms(1500);
+    }
+    stage.commit(owner, txn);
+    // A daemon that cannot finish its work gives up after 3 s.
+    let rest = [0].into_iter().chain(3..12);
+    rest.clone().for_each(|host| stage.host(host).set_intake(Intake::Nothing));
+    stage.crawl_ms(3000, 1);
+    rest.for_each(|host| end(&mut stage, host));
+
+    stage.lose_power(4..8);
+    stage.vouch();
+    let store = start_store(&mut stage);
+    stage.pass_ms(30_000);
+    let has_opened = stage.attached(store).is_some();
+
+    stage.lose_power((0..4).chain(8..12));
+    stage.pass_ms(5000);
+    assert!(has_opened || stage.attached(store).is_some());
+    assert!(has_opened, "the store stays closed");
+}
+
 #[test]
 fn a_rolling_restart_of_guardians_waits_for_no_ward() {
     let (mut stage, owner, store) = one_store();

@@ -1,0 +1,15 @@
+# A record that is damaged on every replica makes their logs grow without end
+
+Found by an independent check of the manual, and then played in a test. Open.
+
+## How it showed
+One record of host 0 is rotten on all four disks. Host 1 writes and drops 100 segments, and its log then takes 118.
+
+## The cause
+A disk may read right again, so the damaged segment is kept. Segments are released only in order, so all later ones stay too.
+
+## The fix
+None was tried. The damaged file could be kept outside the log.
+
+## Tests
+`a_record_that_no_replica_has_does_not_let_the_logs_grow_without_end` is expected to fail. With one sound copy the log stays small.
