@@ -1,4 +1,4 @@
-# On a full network, a running host can count as unreachable
+# A host that is only slow, on a full network or short of CPU, counts as down, and its work aborts as `failure`
 
 Found by the simulator. Open.
 
@@ -11,7 +11,8 @@ The season "harassment" limits the packets that the whole network carries. Its q
 Our first guess was the rule that gives a deposed host up at once. That was wrong: host 5's group stayed in one term.
 
 ## What is left
+A host that gets no CPU for `patience_ms` is as silent as a dead one, and no rule can tell those apart in time. One whose other messages keep arriving can be told apart.
 Either hosts should ask less on a full network, or such an abort should say `overload`. The judge does not count the network's queue as trouble, and is unchanged.
 
 ## Tests
-`amalgam-lab sim --seed 2199443318191 --trace`, built at `ee85a304` with the change of `7b44c8fc`.
+`a_host_whose_answers_queue_for_seconds_is_not_said_to_have_failed` is expected to fail. The seed was of a build that was never released.

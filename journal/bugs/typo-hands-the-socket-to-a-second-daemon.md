@@ -1,15 +1,15 @@
-# A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent
+# A mistake in a host's config let a second daemon take its socket
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind** wrong answer.
+## How it showed
+Two configs named one socket. The first host was down because of a typo in its config, and the second daemon started. Committed data then read as absent.
 
-**Promise** A daemon with another config refuses to start at a host's socket until the first config is gone or names another socket.
+## The cause
+[The check](second-daemon-steals-the-socket.md) took a config that did not load for one that was gone.
 
-**Steps** A second cluster's config names a host's socket, and is refused. The operator mistypes a key in the true host's config, and stops its daemon for a restart. The second daemon's next try, as by a supervisor, succeeds. With the config mended, the true daemon is refused. The restarted store reaches the wrong cluster: 100 was committed, and 0 is read with no error.
+## The fix
+Only a config that no longer exists gives the socket up. The lock's file also holds its own path, so a copy of a host's directory claims nothing.
 
-**Repeated** 2 of 2 runs.
-
-**Control** Down just as long with no mistake, the host keeps its socket, and 100 is read.
-
-**Cause** `claim` in `sessions/claim.rs` takes any error of `HostConfig::load` for a config that is gone, and overwrites `socket.lock`. That load also needs the cluster file and the authority to be readable. Only a config that does not exist should free the path.
+## Tests
+`a_second_daemon_cannot_take_a_hosts_socket_whether_that_is_up_or_down`.

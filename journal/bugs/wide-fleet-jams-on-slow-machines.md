@@ -1,6 +1,6 @@
 # A wide fleet on slow machines jams
 
-Found on 100 virtual machines. Nothing was lost. It has no test. Open.
+Found on 100 virtual machines. Nothing was lost. Open.
 
 [The runs](../one-force-on-vms.md#a-hundred-machines) show three faults:
 
@@ -9,10 +9,17 @@ Found on 100 virtual machines. Nothing was lost. It has no test. Open.
 3. **A starved machine's hosts stayed closed for 50 s**, while all other hosts sent them retries. Retries now leave a closed host alone for a while. It did not recur in three later runs, on other machines, which proves little.
 
 ## In the simulator
-Admission also takes a network that is only slow and uneven for a full one. Nothing limits this run, and yet only 12,230 of 21,749 commit within a second of its end. At `89db7f92` 15,842 did, so gathering has probably made it worse.
+Admission took a slow and uneven network for a lack of processors. [That is fixed](slow-service-holds-back-all-owners.md).
 
-```sh
-amalgam sim-load --no-overheads --hosts 12 --services 10 --rate 3600 --seconds 6 --round-trip-ms 16 --tail-ms 60 --hottest-rate 2 --drain 1
-```
+We then looked for a jam that feeds itself. Sixteen hosts got 2,400 transactions a second, and eight of them were paused for 60 ms of every 100, from the third second to the sixth.
 
-With round trips of 2 to 6 ms, both builds commit everything, with about the same latency. We have not reproduced the long waits at lukewarm keys.
+| updates a second at the hottest key | p50 before; 2 s after | p99 before; 5 s after; 10 s after | commits a second, in the 5 s after |
+| --- | --- | --- | --- |
+| 50 | 21 ms; 26 ms | 0.2 s; 6.4 s; 2.4 s | 2,700 to 3,100 |
+| 70 | 23 ms; 30 ms | already over 1 s; 7.7 s; 3.3 s | 2,500 to 3,000 |
+
+So the fleet carried its whole load again at once, and more. But near that key's limit its backlog drains only at the rate that the key has to spare, and it decides the p99 meanwhile. At 70 a second the key is past its limit. The later figures are too low, since each run ended 3 s after its load.
+Bystanders were late too, by up to 4 s in the fifth second, most likely because their retries share one backlog and one budget with those of the hot key. That part is a fault, and is not mended. We did not repeat this on real processes, nor with 40 or 400 hosts.
+
+## Tests
+`hosts_that_are_paused_most_of_the_time_hold_nobody_back` is expected to fail. `a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later` passes.

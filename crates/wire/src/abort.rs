@@ -33,7 +33,12 @@ impl Reason {
 
 impl fmt::Display for Abort {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "aborted ({}): {}", self.reason().word(), self.detail)
+        write!(f, "aborted ({}): ", self.reason().word())?;
+        // A server chooses the text, which must not begin a line of its own or steer a terminal.
+        self.detail.chars().try_for_each(|it| match it.is_control() {
+            true => write!(f, "{}", it.escape_default()),
+            false => write!(f, "{it}"),
+        })
     }
 }
 

@@ -72,6 +72,10 @@ fn a_second_daemon_cannot_take_a_hosts_socket_whether_that_is_up_or_down() {
     second.assert_refuses_to_start("another daemon listens there");
     drop(running);
     second.assert_refuses_to_start("it belongs to the host of");
+    let sound = fs::read(first.path("amalgam.toml")).unwrap();
+    fs::write(first.path("amalgam.toml"), "a typo").unwrap();
+    second.assert_refuses_to_start("it belongs to the host of");
+    fs::write(first.path("amalgam.toml"), sound).unwrap();
 
     let running = first.start();
     fs::remove_file(first.path("socket.lock")).unwrap();

@@ -9,7 +9,10 @@ use amalgam_wire::{
     peer::Message,
 };
 
-use crate::stage::{Process, Stage, hears};
+use crate::{
+    scene::{Cast, Scene, Servers},
+    stage::{Process, Stage, hears},
+};
 
 fn owner_and_store(stage: &mut Stage) -> (Process, Process) {
     (stage.owner(0), stage.server(1, "store"))
@@ -120,4 +123,63 @@ fn a_volatile_store_can_be_called_twice_without_a_link_to_the_birth_host() {
     stage.send_call(relay, Some(within), txn, store);
     stage.pass_ms(3000);
     assert!(matches!(stage.next(store), Some(Notice::Invoke(_))), "the second call fails");
+}
+
+#[test]
+fn a_servers_reason_is_shown_as_one_line_of_plain_text() {
+    let abort = Abort::new(Reason::Vetoed, "no \"thé\"\n\x1b[2J");
+    assert_eq!(abort.to_string(), r#"aborted (vetoed): no "thé"\n\u{1b}[2J"#);
+}
+
+// Known issue: journal/bugs/full-network-makes-a-host-count-as-down.md
+#[test]
+#[should_panic(expected = "a host that is only slow has failed")]
+fn a_host_whose_answers_queue_for_seconds_is_not_said_to_have_failed() {
+    let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    stage.warm_up(owner, &[store]);
+    stage.lose(|from, to, _| (from, to) == (6, 0));
+    stage.write_once(owner, store);
+    stage.pass_ms(2000);
+    stage.deliver_lost();
+    stage.pass_ms(300);
+    assert!(stage.returned(owner) != Err(Reason::Failure), "a host that is only slow has failed");
+}
+
+// Known issue: journal/bugs/lost-lock-hides-an-earlier-commit.md
+#[test]
+#[should_panic(expected = "it sees the later commit, and has missed the earlier")]
+fn an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time() {
+    let mut scene = Scene::having_read_x(Cast {
+        servers: Servers::Plain,
+        is_warm: true,
+        writes_y_first: false,
+    });
+    scene.lose_x();
+    for (owner, server) in [(scene.owner, scene.x), (scene.stage.owner(9), scene.y)] {
+        let txn = scene.stage.begin(owner);
+        scene.call(txn, owner, None, server);
+        scene.commit_at(owner, txn, &[server]);
+    }
+    scene.try_call(scene.txn, scene.reader, None, scene.y);
+    let is_shown = scene.wait_for_return(scene.reader).is_ok();
+    assert!(!is_shown, "it sees the later commit, and has missed the earlier");
+}
+
+// Known issue: journal/bugs/unstarted-hosts-keep-the-cluster-closed.md
+#[test]
+#[should_panic(expected = "it waits for hosts that have never run")]
+fn four_hosts_open_after_a_reboot_although_two_added_ones_have_yet_to_start() {
+    use amalgam_core::{Host, Site, State};
+    let mut stage = Stage::new(4);
+    stage.lose(|from, to, _| from.max(to) >= 4);
+    let site =
+        |domain| Site { guardians: vec![0, 1, 2], domain, edge: false, state: State::Active };
+    stage.change_map(
+        |sites| sites.extend((4..6).map(site)),
+        |config, disk| Host::join(config, disk).unwrap(),
+    );
+    stage.lose_power(0..4);
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open, "it waits for hosts that have never run");
 }

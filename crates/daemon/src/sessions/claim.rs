@@ -43,15 +43,16 @@ fn claim(config: &HostConfig) -> Result<File> {
         );
         thread::sleep(Duration::from_millis(10));
     }
-    let (own, mut last) = (fs::canonicalize(&config.path)?, Vec::new());
-    lock.read_to_end(&mut last)?;
-    let last = Path::new(OsStr::from_bytes(&last));
-    if last == own {
+    // The file's own path comes first, so that a copy of it claims nothing.
+    let head = [fs::canonicalize(&path)?.as_os_str().as_bytes(), b"\0"].concat();
+    let own = [&head, fs::canonicalize(&config.path)?.as_os_str().as_bytes()].concat();
+    let mut found = Vec::new();
+    lock.read_to_end(&mut found)?;
+    if found == own {
         return Ok(lock);
     }
-    if HostConfig::load(last)
-        .is_ok_and(|it| is_same(&lock_path(&it), &path) && !is_same(&it.log, &config.log))
-    {
+    let last = found.strip_prefix(&head[..]).map(|it| Path::new(OsStr::from_bytes(it)));
+    if let Some(last) = last.filter(|last| may_share_socket(last, config)) {
         bail!(
             "it belongs to the host of {}; give each config its own `socket`, or delete {} if that host is gone for good",
             last.display(),
@@ -59,12 +60,18 @@ fn claim(config: &HostConfig) -> Result<File> {
         );
     }
     // A full disk must not keep a host down.
-    if let Err(error) =
-        lock.set_len(0).and_then(|()| lock.write_all_at(own.as_os_str().as_bytes(), 0))
-    {
+    if let Err(error) = lock.set_len(0).and_then(|()| lock.write_all_at(&own, 0)) {
         tracing::warn!(%error, "cannot write {}", path.display());
     }
     Ok(lock)
+}
+
+/// A config that cannot be read today may be mended, and its host then starts again.
+fn may_share_socket(other: &Path, own: &HostConfig) -> bool {
+    match HostConfig::load(other) {
+        Ok(other) => is_same(&lock_path(&other), &lock_path(own)) && !is_same(&other.log, &own.log),
+        Err(_) => !matches!(other.try_exists(), Ok(false)),
+    }
 }
 
 fn lock_path(config: &HostConfig) -> PathBuf {

@@ -423,6 +423,17 @@ fn the_oldest_is_served_first_but_does_not_pass_the_head() {
     assert_eq!(granted, [[head], [oldest], [middle], [youngest]]);
 }
 
+// Known issue: journal/bugs/older-waiter-is-served-after-a-younger.md
+#[test]
+#[should_panic(expected = "the oldest is served last")]
+fn waiters_that_are_older_than_the_head_are_served_by_age() {
+    let mut table = LockTable::new();
+    hold(&mut table, 9, Exclusive);
+    let [head, _, oldest] = [8, 5, 1].map(|who| wait(&mut table, who, Exclusive));
+    assert_eq!(release(&mut table, 9), [head]);
+    assert!(release(&mut table, 8) == [oldest], "the oldest is served last");
+}
+
 #[test]
 fn nobody_passes_an_older_waiter_that_came_behind_a_young_head() {
     let mut table = LockTable::new();

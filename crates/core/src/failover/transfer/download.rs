@@ -107,14 +107,14 @@ impl Download {
         Some(records)
     }
 
-    /// Asks for whichever of the next few pages it has not asked for.
-    pub fn flush(&mut self, cx: &mut Context) {
+    /// Asks for whichever of the next few pages it has not asked for, and for `pages_max` at most.
+    pub fn flush(&mut self, cx: &mut Context, pages_max: usize) {
         if self.overdue_at.is_some_and(|at| at <= cx.now) {
             self.patience = PATIENCE_MAX.min(2 * self.patience);
             self.try_next_holder(cx);
         }
         let mut from = self.rest.from;
-        for _ in 0..self.pages_max {
+        for _ in 0..self.pages_max.min(pages_max) {
             let known = self.pages.range(from..).next().map_or(self.rest.until, |(&it, _)| it);
             if from < known {
                 let until = known.min(from.saturating_add(self.page_records));

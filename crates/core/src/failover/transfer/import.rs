@@ -119,7 +119,7 @@ impl Import {
             }
             self.window.force(cx);
         }
-        self.download.flush(cx);
+        self.download.flush(cx, self.window.pages());
         if let Some(settlement) = self.settlement.take_if(|_| self.download.is_done())
             && !planted!("import-without-collected-redo")
         {

@@ -11,6 +11,8 @@ use crate::{Time, context::Context, replica::Ticket};
 const FORCE_TIME_MAX: Duration = Duration::from_millis(100);
 /// The largest window is half a segment. The smallest is that, halved so often.
 const HALVINGS_MAX: u32 = 4;
+/// So many pages fill the largest.
+const PAGES_MAX: usize = 4;
 
 pub(super) struct Window {
     halvings: u32,
@@ -33,6 +35,11 @@ impl Window {
         }
         let bytes = (cx.config.segment_bytes as usize / 2) >> self.halvings;
         bytes.saturating_sub(cx.replicas.backlog_bytes()).max(usize::from(self.timed.is_none()))
+    }
+
+    /// How many pages fill it. More would only queue on the sender's links.
+    pub fn pages(&self) -> usize {
+        (PAGES_MAX >> self.halvings).max(1)
     }
 
     pub fn force(&mut self, cx: &mut Context) {
