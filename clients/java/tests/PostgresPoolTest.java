@@ -2,6 +2,8 @@ import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
 import amalgam.Amalgam;
+import java.io.ByteArrayInputStream;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,5 +131,33 @@ public class PostgresPoolTest extends PostgresFixture {
       var receipt = "SELECT 1 FROM amalgam_branches WHERE txn = ?";
       Rig.eventually(() -> Biller.sql(own, receipt, id).isEmpty());
     }
+  }
+
+  @Test
+  public void levelCanBeChosenUntilTheFirstQuery() throws Exception {
+    manager.begin();
+    var connection = books.getConnection();
+    connection.getWarnings();
+    connection.setReadOnly(true);
+    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+    assertEquals(List.of("read committed"), Biller.sql(books, "SHOW transaction_isolation"));
+    manager.commit();
+    manager.begin();
+    Biller.sql(books, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    assertEquals(List.of("repeatable read"), Biller.sql(books, "SHOW transaction_isolation"));
+    order(books);
+    manager.commit();
+    assertEquals("1 1", orders());
+  }
+
+  @Test
+  public void largeObjectOfTheFirstStatementIsWrittenInItsBranch() throws Exception {
+    outside("ALTER TABLE " + cell + " ADD scan OID");
+    manager.begin();
+    var insert = books.getConnection().prepareStatement("INSERT INTO " + cell + " VALUES (1, ?)");
+    insert.setBlob(1, new ByteArrayInputStream(new byte[7]));
+    insert.execute();
+    manager.commit();
+    assertEquals(List.of("7"), outside("SELECT length(lo_get(scan)) FROM " + cell));
   }
 }

@@ -90,7 +90,7 @@ public class PostgresTest extends PostgresFixture {
   public void savepointsAndQuotedWordsAreAllowed() throws Exception {
     Biller.sql(books, "SAVEPOINT s; SELECT '; rollback', $x$; abort$x$, E'\\'; abort'");
     assertThrows(SQLException.class, () -> Biller.sql(books, "SELECT 1 / 0"));
-    Biller.sql(books, "ROLLBACK WORK TO s");
+    Biller.sql(books, "/* /* once */; rollback */ ROLLBACK WORK TO s");
     assertEquals("1", store("count"));
     manager.commit();
     assertBothHave(1);

@@ -214,4 +214,16 @@ public class ReceiptTest extends Fixture {
     pool = reopen(amalgam, Rig.mariadb());
     assertEquals("committed", result(once(10, () -> addToBoth(cell))));
   }
+
+  @Test
+  public void receiptThatAnEarlierRunHasLeftIsDeleted() throws Exception {
+    var database = newDatabase(cell);
+    try (var first = Rig.connect(0)) {
+      bill(first.dataSource(cell, database));
+    }
+    var copy = "INSERT amalgam_branches SELECT resource_id, '0.1.1', '0', 1 FROM amalgam_branches";
+    Biller.sql(database, copy);
+    reopen(amalgam, database);
+    awaitFirstStep(database);
+  }
 }

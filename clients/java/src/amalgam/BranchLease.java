@@ -148,7 +148,7 @@ final class BranchLease extends Lease {
   /** Why the branch cannot go on after this error, or null if the error is the program's own. */
   Reason judge(SQLException error) {
     try {
-      return gate.await(() -> session().judge(error));
+      return gate.await(() -> isStarted ? session().judge(error) : session().judgeByState(error));
     } catch (AbortedException abort) {
       return transaction.doom(abort).reason();
     } catch (Exception unreachable) {
@@ -183,7 +183,8 @@ final class BranchLease extends Lease {
         throw transaction.explainInterrupt();
       } else if (!isOpen()) {
         throw new SQLException("the connection's transaction has ended", "08003");
-      } else if (!isStarted && effect != Effect.NONE) {
+      } else if (!isStarted && (effect == Effect.SETUP || effect == Effect.STATEMENT)) {
+        setIsolation(session().levelAskedBy(sql, isolation));
         start();
       }
       return forward(effect, sql, call);
@@ -214,7 +215,7 @@ final class BranchLease extends Lease {
           };
       return gate.execute(() -> gate.await(admitted));
     } catch (SQLException error) {
-      Reason reason = isStarted || gate.isShut() ? judge(error) : null;
+      Reason reason = judge(error);
       throw reason == null ? error : fail(reason, error);
     } catch (RuntimeException error) {
       boolean isAbort = error instanceof AbortedException || gate.isShut();

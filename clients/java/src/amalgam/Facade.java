@@ -74,7 +74,7 @@ class Facade implements InvocationHandler {
         }
         handle().checkTransaction();
         lease.expose();
-        return lease.call(Effect.LOCAL, "", () -> send(method, arguments));
+        return lease.call(Effect.SETUP, "", () -> send(method, arguments));
       default:
         return forward(method, arguments);
     }
@@ -123,7 +123,11 @@ class Facade implements InvocationHandler {
     boolean readsCatalog =
         target instanceof DatabaseMetaData && method.getReturnType() == ResultSet.class;
     boolean runs = name.startsWith("execute") || STATEMENTS.contains(name) || readsCatalog;
-    return runs ? Effect.STATEMENT : Effect.LOCAL;
+    // Even a parameter's setter may write, if it makes a large object.
+    boolean isSetup = name.startsWith("set");
+    // An unknown driver may tie a statement to the transaction in which it was made.
+    isSetup |= Statement.class.isAssignableFrom(method.getReturnType()) && !lease.pool.seesSessions;
+    return runs ? Effect.STATEMENT : isSetup ? Effect.SETUP : Effect.NONE;
   }
 
   /** Closing a streamed result may read the rest of it. */

@@ -11,10 +11,10 @@ import java.util.concurrent.CompletableFuture;
 abstract class Lease {
   /** What a call of the program may do in the database. */
   enum Effect {
-    /** It may come before a branch has started. */
+    /** It touches no rows, so it may come before a branch has started. */
     NONE,
-    /** It normally stays within the driver. */
-    LOCAL,
+    /** It touches none either, but a branch could not be started safely after it. */
+    SETUP,
     /** It moves in a streamed result, among rows that have normally arrived. */
     MOVE,
     /** It may wait for the database, and brings rows or changes them. */

@@ -22,6 +22,7 @@ final class Pool implements DataSource {
   final Resource resource;
   final AmalgamTransactionManager manager;
   final int isolation;
+  final boolean seesSessions;
   /** Null for a database whose SQL we do not know. */
   final Receipts receipts;
   /** The leases that are in a transaction, by its id. */
@@ -34,7 +35,6 @@ final class Pool implements DataSource {
   volatile List<BranchId> stuck = List.of();
 
   private final XADataSource database;
-  private final boolean seesSessions;
   private final Chores lookout;
   private final Deque<Session> idle = new ConcurrentLinkedDeque<>();
   private volatile boolean isClosed;

@@ -32,7 +32,9 @@ final class PostgresSession extends Session {
 
   private static final Pattern COMMENT_OR_QUOTE =
       Pattern.compile(
-          "(?s)--[^\n]*+|/\\*.*?\\*/|(?<!\\w)[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
+          "(?s)--[^\n]*+|"
+              + comment(8)
+              + "|(?<!\\w)[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
               + "|(?<![\\w$])(\\$(?:[^\\W\\d]\\w*+)?\\$).*?\\1");
   /** These drop the guard, so that later statements could commit. COMMIT does after an error. */
   private static final Pattern ESCAPE =
@@ -40,6 +42,9 @@ final class PostgresSession extends Session {
           "(?i)(?:^|;)\\s*+"
               + "(commit|end|abort|close\\s++all|rollback(?!\\s++(?:\\w++\\s++)?to\\b))\\b");
 
+  private static final Pattern LEVEL =
+      Pattern.compile(
+          "(?i)\\s*+(?:set|begin|start)\\b[\\w\\s,]*?\\bisolation\\s+level\\s+(ser|rep|read)");
   private static final Pattern ROUTINE_BODY =
       Pattern.compile("(?is)\\bbegin\\s++atomic\\b.*?;\\s*+end\\b");
 
@@ -115,6 +120,30 @@ final class PostgresSession extends Session {
     super.start(id, label, isolation, kin);
   }
 
+  /** After our own first query, PostgreSQL lets that statement name only the level that it has. */
+  @Override
+  int levelAskedBy(String sql, int otherwise) {
+    var level = LEVEL.matcher(bare(sql));
+    if (!level.lookingAt()) {
+      return otherwise;
+    } else if (level.group(1).equalsIgnoreCase("ser")) {
+      return Connection.TRANSACTION_SERIALIZABLE;
+    }
+    return level.group(1).equalsIgnoreCase("rep")
+        ? Connection.TRANSACTION_REPEATABLE_READ
+        : Connection.TRANSACTION_READ_COMMITTED;
+  }
+
+  private static String bare(String sql) {
+    return COMMENT_OR_QUOTE.matcher(sql).replaceAll(" ");
+  }
+
+  /** A pattern for a comment, with others nested in it. */
+  private static String comment(int depth) {
+    String inner = depth == 0 ? "/" : comment(depth - 1) + "|/(?!\\*)";
+    return "/\\*(?:[^*/]++|\\*(?!/)|" + inner + ")*+\\*/";
+  }
+
   @Override
   void insertReceipt(String sql, Object... values) throws SQLException {
     String[] row = rows(sql + " RETURNING ctid, cmin, txid_current() % 4294967296", values).get(0);
@@ -144,8 +173,7 @@ final class PostgresSession extends Session {
 
   @Override
   void admit(String sql, FullText searches) {
-    String bare = COMMENT_OR_QUOTE.matcher(sql).replaceAll(" ");
-    var escape = ESCAPE.matcher(ROUTINE_BODY.matcher(bare).replaceAll(" "));
+    var escape = ESCAPE.matcher(ROUTINE_BODY.matcher(bare(sql)).replaceAll(" "));
     if (escape.find()) {
       String why = " is not allowed in a JTA transaction. Name a savepoint, or a cursor";
       throw AbortedException.of(Reason.VETOED, escape.group(1) + why, null);
@@ -169,8 +197,7 @@ final class PostgresSession extends Session {
   @Override
   Reason judge(SQLException error) throws SQLException {
     checkNotOvertaken(error);
-    String state = String.valueOf(error.getSQLState());
-    Reason reason = state.equals("40P01") ? Reason.DEADLOCK : super.judge(error);
+    Reason reason = judgeByState(error);
     if (reason != null) {
       return reason;
     }
@@ -180,6 +207,11 @@ final class PostgresSession extends Session {
     } catch (SQLException next) {
       return "25P02".equals(next.getSQLState()) ? null : Reason.FAILURE;
     }
+  }
+
+  @Override
+  Reason judgeByState(SQLException error) throws SQLException {
+    return "40P01".equals(error.getSQLState()) ? Reason.DEADLOCK : super.judgeByState(error);
   }
 
   private void checkNotOvertaken(SQLException error) {

@@ -183,6 +183,11 @@ class Session implements AutoCloseable {
     xa.start(id, XAResource.TMNOFLAGS);
   }
 
+  /** The isolation level for a branch whose first statement is this. */
+  int levelAskedBy(String sql, int otherwise) {
+    return otherwise;
+  }
+
   void insertReceipt(String sql, Object... values) throws SQLException {
     rows(sql, values);
   }
@@ -208,6 +213,11 @@ class Session implements AutoCloseable {
 
   /** Why the branch cannot go on after this error, or null if the error is the program's own. */
   Reason judge(SQLException error) throws SQLException {
+    return judgeByState(error);
+  }
+
+  /** The same, without asking the database. */
+  Reason judgeByState(SQLException error) throws SQLException {
     String state = String.valueOf(error.getSQLState());
     if (state.startsWith("08") || connection.isClosed()) {
       return Reason.FAILURE;

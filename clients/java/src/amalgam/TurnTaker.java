@@ -149,6 +149,9 @@ final class TurnTaker {
 
   /** A change to the catalog may leave no lock on a table, but it uses up a command number. */
   private boolean hasChangedCatalog() throws SQLException {
+    if (session.value("SHOW transaction_read_only").equals("on")) {
+      return false;
+    }
     String touch = "UPDATE %s SET number = number WHERE ctid = '%s' RETURNING cmin";
     return Long.parseLong(session.value(touch.formatted(session.receipts, ctid))) > command + 1;
   }
