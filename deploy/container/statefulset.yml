@@ -78,7 +78,7 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: { path: /readyz, port: metrics }
+            httpGet: { path: /soundz, port: metrics }
             periodSeconds: 2
             timeoutSeconds: 2
           volumeMounts:

@@ -22,3 +22,5 @@ Nothing.
 ## An independent check
 On real processes the first case passes. Of 30 drains that raced with a move under load, one returned and the host then had the seat. That fits the handover that is already proposed, but was not traced.
 The command `fleet move` is not told that its move was abandoned. It says that the host is copying the log until its time is up.
+
+`fleet drain` now also waits while any leader holds a handover that names the host. The race was not reproduced, and has no test.

@@ -17,4 +17,4 @@ We did not lock the directory for a whole command. One that waits may need anoth
 Two more rounds to all hosts for each change, and a majority must answer.
 
 ## Tests
-`two_new_authorities_at_once_leave_the_directory_with_the_right_key`.
+`a_rotation_that_another_has_overtaken_does_not_overwrite_its_key` and `two_new_authorities_at_once_leave_the_directory_with_the_right_key`.

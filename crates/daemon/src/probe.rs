@@ -46,9 +46,11 @@ impl Probe {
         }
     }
 
-    /// Whether the transaction is of the cluster that this one was restored or rescued from.
-    pub fn is_inherited(&self, txn: TxnId) -> bool {
-        txn.term < self.first_term
+    /// Whether a restore, a rescue or the last resort may have lost the transaction's decision.
+    pub fn may_have_lost(&mut self, txn: TxnId) -> Result<bool> {
+        let mut given_up = self.status()?.given_up_terms.into_iter();
+        Ok(txn.term < self.first_term
+            || given_up.any(|it| it.birth == txn.birth && (it.from..it.below).contains(&txn.term)))
     }
 
     /// The daemon's host.

@@ -43,9 +43,9 @@ pub fn run(args: Args) -> Result<bool> {
 pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<&'static str> {
     let mut probe = connect(daemons, host)?;
     Ok(match probe.outcome(txn)? {
-        Outcome::Aborted if probe.is_inherited(txn) => {
-            "unknown: it is from before a restore or a rescue. This cluster has no commit of it, and \
-             treats it as aborted"
+        Outcome::Aborted if probe.may_have_lost(txn)? => {
+            "unknown: it is from before a restore, a rescue or the last resort. This cluster has no \
+             commit of it, and treats it as aborted"
         }
         outcome => words(outcome),
     })

@@ -5,7 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use amalgam_core::replica::Rescued;
 use amalgam_daemon::{
     Address,
-    setup::{Layout, Remains, Site},
+    setup::{self, Layout, Remains, Site},
 };
 use amalgam_wire::HostId;
 use anyhow::Result;
@@ -31,7 +31,7 @@ pub struct Args {
     /// Take the machines' names unchecked, since they do not exist yet or are unknown here
     #[arg(long, requires = "machines")]
     no_lookup: bool,
-    /// Copies of each host's log [default: as before]
+    /// Copies of each host's log [default: as before, or 4 if too few machines are left for that]
     #[arg(long)]
     replicas: Option<u32>,
     /// Has a host-N.toml for hosts whose amalgam.toml is not left, as `configs` in the old operator's
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         move_to(&mut sites, moved);
     }
-    let replicas = args.replicas.unwrap_or(remains.replicas());
+    let replicas = args.replicas.unwrap_or(replicas_default(remains.replicas(), &sites));
     let cluster = remains.place(&sites, replicas)?;
     let logs = remains.logs();
     let mut lines = Vec::from_iter(logs.iter().map(|(host, log)| describe(*host, log.as_ref())));
@@ -126,6 +126,16 @@ pub(super) fn how_to_start(layout: &Layout, sites: &[Site]) -> String {
         )
     } else {
         "Move each directory to its machine, and start `amalgam daemon` on all of them.".into()
+    }
+}
+
+/// Fewer than four replicas give up a promise, so the user must ask for them.
+pub(super) fn replicas_default(before: u32, sites: &[Site]) -> u32 {
+    match setup::room_for_replicas(sites) {
+        room if room < before => {
+            setup::replicas_default(room).max(before.min(setup::REPLICAS_SAFE))
+        }
+        _ => before,
     }
 }
 

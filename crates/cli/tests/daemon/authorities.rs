@@ -1,8 +1,12 @@
 //! `amalgam fleet rotate --authority`: no key that is needed gets lost, and the old one is of no use.
 
-use std::{fs, thread};
+use std::{fs, process::Command, thread, time::Duration};
 
 use amalgam_lab::faults::Fault;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
 
 use crate::{bad_input::is_turned_away, fixture::*, fleet::*};
 
@@ -17,6 +21,24 @@ fn two_new_authorities_at_once_leave_the_directory_with_the_right_key() {
         });
         fleet(cluster.directory(), "rotate");
     }
+}
+
+#[test]
+fn a_rotation_that_another_has_overtaken_does_not_overwrite_its_key() {
+    let cluster = Fixture::plain(4);
+    let mut slow = Command::new(BINARY);
+    slow.args(["fleet", "rotate", "--authority", "--dir", "."]).current_dir(cluster.directory());
+    // It is stopped while it waits for the paused host, and has the others' answers.
+    let mut slow = cluster.during(Fault::Pause, &[3], || {
+        let slow = slow.spawn().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        kill(Pid::from_raw(slow.id() as i32), Signal::SIGSTOP).unwrap();
+        crate::access::Process(slow)
+    });
+    fleet(cluster.directory(), "rotate --authority");
+    kill(Pid::from_raw(slow.0.id() as i32), Signal::SIGCONT).unwrap();
+    slow.0.wait().unwrap();
+    fleet(cluster.directory(), "rotate");
 }
 
 #[test]

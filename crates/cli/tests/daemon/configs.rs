@@ -160,3 +160,16 @@ fn a_host_is_not_replaced_on_the_machine_of_another_failure_domain() {
         "the machine of host 4",
     );
 }
+
+// Known issue: journal/bugs/replace-misses-a-late-edit.md
+#[test]
+#[should_panic(expected = "the edit is lost")]
+fn a_replacement_has_an_edit_that_no_command_has_seen() {
+    let cluster = Fixture::plain(4);
+    let operator = another_operator(&cluster);
+    fleet(operator.path(), "show --wait");
+    configure(&cluster, 1, "", "grace_s = 77\n");
+    let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    fleet(operator.path(), "replace 1");
+    assert!(assert_has(operator.path(), 1, &[]).contains("grace_s = 77"), "the edit is lost");
+}

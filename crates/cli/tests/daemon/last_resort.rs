@@ -228,3 +228,25 @@ fn the_last_resort_says_that_hosts_which_were_replaced_earlier_need_the_operator
     let said = amalgam(directory, &Vec::from_iter(command.split(' '))).1;
     assert_says(said, "vouch --old-machines-are-off");
 }
+
+#[test]
+fn a_commit_that_the_last_resort_has_lost_is_called_unknown() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(1, &[1]);
+    fleet(directory, "show --wait");
+    let asleep = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let lost = cluster.deposit(1, &[1]);
+    let _dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
+    cluster.heal(asleep).unwrap();
+    eventually(|| cluster.status(0));
+    fleet(directory, "refound 1 --machines-off 1,2,3 --accept-data-loss");
+    assert_eq!(
+        eventually(|| decided(cluster.probe(4).outcome(lost)?)),
+        amalgam_wire::Outcome::Aborted
+    );
+    assert_says(
+        amalgam(directory, &["outcome", &lost.to_string(), "--dir", "host-4"]).1,
+        "unknown",
+    );
+}

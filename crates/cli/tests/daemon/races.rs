@@ -13,7 +13,7 @@ use amalgam_wire::fleet::State;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    backup::{Running, run, wait_until},
+    backup::{Running, run, start_store, wait_until},
     fixture::*,
     fleet::{another_operator, fleet, gives_up, members, refused, try_fleet},
     standbys::ask,
@@ -34,6 +34,14 @@ fn at_once<const N: usize>(cluster: &Fixture, commands: [&str; N]) -> usize {
             operators.map(|(it, command)| scope.spawn(move || succeeds(it.path(), command)));
         threads.into_iter().map(|it| usize::from(it.join().unwrap())).sum()
     })
+}
+
+/// Gives a host another service. A removal moves them one after another, in order of name.
+fn delay(cluster: &Fixture, name: &str, host: u32) -> [impl Drop + use<>; 2] {
+    let stores = [host, 4].map(|host| start_store(cluster, host, name));
+    ask(cluster, host, name, "tea=1");
+    run(cluster.directory(), &format!("service add {name} --is {name}@{host} --standby 4 --dir ."));
+    stores
 }
 
 fn map_of_host_0(cluster: &Fixture) -> Cluster {
@@ -64,6 +72,8 @@ fn both_hosts_of_a_service_are_not_removed_at_once() {
     let cluster = Fixture::plain(6);
     cluster.deposit(0, &[1]);
     run(cluster.directory(), "service add money --is billing@1 --standby 2 --dir .");
+    let _delays =
+        [delay(&cluster, "berths", 1), delay(&cluster, "tolls", 2), delay(&cluster, "tugs", 2)];
     assert!(at_once(&cluster, ["fleet remove 1 --yes", "fleet remove 2 --yes"]) < 2);
     wait_until(|| succeeds(cluster.directory(), "service list"));
     assert_eq!(ask(&cluster, 1, "billing", "balance acme"), "1");
@@ -74,6 +84,7 @@ fn two_standbys_that_are_removed_at_once_both_leave_the_list() {
     let cluster = Fixture::plain(7);
     cluster.deposit(0, &[1]);
     run(cluster.directory(), "service add money --is billing@1 --standby 2,3 --dir .");
+    let _delay = delay(&cluster, "berths", 3);
     at_once(&cluster, ["fleet remove 2 --yes", "fleet remove 3 --yes"]);
     for host in [2, 3] {
         wait_until(|| succeeds(cluster.directory(), &format!("fleet remove {host} --yes")));

@@ -199,3 +199,12 @@ fn a_storm_of_aborts_a_blocked_log_and_stuck_scrapers_hold_up_nothing() {
     let event = events.find(|event| event["message"] == "aborted").unwrap();
     assert_eq!([&event["txn"], &event["reason"]], [&*first, "failure"]);
 }
+
+#[test]
+fn a_drained_host_passes_the_probe_by_which_pods_are_disrupted() {
+    let cluster = Fixture::plain(5);
+    let watched = Watched::start(&cluster, false);
+    crate::fleet::fleet(cluster.directory(), "drain 0");
+    watched.wait_for("/readyz", "draining");
+    watched.wait_for("/soundz", "200 OK");
+}

@@ -30,6 +30,7 @@ impl Host {
             in_doubt: self.txns.table().in_doubt(cx.now).take(IN_DOUBT_SHOWN_MAX).collect(),
             counters: cx.out.counters().map(|(name, value)| (name.into(), value)).collect(),
             awaited_groups: self.fencing.awaited(),
+            given_up_terms: cx.replicas.given_up_terms(),
             caught_up: Some(cx.replicas.is_caught_up()),
         }
     }

@@ -5,6 +5,7 @@ use std::{fmt::Write, time::Duration};
 use amalgam_wire::{
     HostId,
     fleet::Assurance,
+    local::GivenUpTerms,
     replica::{Position, ReopeningOrder, ReplicaState, Roster},
 };
 
@@ -197,6 +198,17 @@ impl Replicas {
     pub fn sound_out(&mut self, now: Time, group: HostId, out: &mut Outbox) -> bool {
         let turn = &mut self.shared.turn(now, out);
         find(&mut self.groups, group).is_some_and(|it| it.sound_out(turn) || still_leads(it, turn))
+    }
+
+    /// What the latest last resort may have lost of each log, unless that has been reopened since.
+    pub fn given_up_terms(&self) -> Vec<GivenUpTerms> {
+        let is_refounded = |it: &&Roster| it.founded > 0 && it.survivors.is_empty();
+        let terms = |roster: &Roster| {
+            let end = roster.founding.as_ref().map(|it| it.after.term);
+            let below = end.unwrap_or(roster.after.term).saturating_add(super::group::LEAP);
+            GivenUpTerms { birth: roster.group, from: end.unwrap_or(0), below }
+        };
+        self.changed_rosters().filter(is_refounded).map(terms).collect()
     }
 
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,

@@ -252,3 +252,19 @@ fn a_server_attaches_only_when_all_its_records_are_restored() {
     let server = stage.server(3, "old");
     assert_eq!(stage.scan(server), [false, true, false]);
 }
+
+#[test]
+fn a_guardian_supplies_the_records_of_a_cut_only_if_its_log_reaches_that() {
+    let (mut stage, ..) = cluster();
+    stage.pass_ms(2000);
+    order_all(&mut stage, &ALL, arm(&ALL));
+    let cut = finish(&mut stage);
+    stage.pass_ms(2000);
+    let (mut cut_at, until) =
+        (cut.0[&1].watermarks().own(), cut.0[&1].stream(STORE).map(|it| it.next));
+    let read = |cut_at| ReadRecords { group: 1, server: STORE.into(), from: 0, cut_at, until };
+    let own = records(&mut stage, &cut, 1);
+    assert!(!own.is_empty() && order(&mut stage, 2, read(cut_at)).unwrap().records == own);
+    cut_at.as_mut().unwrap().batches += 1000;
+    assert!(order(&mut stage, 2, read(cut_at)).is_err());
+}

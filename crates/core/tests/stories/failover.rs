@@ -630,3 +630,18 @@ fn a_former_host_runs_no_handler_after_a_standby_has_committed() {
         "a handler runs on old values"
     );
 }
+
+// Known issue: journal/bugs/hung-service-does-not-fail-over.md
+#[test]
+#[should_panic(expected = "the service stays with the process that hangs")]
+fn a_service_whose_process_hangs_fails_over() {
+    let mut play = Play::new();
+    let txn = play.stage.begin(play.owner);
+    let (host, service) = (Some(4), "store".into());
+    play.stage.ask(
+        play.owner,
+        amalgam_wire::local::Call { tag: 9, txn, host, service, ..Default::default() },
+    );
+    play.stage.pass_ms(60_000);
+    assert!(play.serving() == [8], "the service stays with the process that hangs");
+}

@@ -93,6 +93,8 @@ impl Fleet {
                 key.map(drop).context("only another operator has the key of the new authority")
             }
             Decree::Restate(it) if it.state() == State::Removed => {
+                let is_replaced = self.cluster.objection(it.host, it.clock).is_some();
+                ensure!(!is_replaced, "host {} has been replaced since", it.host);
                 let is_dead = self.state(it.host)? != State::Closed || !self.is_running(it.host);
                 self.check_removal(Removal { host: it.host, is_dead, accepts_loss: true })
             }

@@ -80,7 +80,13 @@ fn respond(path: &str, source: &mut Source) -> Response<Full<Bytes>> {
         "/metrics" => source.metrics(),
         "/healthz" => source.report().map(|_| "ok\n".into()),
         "/readyz" => source.report().and_then(readiness),
-        _ => return text(StatusCode::NOT_FOUND, "try /metrics, /healthz or /readyz\n".into()),
+        "/soundz" => source.report().and_then(soundness),
+        _ => {
+            return text(
+                StatusCode::NOT_FOUND,
+                "try /metrics, /healthz, /readyz or /soundz\n".into(),
+            );
+        }
     };
     match answer {
         Ok(body) => text(StatusCode::OK, body),
@@ -94,6 +100,16 @@ fn readiness(Report { summary, .. }: &Report) -> Result<String, String> {
         _ if summary.draining => Err("draining".into()),
         _ if summary.disk_full => Err("its disk is full".into()),
         _ => Ok("ready\n".into()),
+    }
+}
+
+/// Whether the host does its part for the others' logs, so that another may be stopped. A drained one does.
+fn soundness(report: &Report) -> Result<String, String> {
+    match &report.summary {
+        summary if !summary.open => Err(summary.standing.clone()),
+        summary if !summary.caught_up => Err("its replicas are catching up".into()),
+        summary if summary.disk_full => Err("its disk is full".into()),
+        _ => Ok("sound\n".into()),
     }
 }
 

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     operate::{
         init::{check_machines, explain_replicas, machine_sites},
-        rescue::{how_to_start, move_to},
+        rescue::{how_to_start, move_to, replicas_default},
     },
     text::{self, count},
 };
@@ -44,7 +44,7 @@ pub struct Args {
     /// Take the machines' names unchecked, since they do not exist yet or are unknown here
     #[arg(long, requires = "machines")]
     no_lookup: bool,
-    /// Copies of each host's log [default: as before]
+    /// Copies of each host's log [default: as before, or 4 if there are too few machines for that]
     #[arg(long, conflicts_with = "service")]
     replicas: Option<u32>,
     /// Has a host-N.toml for hosts whose config the cut lacks, as `configs` in the old operator's directory does
@@ -81,7 +81,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
-    let replicas = args.replicas.unwrap_or(cut.manifest().replicas);
+    let replicas = cut.manifest().replicas;
     let remains = cut.into_remains()?;
     let mut sites = remains.sites();
     let mut moved = match args.machines.is_empty() {
@@ -92,6 +92,7 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
         check_machines(&mut moved)?;
     }
     move_to(&mut sites, moved);
+    let replicas = args.replicas.unwrap_or(replicas_default(replicas, &sites));
     let cluster = remains.place(&sites, replicas)?;
     let hosts = remains.found(&args.dir, cluster, args.configs.as_deref())?;
 

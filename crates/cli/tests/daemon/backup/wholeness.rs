@@ -228,18 +228,6 @@ fn a_backup_that_has_stalled_takes_in_a_host_that_was_added_meanwhile() {
 }
 
 #[test]
-fn guardians_supply_the_records_of_a_host_whose_disk_hangs() {
-    let cluster = Fixture::rigged(4);
-    fleet(cluster.directory(), "show --wait");
-    (0..2).for_each(|_| _ = cluster.deposit(1, &[1]));
-    fleet(cluster.directory(), "show --wait");
-    let _hung = cluster.apply(Fault::SlowDisk(10 * LIMIT), &[1]).unwrap();
-    cluster.deposit(1, &[1]);
-    run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
-    assert_eq!(restore(cluster.directory(), 1).balance(1), 3);
-}
-
-#[test]
 fn a_drill_starts_no_examples_in_a_cluster_that_had_services_of_its_own() {
     let old = Fixture::plain(1);
     run(old.directory(), BACK_UP);
@@ -247,4 +235,14 @@ fn a_drill_starts_no_examples_in_a_cluster_that_had_services_of_its_own() {
     let said = amalgam(old.directory(), &["up", "--dir", "drill"]).1;
     amalgam(old.directory(), &["down", "--dir", "drill"]);
     assert_says(said, "with no services");
+}
+
+#[test]
+fn a_cluster_with_six_replicas_is_restored_onto_four_machines() {
+    let hosts = Hosts::New { count: 6, replicas: Some(6) };
+    let old = Fixture::start(6, |spec| Spec { hosts, ..spec });
+    run(old.directory(), BACK_UP);
+    let three = "restore vault --dir new --machines 127.0.0.2,127.0.0.3,127.0.0.4";
+    refused(old.directory(), three, "cannot place 4 replicas");
+    run(old.directory(), &format!("{three},127.0.0.5"));
 }

@@ -48,6 +48,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
+pub(super) use self::succession::LEAP;
 use self::{
     backfill::Backfill,
     census::Census,

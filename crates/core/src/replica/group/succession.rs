@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A last resort skips so many epochs and terms, to get past any that only the lost replicas knew.
-const LEAP: u64 = 1000;
+pub const LEAP: u64 = 1000;
 
 /// Its epoch is also at least this much for each change of the map. The operator makes one first, so it gets
 /// past an earlier last resort that it has not heard of.
