@@ -16,3 +16,4 @@ Nothing.
 
 ## Tests
 "five replicas need four" in `deploy/alerts-test.yml`.
+The independent check passes too. Debian's Prometheus had to be told where that keeps its config and data.

@@ -16,3 +16,4 @@ Nothing.
 
 ## Tests
 "a total outage" in `deploy/alerts-test.yml`.
+The independent check passes too. Debian's Prometheus had to be told where that keeps its config and data.

@@ -86,6 +86,8 @@ fn two_standbys_that_are_removed_at_once_both_leave_the_list() {
     run(cluster.directory(), "service add money --is billing@1 --standby 2,3 --dir .");
     let _delay = delay(&cluster, "berths", 3);
     at_once(&cluster, ["fleet remove 2 --yes", "fleet remove 3 --yes"]);
+    let listed = amalgam(cluster.directory(), &["service", "list", "--dir", "."]).1;
+    assert!(!listed.contains("it does not answer"), "a removed host is on the list: {listed}");
     for host in [2, 3] {
         wait_until(|| succeeds(cluster.directory(), &format!("fleet remove {host} --yes")));
     }

@@ -78,3 +78,20 @@ fn hosts_serve_after_the_same_copies_were_restored_twice() {
         assert_eq!([1, 6].map(|host| cluster.balance(host)), [2, balance]);
     }
 }
+
+// Known issue: journal/bugs/old-copies-without-a-witness.md
+#[test]
+#[should_panic(expected = "it serves without a confirmed commit")]
+fn a_restored_group_notices_the_loss_of_a_commit_that_no_other_host_has_seen() {
+    let (cluster, all, low) = (Fixture::plain(8), Vec::from_iter(0..8), [0, 1, 2, 3]);
+    let early = cluster.during(Fault::Kill, &all, || cluster.snapshot(&low, Instant::now()));
+    let away = cluster.apply(Fault::Kill, &all[4..]).unwrap();
+    cluster.deposit(0, &[0]);
+    cluster.heal(cluster.apply(Fault::Rollback(early.unwrap()), &low).unwrap()).unwrap();
+    let balance = eventually(|| {
+        crate::fleet::try_fleet(cluster.directory(), "vouch --no-disk-was-restored");
+        cluster.begin(0)?.call(0, "billing", "balance acme")
+    });
+    cluster.heal(away).unwrap();
+    assert!(balance == "1", "it serves without a confirmed commit");
+}
