@@ -257,7 +257,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An idle log was not trimmed if work had come just after its last trim](work-after-a-trim.md) | fixed |
 |  | [A guardian whose first round trip met a stall delayed takeovers by most of a second](first-round-trip-met-a-stall.md) | fixed |
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
-|  | [A veto can be reported as a rollback if further calls reach the vetoing host](veto-beside-later-calls.md) | **open** |
+|  | [A veto can be reported as a rollback if further calls reach the vetoing host](veto-beside-later-calls.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](late-checks-counted-for-nothing.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
@@ -335,7 +335,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A store that has filled a small disk can go on refusing writes after the load has ended](store-stays-without-room.md) | fixed |
 |  | [After a power loss that leaves a host down, six replicas free some locks only after 5 s](late-locks-after-a-blackout-of-six.md) | **open** |
 |  | [A draining convoy can still turn away some owners under a light load](draining-convoy-still-refuses-some.md) | fixed |
-|  | [With long logs, services can return more than 5 s after a power loss](services-return-late-from-long-logs.md) | **open** |
+|  | [With long logs, services can return more than 5 s after a power loss](services-return-late-from-long-logs.md) | fixed |
 |  | [A stall at hot keys turns away owners that do not retry](stall-refuses-owners-without-retries.md) | fixed |
 |  | [A reader after a pause, and a volatile voter that is not a store, force the log](readers-force-by-default.md) | **open** |
 |  | [Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard](reboots-hid-a-missing-run.md) | fixed |
@@ -486,7 +486,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
 |  | [A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry](cut-grpc-upload-becomes-a-veto.md) | fixed |
 |  | [After a failover, the former host confirmed forces of records that the service never got](former-host-confirms-a-lost-force.md) | fixed |
-|  | [A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up](former-primary-shuts-out-its-successor.md) | **open** |
+|  | [A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up](former-primary-shuts-out-its-successor.md) | fixed |
 |  | [A flood of questions from an inspector froze the host that they were about](inspector-freezes-another-host.md) | fixed |
 |  | [If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there](install-host-overwrites-a-linked-log.md) | fixed |
 |  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
@@ -496,27 +496,27 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [While one host's disk hangs, no backup of the cluster can be taken](one-hung-disk-stops-all-backups.md) | fixed |
 |  | [One user could take all transactions of a host with a small `transactions_max`](one-user-fills-a-small-host.md) | fixed |
 |  | [Before Linux 6.16, a client could freeze its daemon by passing it a socket that lingers](passed-socket-freezes-the-daemon.md) | fixed |
-|  | [The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there](promoted-standby-is-called-ahead.md) | **open** |
+|  | [The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there](promoted-standby-is-called-ahead.md) | fixed |
 |  | [Spans that a collector rejected were not counted as dropped](rejected-spans-are-not-counted.md) | fixed |
 |  | [A rejection beside a parallel HTTP request is reported as `failure` with no fault, and `transact` repeats the work until its patience ends](rejection-beside-a-request-becomes-failure.md) | fixed |
 |  | [`rescue` says that a log "has every commit", although its store loses acknowledged commits](rescue-calls-a-log-with-a-gap-whole.md) | fixed |
-|  | [After a restore in place, aborted and erased transactions are called committed](restore-in-place-repeats-transaction-ids.md) | **open** |
+|  | [After a restore in place, aborted and erased transactions are called committed](restore-in-place-repeats-transaction-ids.md) | fixed |
 |  | [A Java program in a restore drill rolls back the live cluster's confirmed commits](restored-java-copy-rolls-back-live-commits.md) | fixed |
 |  | [In a restored cluster, a standby cannot take over from a host that has not started yet](restored-service-cannot-fail-over.md) | fixed |
 |  | [A second daemon took the socket of a running one, so that processes reached the wrong cluster](second-daemon-steals-the-socket.md) | fixed |
-|  | [After a promotion, the PostgreSQL adapter goes back to the former primary when that restarts, and confirms commits there](service-returns-to-a-former-primary.md) | **open** |
+|  | [After a promotion, the PostgreSQL adapter goes back to the former primary when that restarts, and confirms commits there](service-returns-to-a-former-primary.md) | fixed |
 |  | [systemd left a daemon down that SIGHUP had killed](sighup-keeps-the-daemon-down.md) | fixed |
-|  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one](silent-primary-hides-its-successor.md) | **open** |
+|  | [If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one](silent-primary-hides-its-successor.md) | fixed |
 |  | [A slow user directory froze a host during a reload](slow-user-lookup-freezes-a-host.md) | fixed |
 |  | [A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction](stalled-backup-misses-an-added-host.md) | fixed |
 |  | [In Python, a timeout of a request's streamed body is reported as the transaction's deadline, so `transact` retries and commits an empty body](stream-timeout-commits-an-empty-upload.md) | fixed |
-|  | [A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried](unsendable-statement-is-retried-as-failure.md) | **open** |
-|  | [`backup` reports a PostgreSQL restore point that a crash of the database then erases](reported-restore-point-is-not-durable.md) | **open** |
+|  | [A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried](unsendable-statement-is-retried-as-failure.md) | fixed |
+|  | [`backup` reports a PostgreSQL restore point that a crash of the database then erases](reported-restore-point-is-not-durable.md) | fixed |
 |  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | fixed |
 |  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | fixed |
 |  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | fixed |
-|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | **open** |
-|  | [A `Standard` server is told that a transaction aborted although its owner was told that it committed](one-phase-server-hears-aborted-for-a-commit.md) | **open** |
+|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | fixed |
+|  | [A `Standard` server is told that a transaction aborted although its owner was told that it committed](one-phase-server-hears-aborted-for-a-commit.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |
 |  | [Python's `checkpoint` raises an abort although its work has committed](aborted-checkpoint-has-committed.md) | fixed |
 |  | [Owners that have heard of an abort keep their places at the gateway](aborted-handles-fill-the-gateway.md) | fixed |
@@ -743,22 +743,72 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two hosts that had never run blocked each other's removal](unstarted-hosts-block-each-others-removal.md) | fixed |
 |  | [A key that another user has used returns that user's result, and the work is not done](users-share-idempotency-keys.md) | fixed |
 |  | [A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits](deferred-trigger-runs-before-later-calls.md) | **open** |
-|  | [A Java program that goes back to the earlier jar and is upgraded again is refused its sound database](jar-rollback-makes-the-pool-refuse.md) | **open** |
-|  | [A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL](large-object-write-takes-no-turn.md) | **open** |
+|  | [A Java program that goes back to the earlier jar and is upgraded again is refused its sound database](jar-rollback-makes-the-pool-refuse.md) | fixed |
+|  | [A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL](large-object-write-takes-no-turn.md) | fixed |
 |  | [`lastval()` still stores the wrong number through the proxy if a function drew the right one](lastval-after-a-function-is-wrong.md) | **open** |
 |  | [A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error](nested-rollback-still-loses-the-commit.md) | **open** |
-|  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | **open** |
+|  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
 |  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again](one-abort-stops-plain-writes-for-a-minute.md) | **open** |
 |  | [Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`](parallel-calls-lose-an-update-after-returning.md) | **open** |
-|  | [The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values](pool-forgets-the-urls-variable.md) | **open** |
+|  | [The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values](pool-forgets-the-urls-variable.md) | fixed |
 |  | [On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits](read-only-block-deletes-a-large-object.md) | **open** |
 |  | [A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection](second-commit-on-another-connection-stays.md) | **open** |
 |  | [One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call](set-constraints-reaches-later-calls.md) | **open** |
 |  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits](table-restored-beside-its-original-is-served.md) | **open** |
-|  | [A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent](typo-hands-the-socket-to-a-second-daemon.md) | **open** |
+|  | [A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent](typo-hands-the-socket-to-a-second-daemon.md) | fixed |
 |  | [One unused function that calls `set_config` makes the proxy veto parallel calls that only read](unused-function-vetoes-parallel-calls.md) | **open** |
 |  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits](concurrent-refresh-passes-a-reader.md) | **open** |
 |  | [If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables](interrupted-parallel-restore-is-served.md) | **open** |
+|  | [`amalgam abort` could not stop a job that made checkpoints](abort-misses-a-job-that-checkpoints.md) | fixed |
+|  | [An added host that loses its disk before it has first opened needs the last resort](added-host-has-one-copy.md) | **open** |
+|  | [A client that made checkpoints could hold a lock for ever](checkpoints-outlast-the-time-limit.md) | fixed |
+|  | [A handler that aborted with the reason `deadlock` vetoed the work, which was then not retried](claimed-deadlock-becomes-a-veto.md) | fixed |
+|  | [A handler's `confirm` succeeded although it had read what a forgotten call wrote](confirm-missed-a-forgotten-write.md) | fixed |
+|  | [Hosts that are restored from copies of different times can serve half of a transaction](copies-of-different-times-serve-halves.md) | **open** |
+|  | [A host that kept crashing could stop cleaning its log for good](crash-loop-stopped-cleaning.md) | fixed |
+|  | [A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data](dropped-removal-still-takes-effect.md) | **open** |
+|  | [A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read](erased-force-beside-an-unreadable-mirror.md) | **open** |
+|  | [After an error from `accept`, waiting connections were not served until another came](failed-accept-left-connections-waiting.md) | fixed |
+|  | [A user directory that failed took its users' rights away](failed-lookup-revoked-rights.md) | fixed |
+|  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits](false-word-loses-commits.md) | **open** |
+|  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | **open** |
+|  | [A handler on a host that has not heard of its service's failover can read old values](former-host-shows-a-handler-old-values.md) | **open** |
+|  | [A daemon that waited for room on its disk held up its machine's boot](full-disk-held-up-the-boot.md) | fixed |
+|  | [A host that is only slow, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | **open** |
+|  | [A handler on a rolled-back machine or an old copy of a host, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | **open** |
+|  | [After a rollback, a checkpoint's locks could go to a transaction that had already voted](heir-voted-before-it-had-the-locks.md) | fixed |
+|  | [A service whose process hangs does not fail over](hung-service-does-not-fail-over.md) | **open** |
+|  | [Large replies on a slow link aborted as `failure`, with no fault](large-replies-fail-on-a-slow-link.md) | fixed |
+|  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | **open** |
+|  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | **open** |
+|  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | **open** |
+|  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | **open** |
+|  | [The manual's examples of `restore` and `rescue` failed for a cluster with six replicas](manuals-restore-fails-with-six-replicas.md) | fixed |
+|  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | **open** |
+|  | [After guardians have moved, restored disks can lose a commit although no group has more than two of them](old-disks-undo-a-move.md) | **open** |
+|  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | **open** |
+|  | [On Kubernetes a drained host blocked all evictions, and a rolling update did not wait for guardians](pods-are-probed-for-the-wrong-thing.md) | fixed |
+|  | [A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit](postgres-catalog-is-not-locked.md) | **open** |
+|  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | **open** |
+|  | [A deadlock through a session that bypasses the PostgreSQL adapter lasts until a deadline](postgres-cycle-through-an-outsider.md) | **open** |
+|  | [A deferred constraint of PostgreSQL that waits for 3 s aborts as `timeout`, long before its deadline](postgres-deferred-wait-times-out.md) | **open** |
+|  | [If a service behind the PostgreSQL proxy sends no digest, a rollback of its machine can leave its caller with the response of a run that did not commit](postgres-digest-is-optional.md) | **open** |
+|  | [One transaction in doubt holds up every unlocked statement of its PostgreSQL service](postgres-doubt-holds-up-unlocked-reads.md) | **open** |
+|  | [What a function set for the session ended with its transaction](postgres-functions-setting-does-not-last.md) | fixed |
+|  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | **open** |
+|  | [Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself](postgres-second-commit-on-a-new-connection.md) | **open** |
+|  | [The commands called a reader aborted whose owner had been told that it committed](reader-is-committed-then-aborted.md) | fixed |
+|  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | **open** |
+|  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
+|  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | **open** |
+|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
+|  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | **open** |
+|  | [A slow service or an uneven network held back all owners of a host](slow-service-holds-back-all-owners.md) | fixed |
+|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
+|  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
+|  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | **open** |
+|  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | **open** |
+|  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
