@@ -12,4 +12,4 @@ The machine holds the same bits as one that was only paused, and runs a handler 
 None was tried. A proof before each handler would add a round trip to every call.
 
 ## Tests
-The audit's `no_handler_sees_a_mix` reports it when a scenario with rollbacks meets it, which is by chance. No test shows it every time.
+The audit's `no_handler_sees_a_mix` reports it when a scenario with rollbacks meets it, which is by chance. `a_handler_is_stopped_in_time_when_its_caller_is_rolled_back` is expected to fail.

@@ -12,4 +12,4 @@ No log records a reader's commit, so nothing can give the first answer again.
 None was tried. It would take a force for each reader.
 
 ## Tests
-The audit reports it when a resident owner meets it, which is by chance. No test shows it every time.
+The audit reports it when a resident owner meets it, which is by chance. `a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit` is expected to fail. It gets the second answer by asking for the outcome.

@@ -788,6 +788,8 @@ fn a_restored_founder_does_not_hide_two_lost_disks_of_six_while_a_host_is_down()
     (0..4).for_each(|host| world.kill(world.runs[host]));
 
     world.shelf.extend([(0, first_disk), (1, MemoryStorage::new()), (2, MemoryStorage::new())]);
-    [0, 1, 2, 4, 5].into_iter().for_each(|host| world.start(host));
+    (0..3).for_each(|host| world.start(host));
+    world.pass(ms(500));
+    (4..6).for_each(|host| world.start(host));
     assert!(world.reopen().is_none(), "it opened without the commits");
 }

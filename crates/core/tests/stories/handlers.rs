@@ -917,3 +917,31 @@ fn a_handlers_confirmation_fails_if_it_may_have_read_what_a_forgotten_call_wrote
         }
     }
 }
+
+const WARM_STORES: Cast =
+    Cast { servers: Servers::StoresThatDie, is_warm: true, writes_y_first: false };
+
+// Known issue: journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
+#[test]
+#[should_panic(expected = "a handler with the old x can read the new y")]
+fn a_handler_is_stopped_in_time_when_its_caller_is_rolled_back() {
+    let (mut scene, snapshot, ()) = twins(WARM_STORES, |_| ());
+    call_y_from_x(&mut scene, None, false);
+    scene.stage.set_back(4, snapshot);
+    scene.write();
+    scene.assert_stopped_in_time();
+}
+
+// Known issue: journal/bugs/reverted-reader-hears-two-answers.md
+#[test]
+#[should_panic(expected = "its second answer is an abort")]
+fn a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit() {
+    let (mut scene, snapshot, ()) = twins(WARM_STORES, |it| it.read(it.x));
+    scene.commit_at(scene.reader, scene.txn, &[]);
+    scene.stage.set_back(0, snapshot);
+    scene.stage.pass_ms(3000);
+    assert!(
+        scene.stage.outcome(0, scene.txn) != amalgam_wire::Outcome::Aborted,
+        "its second answer is an abort"
+    );
+}

@@ -261,13 +261,11 @@ fn a_large_reply_is_proved_however_long_it_has_queued_for_its_link() {
     stage.send_call(owner, None, txn, store);
     let (call, result) =
         (hears!(stage, store, Invoke).call, Answer::Reply(vec![0; 1 << 20].into()).into());
-    stage.lose(|from, to, it| (from, to) == (4, 0) && matches!(it, Message::Return(_)));
+    stage.lose(|_, _, it| it.encoded_len() > 1 << 20 || matches!(it, Message::Probe(_)));
     stage.ask(store, Reply { call, result, ..Reply::default() });
     stage.pass_ms(4000);
-    for (birth, host) in [(8, 4), (0, 8)] {
-        let (other, server) = (stage.owner(birth), stage.server(host, "store of others"));
-        stage.read(other, &[server]);
-    }
+    let other = stage.owner(0);
+    stage.read(other, &[store]);
     stage.deliver_lost();
     stage.pass_ms(300);
     assert_eq!(stage.returned(owner), Ok(()));
