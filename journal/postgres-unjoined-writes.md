@@ -15,4 +15,4 @@ The losing ones were judged on paper.
 | **On a connection that has ever joined, wait until the owners of all recent joins have asked to commit** | Chosen. An owner asks only once it has its responses, so a request's own write never passes |
 
 ## What was guessed wrong
-We expected unjoined writes after an aborted join to be rare. Three of our own five driver programs made one. They are still refused, since a handler that catches an error, rolls back and writes again looks the same.
+We expected unjoined writes after an aborted join to be rare. Three of our own five driver programs made one. At first they were refused for a minute, which [stopped sound work](bugs/one-abort-stops-plain-writes-for-a-minute.md). Now an aborted join counts for 10 s, and not at all if its client was told of an error.

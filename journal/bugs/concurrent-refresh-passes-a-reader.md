@@ -1,6 +1,6 @@
 # `REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it refreshes without CONCURRENTLY, which waits. That passes.
 
 **Cause:** `Need::View` in `tables.rs` relies on a query's own `ACCESS SHARE` lock, but a concurrent refresh takes only `EXCLUSIVE`. Nothing checks the view again at the vote.
+
+**Fix:** No lock that a reader can take stops it. So the adapter compares the version of the view's row in `pg_class` after each statement that names no key, and at the vote, and aborts as `conflict`.
+
+**Test:** `the_reader_of_a_view_that_is_refreshed_concurrently_does_not_commit`.

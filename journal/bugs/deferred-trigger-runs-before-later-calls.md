@@ -1,6 +1,6 @@
 # A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it gives both calls the same id. That passes.
 
 **Cause:** `Locking::apply` in `settings.rs` calls `run_triggers_now` when the next call's settings differ in any way. By the code, it also does so with equal settings if any function in the database has `SET` or `set_config` in its body.
+
+**Fix:** Triggers never run early. The settings of the calls that left them are put back at the end, and those calls are vetoed if they differ in one that stored code may depend on. It costs two queries when such a call is followed by another.
+
+**Test:** `a_deferred_trigger_runs_under_the_settings_of_its_own_commit`.

@@ -1,6 +1,6 @@
 # If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it lets pg_restore finish. That passes.
 
 **Cause:** In a parallel load, the small table of commits is complete first. `Restores::look` then waits only until no loader is connected, and `accept` adopts every other table as it is, even one that has lost its primary key.
+
+**Fix:** The service logs which of the tables that it has written have a unique key. A dump makes that after the rows, so a loaded table without one is refused. A table that never had a key is not checked.
+
+**Test:** `a_load_that_was_interrupted_after_the_table_of_commits_is_refused`.

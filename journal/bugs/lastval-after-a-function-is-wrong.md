@@ -1,6 +1,6 @@
 # `lastval()` still stores the wrong number through the proxy if a function drew the right one.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it calls nextval in the statement itself, and the insert is vetoed. That passes.
 
 **Cause:** `Part::run` calls `note_writer` only if the statement wrote, or has `nextval` in its text. With no writer, `numbers_for` checks nothing. Most draws of a sequence take no transaction id, so they do not count as writes.
+
+**Fix:** Any statement that names no key counts as one that may have drawn a number. Each later one costs a query.
+
+**Test:** `lastval_and_currval_give_no_number_of_a_trial_or_of_another_call`.

@@ -1,6 +1,6 @@
 # A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it raises nothing in the nested block. That passes.
 
 **Cause:** psycopg only logs the refused `ROLLBACK TO`, and lets `Rollback` pass on. The outer block takes it for its own, sends `ROLLBACK`, and swallows it. `is_spoiled` in `proxy/session.rs` fails only a `COMMIT`, which never comes. psycopg ignores an error of `ROLLBACK` too, but then lets `Rollback` reach the program. So failing the `ROLLBACK` of a block that `ROLLBACK TO` has spoiled should tell it, as would real savepoints.
+
+**Fix:** After a refused `ROLLBACK TO`, the block's `ROLLBACK` ends it with an error too.
+
+**Test:** `a_rollback_fails_if_its_client_had_meant_only_a_savepoint`.

@@ -1,6 +1,6 @@
 # After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it lets the owner commit. That passes.
 
 **Cause:** `LastJoin::may_go_on` takes an aborted join for a running request for the whole of `--timeout`, 60 s by default, even if the owner had its response before the abort.
+
+**Fix:** An aborted join counts for 10 s at most, and not at all if its client was told of an error. `conforms` has its old workload again. Within those 10 s, or beside a slow owner, a plain write on a connection that has joined is still refused unless it says `amalgam.unjoined_writes = allowed`: the proxy cannot learn whether an owner had its response.
+
+**Test:** `jdbc_commits_and_aborts_with_its_transaction_through_kills`.

@@ -1,6 +1,6 @@
 # Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it reads with a plain SELECT, and the transaction is vetoed. That passes.
 
 **Cause:** `Calls::note` in `calls.rs` records a read only if the statement is a query that changed and inserted nothing. `run_keyed` leaves `touched.read` empty for a write. An unlocked statement counts as a write only by its first word.
+
+**Fix:** Any statement that returns rows counts as a read of all that it touched, and a write within `WITH` counts as one. So two overlapping calls that each change one row twice, with `RETURNING`, are vetoed. Keys now tell rows apart in partitioned tables and under row security too.
+
+**Test:** `calls_that_overlap_lose_no_update`.

@@ -6,10 +6,10 @@ Found by an independent check. Fixed.
 All ran at the end, under those of the last statement.
 
 ## The fix
-A client's settings are applied at its `COMMIT`. If a later call needs others, or a function may have made some, the pending triggers run first.
+A client's settings are applied at its `COMMIT`. Those that stored code may depend on are noted when a call has left a trigger, and put back for the end. Our first fix ran the triggers early instead, which [let a broken rule commit](deferred-trigger-runs-before-later-calls.md).
 
 ## What it costs
-Such a trigger cannot wait for the later call's rows.
+Two calls that both leave triggers are vetoed if they differ in those settings.
 
 ## Tests
 `a_deferred_trigger_runs_under_the_settings_of_its_own_commit`.

@@ -6,7 +6,7 @@ Found by an independent check. Fixed.
 `pg_restore --clean -t` leaves `amalgam_commits` alone, and nothing else was checked.
 
 ## The fix
-The service logs the id of each table at the first commit that writes it. It refuses the database if that id has gone and another has the name, unless one of its own transactions did that. A table's file would show `TRUNCATE` too, but also every `VACUUM FULL`, so it is not used. See [what that leaves](postgres-refilled-table-goes-unnoticed.md).
+The service logs the id of each table at the first commit that writes it. It refuses the database if another id has that name, unless one of its own transactions did that. A table's file would show `TRUNCATE` too, but also every `VACUUM FULL`, so it is not used. See [what that leaves](postgres-refilled-table-goes-unnoticed.md).
 
 ## What it costs
 One record for each table in each checkpoint, and one query a second. A session that bypasses the adapter and rebuilds a table now needs `restored_without`. A table is known only from its first write under this version.

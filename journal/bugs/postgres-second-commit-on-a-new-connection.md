@@ -3,7 +3,7 @@
 Found by an independent check. Open.
 
 ## The cause
-The proxy cannot tell it from a migration's. On a connection that has joined, it [is refused](postgres-second-commit-stands-alone.md).
+The proxy cannot tell it from a migration's. On a connection that has joined, it [is refused](postgres-second-commit-stands-alone.md), unless the join ended with an error. After 10 s, that holds only on the same connection, and while the transaction lasts.
 
 ## Why it is open
 `amalgam.unjoined_writes = refused` in a service's connection string closes it. As the default, that would refuse every migration and `psql` session.

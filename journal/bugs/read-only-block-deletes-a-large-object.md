@@ -1,6 +1,6 @@
 # On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it deletes a row instead, which is refused. That passes.
 
 **Cause:** `Session::run` no longer checks `may_have_written` after a statement, and relies on PostgreSQL's own read-only mode, which has these gaps. Keeping both checks would close them.
+
+**Fix:** The check after each statement is back, beside PostgreSQL's own, and covers unlocked statements too.
+
+**Test:** `a_read_only_transaction_makes_no_write_that_postgres_overlooks`.

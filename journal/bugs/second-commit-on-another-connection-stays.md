@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it has one connection in the pool, and the second write is refused. That passes.
 
 **Cause:** (a) `unanswered` in `proxy/unjoined.rs` looks only at `adapter.parts`, from which an aborted part has been removed. Only the connection that made that join remembers it. (b) `get_ready_to_commit` skips the check if the connection has no `last_join`.
+
+**Kind (a) is fixed:** the proxy remembers each connection's last join after its abort. The test is `a_requests_second_commit_does_not_commit_by_itself`.
+
+**Kind (b) is [still open](postgres-second-commit-on-a-new-connection.md):** `a_requests_write_on_a_new_connection_does_not_commit_by_itself` is expected to fail.

@@ -1,6 +1,6 @@
 # One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it leaves that statement out. That passes.
 
 **Cause:** `Locking::apply` resets settings, cursors and sequences for a new call, but not the constraints' modes.
+
+**Fix:** After such a call, the next defers again all constraints that are initially deferred.
+
+**Test:** `a_call_does_not_inherit_immediate_constraints`.

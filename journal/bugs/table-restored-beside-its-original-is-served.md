@@ -1,6 +1,6 @@
 # A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it drops the table before the restore, and the service refuses the database. That passes.
 
 **Cause:** `Restores::check` follows an outsider's rename and frees the old name, even when another table has that name by now. The later drop of the renamed table counts for nothing.
+
+**Fix:** A name stays known when another session renames its table. So such a session can no longer swap two tables without `restored_without`.
+
+**Test:** `a_table_that_was_restored_beside_its_original_is_refused`.

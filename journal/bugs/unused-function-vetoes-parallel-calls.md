@@ -1,6 +1,6 @@
 # One unused function that calls `set_config` makes the proxy veto parallel calls that only read.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** it has no such function. That passes.
 
 **Cause:** `CODE_MAY_SET` in `settings.rs` looks at all functions, and `has_run_code` is true after any statement that names no key. So the call is marked `displaced`. Likewise, one unused function with `EXECUTE` now makes `let_go` prepare each such reader, and then an open cursor `WITH HOLD` fails the commit (seen on 15 and 18; it passed before).
+
+**Fix:** When another call comes between, the adapter reads the settings that stored code names, and puts them back afterwards. That costs one query. A reader's cursors are closed before it is prepared, which has no test.
+
+**Test:** `a_call_keeps_what_its_function_has_set_although_another_comes_between`.

@@ -50,8 +50,17 @@ impl Calls {
         self.0.len() > 1
     }
 
-    /// Only a statement that `is_query` counts as a read.
-    pub fn note(&mut self, number: u64, touched: &Touched, is_query: bool) -> Result<(), Trouble> {
+    pub fn is_running(&self, number: u64) -> bool {
+        self.0.contains_key(&number)
+    }
+
+    /// A statement that `returns_rows` has read all that it touched.
+    pub fn note(
+        &mut self,
+        number: u64,
+        touched: &Touched,
+        returns_rows: bool,
+    ) -> Result<(), Trouble> {
         let Touched { read, changed, inserted } = touched;
         for (&other, call) in &mut self.0 {
             if other != number {
@@ -61,9 +70,9 @@ impl Calls {
                 let why = "a call wrote a row that another call of its transaction may have changed since \
                            it was read. Make such calls one after the other, or read the row again by its key";
                 return Err(Trouble::Refused(Reason::Vetoed, why.into()));
-            } else if is_query && changed.is_empty() && inserted.is_empty() {
+            } else if returns_rows {
                 call.overtaken.retain(|it| !read.names_all_of(it));
-                call.read.merge(read);
+                [read, changed, inserted].into_iter().for_each(|it| call.read.merge(it));
             }
         }
         Ok(())

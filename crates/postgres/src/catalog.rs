@@ -66,6 +66,7 @@ pub struct Table {
     pub name: String,
     /// The same for the whole table, if this is a partition.
     pub root: String,
+    pub root_id: u32,
     /// In the order in which an `INSERT` without names fills them.
     pub columns: Vec<Column>,
     /// The unique keys, each as places in `columns`.
@@ -96,6 +97,7 @@ pub enum Triggers {
     None,
     /// They run only once it has locked its row.
     AfterTheLock,
+    /// Policies and partitions count as such.
     Any,
 }
 
@@ -131,6 +133,7 @@ impl Table {
             id: row.get("oid"),
             name: row.get("name"),
             root: row.get("root"),
+            root_id: row.get("root_id"),
             columns: columns.collect(),
             keys: keys.iter().map(key).collect(),
             triggers: match row.get("after_the_lock") {
@@ -171,12 +174,14 @@ fn question(shape: &Shape) -> String {
         "SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, columns.*, keys.*,
                 (SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                  WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS root,
-                {after_the_lock} AS after_the_lock, {is_aggregated} AS is_aggregated,
+                coalesce(pg_partition_root(t.oid)::oid, t.oid) AS root_id,
+                CASE WHEN relkind = 'p' OR relrowsecurity THEN false ELSE {after_the_lock} END AS after_the_lock,
+                {is_aggregated} AS is_aggregated,
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
                 has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code
          FROM pg_class t, {COLUMNS_AND_KEYS}
-         WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind = 'r' AND relname <> 'amalgam_commits'
-           AND NOT (relhassubclass OR relhasrules OR relrowsecurity) AND NOT {HAS_UNNAMED_CALLS}
+         WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind IN ('r', 'p') AND relname <> 'amalgam_commits'
+           AND NOT (relhassubclass AND relkind = 'r' OR relhasrules) AND NOT {HAS_UNNAMED_CALLS}
            AND NOT EXISTS (SELECT FROM pg_constraint WHERE contypid >= 16384 AND conbin::text ~ {READS})
            AND current_setting('transaction_isolation') = 'read committed'
            AND current_setting('transaction_read_only') = 'off'

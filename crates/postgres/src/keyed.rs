@@ -223,11 +223,13 @@ impl Locking<'_> {
             .await?;
         let (creations, mut reach) = (naming.creations(), Reach::default());
         let named = naming.named();
-        reach.add(table.id, named.clone());
+        reach.add(table.root_id, named.clone());
         if let Some(keys) = named.filter(|_| mode(shape) == Mode::Shared) {
             let mut new = Vec::from_iter(keys.values.iter().filter_map(|it| keys.row(table, it)));
             new.retain(|row| !lock(&rows.held).contains_key(row));
-            let may_have_them = self.part.may_have_written() || lock(&rows.reach).overlaps(&reach);
+            let may_have_them = self.part.may_have_written()
+                || table.id != table.root_id
+                || lock(&rows.reach).overlaps(&reach);
             self.let_writers_pass(&new, may_have_them).await?;
         }
         // A foreign key ties a row that is deleted, or whose key changes, to rows in other tables.

@@ -112,7 +112,7 @@ impl<'a> Naming<'a> {
     /// Leaves of its table only the rows that it names.
     pub fn narrow(self, touched: &mut Touched) {
         match self.named() {
-            Some(keys) => touched.narrow(self.table.id, &keys),
+            Some(keys) => touched.narrow(self.table.root_id, &keys),
             // No other call knows a key that PostgreSQL has just made up.
             None if self.shape.insert.is_some() => touched.inserted = Reach::default(),
             None => {}

@@ -44,6 +44,9 @@ const DEFERRED: &str = "
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
 /// The end of its savepoint undoes this.
 const READ_ONLY: &str = "SET LOCAL transaction_read_only = on";
+/// A savepoint gets one of its own, beside its transaction's, when it first writes.
+const IDS: &str =
+    "SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'";
 const OPEN: &str = "SAVEPOINT amalgam; SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
 /// Whether a cursor is open, and this text or any stored code may move it. Parsed code calls `cursor_to_xml` 2925.
 const MAY_MOVE_CURSOR: &str = r"
@@ -217,7 +220,7 @@ impl Locking<'_> {
         self.note_unkeyed();
         self.numbers_for(query).await?;
         if query.is_read_only() {
-            return Ok(Done { may_have_written: false, ..self.run_read_only(query).await? });
+            return self.run_read_only(query).await;
         }
         let keyed = match shape {
             Some(shape) => self.recall(query, shape).await?,
@@ -227,7 +230,7 @@ impl Locking<'_> {
             let mut done = query.run(self.connection).await?;
             if query.begins_with(&["insert"]) && !query.mentions("conflict") {
                 done.touched.inserted.add_everything();
-            } else if query.is_write() {
+            } else if query.has_write() {
                 done.touched.changed.add_everything();
             } else {
                 done.touched.read.add_everything();
@@ -252,7 +255,8 @@ impl Locking<'_> {
     async fn run_read_only(&self, query: Query<'_>) -> Result<Done, Trouble> {
         self.command(&format!("SAVEPOINT amalgam; {READ_ONLY}")).await?;
         let done = query.run(self.connection).await?;
-        self.command("RELEASE amalgam").await.map(|()| done)
+        let ids = self.connection.texts(&format!("{IDS}; RELEASE amalgam")).await?;
+        Ok(Done { may_have_written: ids.len() > 1, ..done })
     }
 
     async fn describe<'s>(&self, shape: &'s Shape) -> Result<Option<Keyed<'s>>, Trouble> {
@@ -322,6 +326,7 @@ impl Locking<'_> {
     /// A trigger of the user's reads like any statement, so it first waits for the votes that no lock waits for.
     pub async fn check_deferred(&self, has_triggers: bool) -> Result<(), Trouble> {
         let Adapter { locks_reads, promises, .. } = self.adapter;
+        self.apply_for_triggers().await?;
         if has_triggers && (!locks_reads || promises.has_unguarded()) {
             self.catch_up().await?;
         }
@@ -430,6 +435,7 @@ impl Locking<'_> {
             unlocked.insert(scans::LARGE_OBJECTS.into(), need);
         }
         if unlocked.is_empty() && done.is_ok() {
+            after.note_views(&before, &mut lock(&self.part.views))?;
             let claims = after.changed_since(&before).map(Claim::any).collect();
             self.wait(self.claimant().take(claims)).await?;
         }

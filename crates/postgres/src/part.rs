@@ -33,7 +33,7 @@ use crate::{
     raw::Step,
     report::Report,
     restores::Ids,
-    scans::Cursors,
+    scans::{Cursors, Scans, Views},
     settings::Applied,
     tables::Tables,
 };
@@ -50,6 +50,7 @@ pub struct Part {
     /// The whole tables that the running statement has asked for, and not got yet.
     pub tables_asked: Mutex<Tables>,
     pub cursors: Mutex<Cursors>,
+    pub views: Mutex<Views>,
     pub calls: Mutex<Calls>,
     pub numbers: Mutex<Numbers>,
     pub applied: Mutex<Applied>,
@@ -113,7 +114,8 @@ pub struct Activity {
 
 impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
-        let (rows, tables_asked, cursors, calls, numbers, applied, written) = Default::default();
+        let (rows, tables_asked, cursors, views, calls, numbers, applied, written) =
+            Default::default();
         let (is_unjoined, left_at, is_asked, calls_begun, state, loan, has_ended) =
             Default::default();
         Self {
@@ -122,6 +124,7 @@ impl Part {
             rows,
             tables_asked,
             cursors,
+            views,
             calls,
             numbers,
             applied,
@@ -231,8 +234,15 @@ impl Part {
             };
             connection.note_statement();
             let done = done?;
-            lock(&self.calls).note(number, &done.touched, !query.is_write())?;
-            if done.may_have_written || query.mentions("nextval") {
+            // PostgreSQL's own check misses some writes, such as those to large objects before version 16.
+            if query.is_read_only() && done.may_have_written {
+                return Err(Trouble::Sql(Report::new(
+                    "25006",
+                    "cannot write in a read-only transaction",
+                )));
+            }
+            lock(&self.calls).note(number, &done.touched, query.may_return_rows())?;
+            if done.may_have_written || done.may_hide_code {
                 lock(&self.numbers).note_writer(number);
             }
             if done.may_hide_code {
@@ -369,6 +379,10 @@ impl Part {
         };
         if !self.rows.absences.is_empty() {
             self.attempt(adapter, self.rows.absences.check(connection, None)).await?;
+        }
+        if !lock(&self.views).is_empty() {
+            let check = async { Scans::look(connection).await?.check_views(&lock(&self.views)) };
+            self.attempt(adapter, check).await?;
         }
         // In a transaction that has failed, COMMIT and PREPARE would roll back without an error. So each follows
         // another statement in its script.
@@ -518,7 +532,7 @@ impl Part {
             return connection.check_server();
         }
         let (gid, _) = self.reserve(adapter);
-        connection.prepare(Step::Kept("SELECT", &[]), &gid).await?;
+        connection.prepare(Step::Kept("CLOSE ALL", &[]), &gid).await?;
         connection.finish(&gid, true).await?;
         adapter.promises.forget(&gid);
         Ok(())

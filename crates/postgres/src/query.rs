@@ -8,6 +8,7 @@ use tokio_postgres::{Row, Statement, types::Type};
 use crate::{
     calls::Touched,
     connection::{Connection, Parameters, Trouble},
+    lexer::lex,
     raw::{Answer, RawStatement, Relayed},
     sql::{first_word, words},
 };
@@ -21,6 +22,7 @@ const SAVEPOINTS: [&str; 2] = ["release", "savepoint"];
 const SIGNALS: [&str; 5] = ["", "checkpoint", "listen", "notify", "unlisten"];
 /// With these, a statement finds out at once whether a lock is taken.
 const IMPATIENT: [&str; 3] = ["nowait", "skip", "pg_try_advisory"];
+const WRITES: [&str; 4] = ["insert", "update", "delete", "merge"];
 const MOVING_TIMES: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 /// What to do with a statement.
@@ -87,8 +89,17 @@ impl Query<'_> {
         self.begins_with(&SAVEPOINTS)
     }
 
-    pub fn is_write(self) -> bool {
-        self.begins_with(&["insert", "update", "delete", "merge"])
+    /// Whether its text shows a write, also within `WITH`.
+    pub fn has_write(self) -> bool {
+        let mut pairs = lex(self.text).zip(lex(self.text).skip(1));
+        self.begins_with(&WRITES)
+            || pairs.any(|(before, word)| {
+                (before.is("(") || before.is(")")) && WRITES.iter().any(|it| word.is(it))
+            })
+    }
+
+    pub fn may_return_rows(self) -> bool {
+        !self.begins_with(&WRITES) || self.mentions("returning")
     }
 
     pub fn is_impatient(self) -> bool {

@@ -4,7 +4,10 @@
 //! tables, or leaves alone. So the service also logs that table's file, and the id of each table that its commits
 //! have written. A table that is loaded anew has its old name and another id.
 
-use std::{collections::HashMap, sync::Mutex};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Mutex,
+};
 
 use amalgam::{TxnId, server::Log};
 
@@ -18,6 +21,8 @@ use crate::{
 const FILE: &str = "file ";
 /// Followed by a table's id, a transaction that wrote it, and its name. The id 0 frees the name.
 const TABLE: &str = "table ";
+/// Followed by the id of such a table that has a unique key.
+const KEYED: &str = "keyed ";
 
 /// A dump makes its keys after all its rows, unless it is loaded in parallel or has only rows.
 const LOOK: &str = "
@@ -36,6 +41,8 @@ const SURVEY: &str = "
                 WHERE nspname = parts[1]::name AND relname = parts[2]::name) AS new_id
         FROM unnest($1::text[], $2::oid[]) AS known (name, id), parse_ident(name) AS parts) AS tables
     WHERE new_id IS DISTINCT FROM id";
+
+const HAVE_KEYS: &str = "SELECT indrelid FROM pg_index WHERE indrelid = ANY($1) AND indisunique";
 
 /// Where the table of commits is kept.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +66,7 @@ pub struct Known {
     file: Option<(File, String)>,
     /// By name: its id, and the commit that first wrote it.
     tables: HashMap<String, (u32, TxnId)>,
+    keyed: HashSet<u32>,
     /// What each transaction that has voted changes there, if it commits.
     undecided: HashMap<TxnId, Ids>,
 }
@@ -74,6 +82,9 @@ struct Difference {
 impl Known {
     /// Nothing if the record is of another kind.
     pub fn read(&mut self, record: &str, in_doubt: &[TxnId]) -> Option<()> {
+        if let Some(id) = record.strip_prefix(KEYED) {
+            return id.parse().ok().map(|id| _ = self.keyed.insert(id));
+        }
         let mut words = record.splitn(4, ' ').skip(1);
         let (id, second, rest) = (words.next()?.parse().ok()?, words.next()?, words.next()?);
         if record.starts_with(FILE) {
@@ -132,12 +143,46 @@ impl Restores {
             (lock(&self.known).file.clone(), (connection.file, connection.origin.clone()));
         if former.as_ref() != Some(&file) {
             if former.is_none_or(|it| (it.0.table, &it.1) != (file.0.table, &file.1)) {
-                self.adopt(&self.survey(connection).await?);
+                let tables = self.survey(connection).await?;
+                self.check_are_loaded(connection, &tables).await?;
+                self.adopt(&tables);
             }
             let known = &mut *lock(&self.known);
             self.write_file(known.file.insert(file));
         }
-        self.check(adapter, connection).await
+        self.check(adapter, connection).await?;
+        let mut unkeyed = self.tables().1;
+        unkeyed.retain(|id| !lock(&self.known).keyed.contains(id));
+        for id in have_keys(connection, unkeyed).await? {
+            lock(&self.known).keyed.insert(id);
+            self.write_keyed(id);
+        }
+        Ok(())
+    }
+
+    /// A load in parallel may be interrupted when the table of commits is whole. A table gets its keys after its rows.
+    async fn check_are_loaded(
+        &self,
+        connection: &Connection,
+        tables: &[Difference],
+    ) -> Result<(), Trouble> {
+        let keyed =
+            have_keys(connection, tables.iter().filter_map(|it| it.new_id).collect()).await?;
+        let known = lock(&self.known);
+        for table @ Difference { name, id, new_id, .. } in tables {
+            if let Some(txn) = known.writer(table)
+                && known.keyed.contains(id)
+                && new_id.is_some_and(|it| !keyed.contains(&it))
+            {
+                connection.end_tenure();
+                return Err(Trouble::Unfit(format!(
+                    "{name} has lost its unique keys, so its dump may be only partly loaded. It may lack the \
+                     commit of {txn}, and later ones. Load the dump again, or accept the table as it is \
+                     with Database::restored_without, or --restored-without"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Fails if one of these tables, which a transaction has used, has taken the place of one with commits.
@@ -163,14 +208,15 @@ impl Restores {
                 continue;
             };
             match &table {
-                Difference { new_name: Some(new), .. } if *new != table.name => {
-                    self.put(known, &table.name, 0, txn);
+                Difference { new_name: Some(new), new_id: None, .. }
+                    if !known.tables.contains_key(new) =>
+                {
                     self.put(known, new, table.id, txn);
                 }
-                Difference { name, new_name: None, new_id: Some(_), .. } => {
+                Difference { name, new_id: Some(_), .. } => {
                     connection.end_tenure();
                     return Err(Trouble::Unfit(format!(
-                        "{name} has been dropped and made anew by a session that bypasses the adapter, \
+                        "{name} has been dropped or renamed, and made anew, by a session that bypasses the adapter, \
                          as pg_restore does. It may lack the commit of {txn}, and later ones. Bring \
                          back the whole database, or accept the table as it is with \
                          Database::restored_without, or --restored-without"
@@ -235,9 +281,10 @@ impl Restores {
 
     /// Logs it all again, for a checkpoint. But no copy may follow the record of a change that may yet commit.
     pub fn copy(&self) {
-        let Known { file, tables, undecided } = &*lock(&self.known);
+        let Known { file, tables, keyed, undecided } = &*lock(&self.known);
         file.iter().for_each(|it| self.write_file(it));
         for (name, &table) in tables {
+            keyed.get(&table.0).into_iter().for_each(|&id| self.write_keyed(id));
             if !undecided.values().any(|it| it.contains_key(name)) {
                 self.write_table(None, name, table);
             }
@@ -270,6 +317,10 @@ impl Restores {
         self.log.write(voter, format!("{TABLE}{id} {txn} {name}")).expect("a name is short");
     }
 
+    fn write_keyed(&self, id: u32) {
+        self.log.write(None, format!("{KEYED}{id}")).expect("an id is short");
+    }
+
     fn write_file(&self, (File { table, node }, origin): &(File, String)) {
         self.log.write(None, format!("{FILE}{table} {node} {origin}")).expect("an origin is short");
     }
@@ -288,4 +339,8 @@ async fn survey(
             new_id: it.get(3),
         })
         .collect())
+}
+
+async fn have_keys(connection: &Connection, ids: Vec<u32>) -> Result<HashSet<u32>, Trouble> {
+    Ok(promptly(connection.query(HAVE_KEYS, &[&ids])).await?.iter().map(|it| it.get(0)).collect())
 }

@@ -25,7 +25,8 @@ const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     tables AS MATERIALIZED (
-        SELECT oid, relkind::text AS kind, relname::text,
+        SELECT oid, relkind::text AS kind, relname::text, xmin::text AS version,
+               coalesce(pg_partition_root(oid)::oid, oid) AS root,
                ARRAY(SELECT mode FROM held WHERE relation = t.oid) AS modes,
                pg_stat_get_xact_numscans(oid) + coalesce((
                    SELECT sum(pg_stat_get_xact_numscans(indexrelid))
@@ -33,10 +34,11 @@ const LOOK: &str = "
                pg_stat_get_xact_tuples_inserted(oid) AS inserts, pg_stat_get_xact_tuples_updated(oid) AS updates,
                pg_stat_get_xact_tuples_deleted(oid) AS deletes, pg_stat_get_xact_blocks_fetched(oid) AS blocks
         FROM pg_class t WHERE oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm') AND relpersistence <> 't'
-        UNION ALL SELECT relation, 'r', '', ARRAY[mode], 0, 0, 0, 0, 0 FROM held
+        UNION ALL SELECT relation, 'r', '', '', relation, ARRAY[mode], 0, 0, 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
-    SELECT whole.*, large_objects.*, current_setting('transaction_isolation') AS isolation, t.*, (
+    SELECT whole.*, large_objects.*, pg_stat_get_xact_tuples_updated('pg_class'::regclass) AS class_updates,
+           current_setting('transaction_isolation') AS isolation, t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids, ARRAY(
@@ -46,7 +48,7 @@ const LOOK: &str = "
                        sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
                            + pg_stat_get_xact_tuples_deleted(id))::bigint AS object_writes
                 FROM unnest('{2613, 2683, 2995, 2996}'::oid[]) AS id) AS large_objects
-    LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}'";
+    LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}' OR kind = 'm'";
 /// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
 /// 12 to 14 cannot. Or a function, view, rule, default, check or policy may read by address, or run SQL that is made
 /// as it goes. Parsed code calls an address column -1, and has numbers for PostgreSQL's own functions.
@@ -99,10 +101,15 @@ pub struct Scans {
     cursors: Vec<String>,
     object_scans: i64,
     object_writes: i64,
+    class_updates: i64,
 }
 
 /// For each cursor, the tables that were locked when it took its snapshot. A later lock comes too late for it.
 pub type Cursors = HashMap<String, HashSet<u32>>;
+
+/// The materialized views that have been read, each with its version. No lock that a reader can take stops a concurrent
+/// refresh, which only a session that bypasses the adapter can commit.
+pub type Views = HashMap<u32, String>;
 
 #[derive(Default)]
 struct Table {
@@ -112,6 +119,10 @@ struct Table {
     short_name: String,
     /// As `pg_class` spells it.
     kind: String,
+    /// That of its row in `pg_class`.
+    version: String,
+    /// Its own id, or that of the whole table if it is a partition.
+    root: u32,
     modes: Vec<String>,
     scans: i64,
     /// Those that failed count too.
@@ -145,6 +156,8 @@ impl Scans {
                 name: row.get("name"),
                 short_name: row.get("relname"),
                 kind: row.get("kind"),
+                version: row.get("version"),
+                root: row.get("root"),
                 deletes: row.get("deletes"),
                 modes: row.get("modes"),
                 scans: row.get("scans"),
@@ -164,6 +177,7 @@ impl Scans {
             cursors,
             object_scans,
             object_writes,
+            class_updates: rows[0].get("class_updates"),
         })
     }
 
@@ -200,11 +214,39 @@ impl Scans {
                 (&mut touched.inserted, table.inserts != before.inserts),
             ] {
                 if is_touched {
-                    reach.add(id, None);
+                    reach.add(table.root, None);
                 }
             }
         }
         touched
+    }
+
+    /// Notes the views that have been read since `before`, and checks them all.
+    pub fn note_views(&self, before: &Self, known: &mut Views) -> Result<(), Trouble> {
+        for (id, view) in before.tables.iter().filter(|it| it.1.kind == "m") {
+            if self.tables.get(id).is_some_and(|it| !it.modes.is_empty()) {
+                known.entry(*id).or_insert_with(|| view.version.clone());
+            }
+        }
+        // It may itself have changed such a row, as by `GRANT`.
+        if self.class_updates != before.class_updates {
+            before.check_views(known)?;
+            known.iter_mut().for_each(|(id, it)| {
+                self.tables.get(id).into_iter().for_each(|now| it.clone_from(&now.version))
+            });
+        }
+        self.check_views(known)
+    }
+
+    pub fn check_views(&self, known: &Views) -> Result<(), Trouble> {
+        let is_refreshed = |(id, version)| {
+            self.tables.get(id).is_some_and(|it| !it.is_covered() && &it.version != version)
+        };
+        if known.iter().any(is_refreshed) {
+            let why = "a session that bypasses the adapter has refreshed a materialized view that it had read";
+            return Err(Trouble::Refused(Reason::Conflict, why.into()));
+        }
+        Ok(())
     }
 
     /// Notes the cursors that have been opened since `before`.

@@ -1,7 +1,7 @@
 //! The settings of a proxy's client. Its transactions run on any connection of the pool, so each of them
 //! makes these settings anew, for itself alone.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use amalgam::Reason;
 
@@ -9,11 +9,31 @@ use crate::{
     connection::Trouble, lock, locking::Locking, query::Query, raw::Relayed, values::literal,
 };
 
-/// Whether a function of the user's may change a setting for longer than it runs. Parsed code calls `set_config` 2078.
-const CODE_MAY_SET: &str = r"
-    SELECT FROM pg_proc WHERE oid >= 16384 AND regexp_replace(concat(prosrc, prosqlbody), '--[^\n]*|/\*[^*]*\*/', ' ', 'g')
-        ~* 'set_config|:funcid 2078 |(^|[;''$]|\m(begin|then|else|loop)\s)\s*(re)?set\s'
-    LIMIT 1";
+/// The settings that decide what stored code does, each with its value, and what that comes to. They are three of
+/// PostgreSQL's, and those that any code names. Parsed code has numbers for `current_setting` and `set_config`. To print
+/// it locks tables, so that is undone.
+const IN_EFFECT: &str = r"
+    SAVEPOINT amalgam;
+    SELECT DISTINCT name, current_setting(name, true), CASE name
+               WHEN 'timezone' THEN extract(timezone FROM now())::text ELSE current_setting(name, true) END
+    FROM (SELECT unnest('{role, search_path, timezone}'::text[]) UNION SELECT lower(found[1]) FROM (
+              SELECT CASE WHEN prosqlbody::text ~ ':funcid (2077|2078|3294) ' THEN pg_get_function_sqlbody(oid)
+                          ELSE prosrc END FROM pg_proc WHERE oid >= 16384
+              UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite
+              WHERE oid >= 16384 AND ev_action::text ~ ':funcid (2077|3294) '
+              UNION ALL SELECT pg_get_expr(tree, id) FROM (
+                  SELECT polqual, polrelid FROM pg_policy UNION ALL SELECT polwithcheck, polrelid FROM pg_policy
+                  UNION ALL SELECT adbin, adrelid FROM pg_attrdef) AS parsed (tree, id)
+              WHERE tree::text ~ ':funcid (2077|3294) ') AS code (text),
+          regexp_matches(text, '(?:(?:current_setting|set_config)\s*\(\s*''+|\mset\s+local\s+)([\w.]+)', 'gi') AS found
+    ) AS named (name)
+    WHERE name LIKE '%.%' OR name IN ('role', 'search_path', 'timezone');
+    ROLLBACK TO amalgam; RELEASE amalgam";
+/// It grows with each row that may leave a trigger of the user's for the end.
+const QUEUED: &str = "
+    SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
+                        + pg_stat_get_xact_tuples_deleted(tgrelid)), 0)::bigint
+    FROM pg_trigger WHERE tgdeferrable AND (NOT tgisinternal OR tgfoid >= 16384)";
 const DEFER_AGAIN: &str = "
     SELECT 'SET CONSTRAINTS ' || string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
            || ' DEFERRED'
@@ -42,10 +62,18 @@ pub struct Applied {
     has_run_code: bool,
     /// How many of its statements may themselves have changed them, in ways that the proxy has not read back.
     unseen: usize,
-    /// A deferred trigger of an earlier call has yet to run, under these settings.
-    owes_trigger: bool,
-    /// The calls that may have lost settings which their code had made.
-    displaced: HashSet<u64>,
+    /// An earlier call may have made constraints immediate.
+    has_set_constraints: bool,
+    /// What the deferred triggers must run under, and [`QUEUED`] when that was last noted.
+    for_triggers: Option<(InEffect, i64)>,
+    /// What calls had in effect when another came between their statements. Nothing if that is not known.
+    displaced: HashMap<u64, Option<Settings>>,
+}
+
+/// See [`IN_EFFECT`].
+struct InEffect {
+    values: Settings,
+    meanings: Settings,
 }
 
 impl Settings {
@@ -75,6 +103,7 @@ impl Applied {
     pub fn note_code(&mut self, query: Query<'_>) {
         self.has_run_code = true;
         self.unseen += usize::from(may_set(query));
+        self.has_set_constraints |= query.mentions("constraints");
     }
 
     pub fn note_seen(&mut self) {
@@ -83,13 +112,12 @@ impl Applied {
 }
 
 fn may_set(query: Query<'_>) -> bool {
-    query.begins_with(&["do"]) || query.relayed.is_some_and(|it| it.calls_set_config)
+    query.begins_with(&["do"]) && ["set_config", "local"].iter().any(|it| query.mentions(it))
+        || query.relayed.is_some_and(|it| it.calls_set_config)
 }
 
-fn overlap() -> Trouble {
-    let why = "calls of one transaction overlap, and need different settings for their functions or \
-               deferred triggers. Make them one after the other";
-    Trouble::Refused(Reason::Vetoed, why.into())
+fn veto<T>(why: &str) -> Result<T, Trouble> {
+    Err(Trouble::Refused(Reason::Vetoed, why.into()))
 }
 
 impl Locking<'_> {
@@ -105,20 +133,13 @@ impl Locking<'_> {
         let mut applied = std::mem::take(&mut *lock(&self.part.applied));
         let former = applied.call.replace(call);
         let (is_new, overlaps) = (former != Some(call), lock(&self.part.calls).overlap());
-        if applied.displaced.contains(&call) {
-            return Err(overlap());
-        }
-        applied.owes_trigger |= is_new && self.part.has_deferred_trigger();
         let must_reset = is_new && applied.has_run_code;
-        let loses_some = must_reset
-            && (overlaps || applied.owes_trigger)
-            && (applied.unseen > 0 || !connection.query(CODE_MAY_SET, &[]).await?.is_empty());
-        if applied.owes_trigger && (loses_some || *settings != applied.settings || may_set(query)) {
-            if overlaps {
-                return Err(overlap());
+        if let Some(former) = former.filter(|_| is_new) {
+            Box::pin(self.note_triggers(&mut applied)).await?;
+            if must_reset && lock(&self.part.calls).is_running(former) {
+                let values = Box::pin(self.in_effect()).await?.values;
+                applied.displaced.insert(former, (applied.unseen == 0).then_some(values));
             }
-            Box::pin(self.run_triggers_now()).await?;
-            applied.owes_trigger = false;
         }
         let mut script = Vec::new();
         if must_reset || renewed.is_all && applied.has_run_code {
@@ -127,12 +148,27 @@ impl Locking<'_> {
         }
         if applied.calls.insert(call) && !overlaps && former.is_some() {
             script.push("CLOSE ALL; DISCARD SEQUENCES".into());
+            if std::mem::take(&mut applied.has_set_constraints) {
+                script.insert(0, Box::pin(connection.texts(DEFER_AGAIN)).await?.concat().concat());
+            }
         }
-        let renewed = if applied.has_run_code { &renewed.names } else { &BTreeSet::new() };
-        script.extend(settings.statement(&applied.settings, renewed));
+        let names = if applied.has_run_code { &renewed.names } else { &BTreeSet::new() };
+        script.extend(settings.statement(&applied.settings, names));
         if is_new {
-            applied.displaced.extend(former.filter(|_| loses_some));
             (applied.has_run_code, applied.unseen) = (false, 0);
+        }
+        if let Some(values) = applied.displaced.remove(&call) {
+            let Some(mut values) = values else {
+                return veto(
+                    "another call of its transaction came between its statements, and its settings \
+                             may be lost. Use SET, or make such calls one after the other",
+                );
+            };
+            values.0.retain(|name, _| {
+                !renewed.names.contains(name) && (!renewed.is_all || name == "role")
+            });
+            script.extend(values.statement(&Settings::default(), &BTreeSet::new()));
+            applied.has_run_code = true;
         }
         applied.settings.clone_from(settings);
         *lock(&self.part.applied) = applied;
@@ -146,10 +182,43 @@ impl Locking<'_> {
         connection.script(&script.join("; ")).await
     }
 
-    /// As PostgreSQL would have at their client's `COMMIT`. Those that follow are deferred as usual.
-    async fn run_triggers_now(&self) -> Result<(), Trouble> {
-        self.check_deferred(true).await?;
-        self.adapter.quit_losers(self.part, self.connection).await?;
-        self.command(&self.connection.texts(DEFER_AGAIN).await?.concat().concat()).await
+    /// Gives the deferred triggers the settings that their calls had at their `COMMIT`.
+    pub async fn apply_for_triggers(&self) -> Result<(), Trouble> {
+        let mut applied = std::mem::take(&mut *lock(&self.part.applied));
+        if applied.for_triggers.is_some() {
+            self.note_triggers(&mut applied).await?;
+        }
+        let Some((InEffect { values, .. }, _)) = applied.for_triggers else { return Ok(()) };
+        self.command(&values.statement(&Settings::default(), &BTreeSet::new()).unwrap_or_default())
+            .await
+    }
+
+    /// The connection is leaving a call. All deferred triggers run together, so their calls must agree.
+    async fn note_triggers(&self, applied: &mut Applied) -> Result<(), Trouble> {
+        if !self.part.has_deferred_trigger() {
+            return Ok(());
+        }
+        let queued = self.connection.query(QUEUED, &[]).await?[0].get(0);
+        if applied.for_triggers.as_ref().is_some_and(|it| it.1 == queued) {
+            return Ok(());
+        }
+        let own = self.in_effect().await?;
+        let mut earlier = applied.for_triggers.iter().flat_map(|it| &it.0.meanings.0);
+        if let Some((name, _)) = earlier.find(|&(name, it)| own.meanings.0.get(name) != Some(it)) {
+            return veto(&format!(
+                "two of its calls have left deferred triggers, which run together, but differ in {name}. \
+                 Give them the same, or make the triggers NOT DEFERRABLE"
+            ));
+        }
+        applied.for_triggers = Some((own, queued));
+        Ok(())
+    }
+
+    async fn in_effect(&self) -> Result<InEffect, Trouble> {
+        let rows = self.connection.texts(IN_EFFECT).await?;
+        let column = |at: usize| {
+            Settings(rows.iter().map(|row| (row[0].clone(), row[at].clone())).collect())
+        };
+        Ok(InEffect { values: column(1), meanings: column(2) })
     }
 }

@@ -76,7 +76,7 @@ async fn a_table_that_was_restored_by_itself_is_refused_until_its_commits_are_gi
     fleet.stop_service(1).await;
     fleet.wait_for_servers(1, 1).await;
     let why = fleet.refusal(1, fleet.database(1)).await;
-    assert!(why.contains("public.cells has been dropped and made anew"), "{why}");
+    assert!(why.contains("public.cells has been dropped or renamed"), "{why}");
     let named = why.split("commit of ").nth(1).unwrap().split(',').next().unwrap();
     fleet.wait_for_servers(1, 1).await;
     let _service = fleet.serve(1, fleet.database(1).restored_without(named.parse().unwrap()));
@@ -133,4 +133,27 @@ async fn a_service_that_starts_while_a_dump_is_loaded_serves_no_empty_table() {
         drop(loader);
         assert_eq!(fleet.read(1, 0).await, 1);
     }
+}
+
+#[tokio::test]
+async fn a_table_that_was_restored_beside_its_original_is_refused() {
+    let fleet = start().await;
+    fleet
+        .alter(&restore(TABLES[1]).replace("DROP TABLE cells", "ALTER TABLE cells RENAME TO old"))
+        .await;
+    assert_serves_nothing(&fleet, &get(0)).await;
+}
+
+#[tokio::test]
+async fn a_load_that_was_interrupted_after_the_table_of_commits_is_refused() {
+    let mut fleet = Fleet::start(2).await;
+    bump_both(&fleet).await;
+    // A start notes the tables' keys, as the janitor does every second.
+    fleet.stop_service(1).await;
+    fleet.start_service(1);
+    dump(&fleet).await;
+    fleet
+        .alter(&(restore(TABLES[0]) + "DROP TABLE cells; CREATE TABLE cells (LIKE dump_cells)"))
+        .await;
+    assert_serves_nothing(&fleet, &get(0)).await;
 }

@@ -165,3 +165,23 @@ async fn a_function_that_nobody_calls_locks_no_table() {
     sql(&txn, 1, "SELECT 1").await.unwrap();
     assert!(is_free(&fleet, "LOCK cells").await);
 }
+
+#[tokio::test]
+async fn the_reader_of_a_view_that_is_refreshed_concurrently_does_not_commit() {
+    let fleet = Fleet::start(2).await;
+    fleet
+        .alter("CREATE MATERIALIZED VIEW kept AS TABLE cells; CREATE UNIQUE INDEX ON kept (id)")
+        .await;
+    for own in ["GRANT SELECT ON kept TO PUBLIC", "REFRESH MATERIALIZED VIEW kept"] {
+        fleet.commit(&format!("TABLE kept\n{own}\nTABLE kept")).await.unwrap();
+    }
+    let readers = [fleet.begin().await, fleet.begin().await];
+    for reader in &readers {
+        sql(reader, 1, "TABLE kept").await.unwrap();
+    }
+    fleet.alter("UPDATE cells SET n = 1; REFRESH MATERIALIZED VIEW CONCURRENTLY kept").await;
+    let [again, done] = readers;
+    for ended in [sql(&again, 1, "TABLE kept").await.map(drop), done.commit().await] {
+        assert_eq!(ended.unwrap_err().reason(), Some(Reason::Conflict));
+    }
+}

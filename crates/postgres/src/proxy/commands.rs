@@ -61,6 +61,7 @@ pub enum Argument {
     Parameter,
 }
 
+pub const ROLLBACK_TO: &str = "rolling back to a savepoint";
 /// The first words of all commands but calls.
 const VERBS: [&str; 18] = [
     "abort",
@@ -159,7 +160,7 @@ impl Command {
                 Self::Rollback
             }
             ["rollback", ..] if texts.contains(&"to") => {
-                return unsupported("rolling back to a savepoint");
+                return unsupported(ROLLBACK_TO);
             }
             ["commit" | "end" | "rollback" | "abort", ..] | ["prepare", "transaction", ..] => {
                 return unsupported("chained or prepared transactions");

@@ -60,6 +60,7 @@ struct Proxy {
     /// Owns the transactions of clients that have joined none.
     owner: OnceCell<Host>,
     timeout: Duration,
+    joins: Mutex<unjoined::Ended>,
     /// There is a new one for each connection to the daemon.
     adapter: Mutex<Weak<Adapter>>,
     /// By the two numbers that a request to cancel must show.
@@ -84,9 +85,16 @@ pub async fn serve(
     listener: Listener,
     timeout: Duration,
 ) -> Result<Infallible> {
-    let (door, owner, adapter, cancellations) = Default::default();
-    let proxy =
-        &Arc::new(Proxy { door, socket: socket.into(), owner, timeout, adapter, cancellations });
+    let (door, owner, joins, adapter, cancellations) = Default::default();
+    let proxy = &Arc::new(Proxy {
+        door,
+        socket: socket.into(),
+        owner,
+        timeout,
+        joins,
+        adapter,
+        cancellations,
+    });
     let why = "this service takes no calls. Give a token to `SELECT amalgam_join(..)`";
     let handler: Handler = Arc::new(move |_, _| Box::pin(async move { Err(Error::rejected(why)) }));
     let (database, handler) = (&database, &handler);

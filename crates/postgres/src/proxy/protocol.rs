@@ -24,7 +24,7 @@ use super::{
     session::{Binding, Session, Statement},
 };
 use crate::{
-    lexer::{Lexeme, lex},
+    query::Query,
     raw::{Answer, Parameter},
     report::Report,
     shape::quote,
@@ -69,16 +69,10 @@ impl Prepared {
 
     fn is_query(&self) -> bool {
         let Statement { text, command, .. } = &self.statement;
-        let mut pairs = lex(text).zip(lex(text).skip(1));
-        let writes = |(before, word): (Lexeme, Lexeme)| {
-            (before.is("(") || before.is(")"))
-                && ["insert", "update", "delete", "merge"].iter().any(|it| word.is(it))
-        };
+        let query = Query { text, parameters: &[], relayed: None };
         matches!(command, Command::Sql | Command::Configure(_))
-            && ["select", "table", "values", "with"]
-                .iter()
-                .any(|it| it.eq_ignore_ascii_case(first_word(text)))
-            && !pairs.any(writes)
+            && query.begins_with(&["select", "table", "values", "with"])
+            && !query.has_write()
     }
 
     fn check_columns(&self, answer: Answer) -> Result<Answer, Report> {

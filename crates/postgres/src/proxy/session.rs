@@ -15,7 +15,7 @@ use tokio_postgres::types::{ToSql, Type};
 use super::{
     Proxy,
     client::Client,
-    commands::{Argument, Command, Function, Modes, unsupported},
+    commands::{Argument, Command, Function, Modes, ROLLBACK_TO, unsupported},
     unjoined::{self, LastJoin},
     variables::{self, Variables},
     work::{Work, client_has_gone},
@@ -23,7 +23,6 @@ use super::{
 use crate::{
     Sql,
     connection::{Trouble, promptly},
-    lock,
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
     report::Report,
@@ -37,6 +36,8 @@ pub struct Session {
     modes: Modes,
     /// Its block has failed where PostgreSQL's would have gone on, so its driver may expect a commit.
     is_spoiled: bool,
+    /// That was at a `ROLLBACK TO`. A driver may then roll back all, and take that for what its program had asked.
+    has_lost_savepoint: bool,
     pub(super) work: Option<Work>,
     last_join: Option<LastJoin>,
     cancelled: Arc<Notify>,
@@ -70,6 +71,7 @@ impl Session {
             status: TransactionStatus::Idle,
             modes: Modes::default(),
             is_spoiled: false,
+            has_lost_savepoint: false,
             work: None,
             last_join: None,
             cancelled,
@@ -174,7 +176,9 @@ impl Session {
                 }
                 "SET"
             }
-            Command::Commit if self.is_spoiled => {
+            command @ (Command::Commit | Command::Rollback)
+                if self.has_lost_savepoint || self.is_spoiled && *command == Command::Commit =>
+            {
                 self.end(false);
                 let why = "nothing was committed: the transaction was rolled back at a statement that this \
                            proxy does not support, such as ROLLBACK TO a savepoint";
@@ -215,7 +219,9 @@ impl Session {
                 // It opens a block, so that after a failure here no statement commits by itself.
                 if *function == Function::Join {
                     self.status = TransactionStatus::Transaction;
-                    self.last_join = Some(LastJoin::default());
+                    if let Some(last) = self.last_join.replace(LastJoin::default()) {
+                        last.forget(&self.proxy.joins);
+                    }
                 }
                 let result = self.call(*function, value_of(argument, binding)?, client).await?;
                 return self.one_value(statement, &result, client).await;
@@ -282,6 +288,7 @@ impl Session {
 
     /// Any error aborts the transaction. A block then stays failed until the client ends it.
     pub async fn fail(&mut self, report: &Report) {
+        self.last_join.iter_mut().for_each(LastJoin::note_error);
         if let Some(work) = self.work.take() {
             work.abort(Error::veto(report)).await;
         }
@@ -290,6 +297,8 @@ impl Session {
             _ => {
                 self.status = TransactionStatus::Error;
                 self.is_spoiled |= report.code() == "0A000" && report.routine().is_none();
+                self.has_lost_savepoint |=
+                    self.is_spoiled && report.to_string().contains(ROLLBACK_TO);
             }
         }
     }
@@ -319,12 +328,12 @@ impl Session {
         if is_joined || allowed.unwrap_or(self.last_join.is_none()) {
             return Ok(());
         }
-        let (last_join, limit) =
-            (self.last_join.clone().filter(|_| allowed.is_none()), self.proxy.timeout);
+        let (last_join, proxy) =
+            (self.last_join.clone().filter(|_| allowed.is_none()), self.proxy.clone());
         let check = |sql: Sql| async move {
             let is_refused = sql.part.has_written(&sql.adapter).await?
                 && match last_join {
-                    Some(it) => it.may_go_on(&sql.adapter, limit).await,
+                    Some(it) => it.may_go_on(&sql.adapter, &proxy.joins).await,
                     None => true,
                 };
             if is_refused { Err(sql.part.fail(unjoined::refusal()).into()) } else { Ok(()) }
@@ -340,7 +349,8 @@ impl Session {
         (self.status, self.modes, self.is_spoiled) =
             (TransactionStatus::Idle, Modes::default(), false);
         self.variables.end_transaction(is_committed);
-        self.last_join.iter_mut().for_each(LastJoin::end);
+        self.last_join.iter_mut().for_each(|it| it.end(&self.proxy.joins));
+        self.has_lost_savepoint = false;
     }
 
     async fn call(

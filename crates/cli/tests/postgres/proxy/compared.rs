@@ -176,6 +176,29 @@ async fn a_commit_fails_if_only_the_proxy_has_spoiled_its_block() {
 }
 
 #[tokio::test]
+async fn a_rollback_fails_if_its_client_had_meant_only_a_savepoint() {
+    let (_fleet, proxy) = Proxy::start().await;
+    let script = [
+        ("BEGIN; SAVEPOINT a; ROLLBACK TO a", "error 0A000"),
+        ("ROLLBACK", "error 0A000"),
+        (&get(0), "0"),
+    ];
+    expect(&proxy.connect().await, &script).await;
+}
+
+#[tokio::test]
+async fn a_read_only_transaction_makes_no_write_that_postgres_overlooks() {
+    let (fleet, proxy) = Proxy::start().await;
+    fleet.alter("SELECT lo_create(7)").await;
+    for reads in ["locked", "unlocked"] {
+        for write in ["SELECT lo_unlink(7)", "EXPLAIN ANALYZE CREATE TABLE t AS SELECT 1"] {
+            let text = format!("BEGIN READ ONLY; SET amalgam.reads = {reads}; {write}; ROLLBACK");
+            expect(&proxy.connect().await, &[(&text, "error 25006")]).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn what_would_be_ignored_in_silence_is_refused() {
     let (_fleet, proxy) = Proxy::start().await;
     for first in [

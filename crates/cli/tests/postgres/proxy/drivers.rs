@@ -104,8 +104,6 @@ async fn conforms(command: impl FnOnce(u16) -> Command) {
     let (carried, answer) = tokio::join!(carried, asked);
     assert_eq!((carried.unwrap_err().reason(), &*answer), (Some(Reason::Vetoed), "error 23514"));
 
-    // A connection whose last request was aborted may not write by itself, which the checks do.
-    fleet.hosts[0].transact(|txn| async move { add(&txn, service, 5, 0).await }).await.unwrap();
     assert_eq!(service.lock().await.ask("check").await, "checked");
     survives_kills(&fleet, proxy, &services).await;
 }

@@ -4,7 +4,7 @@ use amalgam::Caller;
 use amalgam_postgres::tokio_postgres::Client;
 
 use super::{Proxy, ask, compared, joined, sessions::expect};
-use crate::fleet::{bump, get};
+use crate::fleet::{bump, eventually, get};
 
 const REFUSED: &str = "error 0A000";
 
@@ -23,7 +23,11 @@ async fn a_requests_second_commit_does_not_commit_by_itself() {
         fleet.begin().await.carry(request, |_, _| true).await.unwrap();
     }
     // That request's transaction has aborted, and the request may not have noticed.
-    expect(&pool[0], &[(&bump(1), REFUSED), (&get(1), "0")]).await;
+    joined(&*fleet.begin().await, &pool[0], "COMMIT").await.unwrap();
+    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
+    for client in pool {
+        expect(client, &[(&bump(1), REFUSED), (&get(1), "0")]).await;
+    }
     expect(&pool[0], &[("SET amalgam.unjoined_writes = allowed", ""), (&bump(1), "")]).await;
     let strict = proxy.connect_with("options=--amalgam.unjoined_writes=refused").await.unwrap();
     expect(&strict, &[(&bump(1), REFUSED), (&get(1), "1")]).await;
@@ -78,16 +82,49 @@ async fn a_deferred_trigger_runs_under_the_settings_of_its_own_commit() {
     fleet.alter(schema).await;
     let (client, txn) = (proxy.connect().await, fleet.begin().await);
     for call in [
-        "SET LOCAL app.cell = 1; INSERT INTO posts VALUES (1); COMMIT",
-        "SELECT set_config('app.cell', '2', true); INSERT INTO posts VALUES (2); COMMIT",
-        "SET LOCAL app.cell = 0; INSERT INTO posts VALUES (3); SET LOCAL app.cell = 3; COMMIT",
+        "SET LOCAL app.cell = 0; INSERT INTO posts VALUES (1); SET LOCAL app.cell = 1; COMMIT",
+        "SET LOCAL app.request = 2; SELECT set_config('app.cell', '1', true); INSERT INTO posts VALUES (2); COMMIT",
+    ] {
+        joined(&txn, &client, call).await.unwrap();
+    }
+    let look = format!("SET LOCAL app.cell = 3; {}; COMMIT", get(1));
+    assert_eq!(joined(&txn, &client, &look).await.unwrap(), "0", "they have run early");
+    txn.commit().await.unwrap();
+    assert_eq!(ask(&client, &get(1)).await, "3");
+
+    let txn = fleet.begin().await;
+    for cell in [1, 2] {
+        let call = format!("SET LOCAL app.cell = {cell}; INSERT INTO posts VALUES (1); COMMIT");
+        joined(&txn, &client, &call).await.unwrap();
+    }
+    assert!(txn.commit().await.unwrap_err().to_string().contains("differ in app.cell"));
+}
+
+#[tokio::test]
+async fn a_call_does_not_inherit_immediate_constraints() {
+    let (fleet, proxy) = Proxy::start().await;
+    fleet.alter("CREATE TABLE notes (cell int REFERENCES cells INITIALLY DEFERRED)").await;
+    let (client, txn) = (proxy.connect().await, fleet.begin().await);
+    for call in [
+        "SET CONSTRAINTS ALL IMMEDIATE; COMMIT",
+        "INSERT INTO notes VALUES (99); INSERT INTO cells VALUES (99); COMMIT",
     ] {
         joined(&txn, &client, call).await.unwrap();
     }
     txn.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_call_keeps_what_its_function_has_set_although_another_comes_between() {
+    let (fleet, proxy, [client, _]) = compared::start().await;
+    let texts = [
+        "SELECT act('role', 'guest')",
+        "SELECT 1 / (current_user = 'clerk')::int",
+        "SELECT current_user",
+    ];
     assert_eq!(
-        ask(&client, "SELECT array_agg(n ORDER BY id) FROM cells WHERE id < 4").await,
-        "{0,1,2,3}"
+        overlap(&*fleet.begin().await, &[client, proxy.connect().await], texts).await,
+        "guest"
     );
 }
 
@@ -121,12 +158,27 @@ async fn calls_that_overlap_lose_no_update() {
     let clients = [proxy.connect().await, proxy.connect().await];
     let put =
         |cell| format!("INSERT INTO cells VALUES ({cell}, 1) ON CONFLICT (id) DO UPDATE SET n = 1");
+    let parts = "CREATE TABLE parts (LIKE cells INCLUDING ALL) PARTITION BY RANGE (id);
+                 CREATE TABLE rest PARTITION OF parts DEFAULT; INSERT INTO parts TABLE cells";
+    fleet.alter(parts).await;
+    let part = |id| format!("UPDATE parts SET n = 1 WHERE id = {id}");
     let (scan, set) = ("SELECT sum(n) FROM cells", "UPDATE cells SET n = 1 WHERE id = 0");
     for (texts, answer) in [
         ([&*get(0), set, set], REFUSED),
         ([&get(99), &put(99), &put(99)], REFUSED),
         ([scan, set, "UPDATE cells SET n = 1"], REFUSED),
         ([&format!("SET LOCAL amalgam.reads = unlocked; {}", get(0)), set, set], REFUSED),
+        ([&format!("{} RETURNING n", put(0)), set, set], REFUSED),
+        (
+            [
+                &get(0),
+                &format!("SET LOCAL amalgam.reads = unlocked; WITH a AS ({set}) SELECT 1"),
+                set,
+            ],
+            REFUSED,
+        ),
+        (["SELECT n FROM parts WHERE id = 0", &part(0), &part(0)], REFUSED),
+        (["SELECT n FROM parts WHERE id = 0", &part(1), &part(0)], ""),
         ([&get(0), &bump(1), set], ""),
         ([scan, &put(1), &put(0)], ""),
         ([&bump(0), &bump(0), &bump(0)], ""),
@@ -153,6 +205,15 @@ async fn lastval_and_currval_give_no_number_of_a_trial_or_of_another_call() {
         "101"
     );
     assert_eq!(then("INSERT INTO notes VALUES (lastval()) RETURNING of").await, REFUSED);
+    fleet.alter("CREATE FUNCTION draw() RETURNS bigint RETURN nextval('orders_id_seq')").await;
+    assert_eq!(
+        ask(
+            &clients[0],
+            "SELECT draw(); INSERT INTO lines (of) SELECT lastval() FROM cells LIMIT 1"
+        )
+        .await,
+        REFUSED
+    );
     fleet.alter("CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()").await;
     assert_eq!(then("SELECT lastval()").await, REFUSED);
     let texts = [order, order, "SELECT currval('orders_id_seq')"];
