@@ -299,8 +299,8 @@ An independent check listed the tests that had been loosened or could not fail. 
 | Audit: handlers' mixes, reused ids, a reader's two answers | Each is reported, and counts against its promises | They come by chance, so they fail no run |
 | Audit: the promises | One is "unproved" if its runs lacked what it is about | Some have no scenario |
 | Audit: restarts, and six replicas | `a_restart_waits_for_nobody` has the defaults again, and `six_lose_two_disks_with_no_operator` gives no word. Both are known issues | |
-| Audit: failover | Two more scenarios run the full load. **Neither has passed yet:** one was tried on three busy cores, where it ran out of time, as did an older scenario beside it | The others keep 30%, and the last resort runs with none, since it may lose commits |
-| Audit: backups | Half of the restores of one service must really happen. No scenario has run with this floor yet | |
+| Audit: failover | Two more scenarios run the full load. Each has passed once, alone on three cores. Before that the first ran out of time there, beside a build and an older scenario, which did too | The others keep 30%, and the last resort runs with none, since it may lose commits |
+| Audit: backups | Half of the restores of one service must really happen | |
 
 Not restored: the excuse for a fault on an idle standby, in the audit and the lab, since a history does not say where a service ran. Nor were the simulator's excuses for a closed birth host, for a store that is being claimed and for a reused id,
 or its bounds on a disk's size and on the time to rest.
