@@ -1,6 +1,6 @@
 # A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer. It takes an ordinary fault: a connection that stalls, and a client with a timeout.
 
@@ -11,3 +11,5 @@ Found by an independent check. Open.
 **Repeats:** 3 of 3. **Control:** if the same stall comes just before the head, the transaction aborts, `transact` retries, and the balance is 10. The client cannot tell the two apart.
 
 **Cause:** `Drop for CarriedBody`, in `crates/tower/src/body.rs`, dooms the transaction only if `awaits_status`, which is for gRPC. A plain body that was polled, was pending, and is then dropped is not counted as lost. Any timeout or `select!` around the request and its body does that. This is not the known case in which the commit has already been sent, nor the Python one.
+
+**Fix and test:** those of [a lost body](lost-body-commits-twice.md).

@@ -13,6 +13,7 @@ mod large;
 mod limits;
 mod long_work;
 mod loose_ends;
+mod meter;
 mod once;
 mod oversize;
 mod owners;
