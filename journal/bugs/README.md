@@ -480,7 +480,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java transaction committed although its XA resource had rolled back](xa-silent-rollback.md) | fixed |
 |  | [The Java pool ran statements in the wrong transaction, and could lose them](java-statement-in-the-wrong-transaction.md) | fixed |
 |  | [The gateway changed its answer to a repeated commit, and its example clients changed values](gateway-changed-its-answer.md) | fixed |
-|  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice](abandoned-body-commits-twice.md) | **open** |
+|  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice](abandoned-body-commits-twice.md) | fixed |
 |  | [`Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit](abort-from-a-closed-door-commits.md) | fixed |
 |  | [A client could write lines of its own into the daemon's log](client-forges-lines-for-the-operator.md) | fixed |
 |  | [A collector's password was written to the log, and was not sent to the collector](collector-password-is-logged-and-not-sent.md) | fixed |
@@ -515,7 +515,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | fixed |
 |  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | fixed |
 |  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | fixed |
-|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | fixed |
+|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | **open** |
 |  | [A `Standard` server is told that a transaction aborted although its owner was told that it committed](one-phase-server-hears-aborted-for-a-commit.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |
 |  | [Python's `checkpoint` raises an abort although its work has committed](aborted-checkpoint-has-committed.md) | fixed |
@@ -742,23 +742,23 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two removals at once left a removed host on a service's list](two-removals-strand-a-third-host.md) | fixed |
 |  | [Two hosts that had never run blocked each other's removal](unstarted-hosts-block-each-others-removal.md) | fixed |
 |  | [A key that another user has used returns that user's result, and the work is not done](users-share-idempotency-keys.md) | fixed |
-|  | [A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits](deferred-trigger-runs-before-later-calls.md) | **open** |
+|  | [A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits](deferred-trigger-runs-before-later-calls.md) | fixed |
 |  | [A Java program that goes back to the earlier jar and is upgraded again is refused its sound database](jar-rollback-makes-the-pool-refuse.md) | fixed |
 |  | [A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL](large-object-write-takes-no-turn.md) | fixed |
-|  | [`lastval()` still stores the wrong number through the proxy if a function drew the right one](lastval-after-a-function-is-wrong.md) | **open** |
-|  | [A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error](nested-rollback-still-loses-the-commit.md) | **open** |
+|  | [`lastval()` still stores the wrong number through the proxy if a function drew the right one](lastval-after-a-function-is-wrong.md) | fixed |
+|  | [A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error](nested-rollback-still-loses-the-commit.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
-|  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again](one-abort-stops-plain-writes-for-a-minute.md) | **open** |
-|  | [Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`](parallel-calls-lose-an-update-after-returning.md) | **open** |
+|  | [After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again](one-abort-stops-plain-writes-for-a-minute.md) | fixed |
+|  | [Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`](parallel-calls-lose-an-update-after-returning.md) | fixed |
 |  | [The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values](pool-forgets-the-urls-variable.md) | fixed |
-|  | [On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits](read-only-block-deletes-a-large-object.md) | **open** |
+|  | [On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits](read-only-block-deletes-a-large-object.md) | fixed |
 |  | [A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection](second-commit-on-another-connection-stays.md) | **open** |
-|  | [One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call](set-constraints-reaches-later-calls.md) | **open** |
-|  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits](table-restored-beside-its-original-is-served.md) | **open** |
+|  | [One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call](set-constraints-reaches-later-calls.md) | fixed |
+|  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits](table-restored-beside-its-original-is-served.md) | fixed |
 |  | [A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent](typo-hands-the-socket-to-a-second-daemon.md) | fixed |
-|  | [One unused function that calls `set_config` makes the proxy veto parallel calls that only read](unused-function-vetoes-parallel-calls.md) | **open** |
-|  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits](concurrent-refresh-passes-a-reader.md) | **open** |
-|  | [If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables](interrupted-parallel-restore-is-served.md) | **open** |
+|  | [One unused function that calls `set_config` makes the proxy veto parallel calls that only read](unused-function-vetoes-parallel-calls.md) | fixed |
+|  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits](concurrent-refresh-passes-a-reader.md) | fixed |
+|  | [If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables](interrupted-parallel-restore-is-served.md) | fixed |
 |  | [`amalgam abort` could not stop a job that made checkpoints](abort-misses-a-job-that-checkpoints.md) | fixed |
 |  | [An added host that loses its disk before it has first opened needs the last resort](added-host-has-one-copy.md) | **open** |
 |  | [A client that made checkpoints could hold a lock for ever](checkpoints-outlast-the-time-limit.md) | fixed |
@@ -809,6 +809,20 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | **open** |
 |  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | **open** |
 |  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | **open** |
+|  | [A store now vetoes parallel calls that read a key and then `add` or `append` to it, although they lose no update](add-after-a-read-is-vetoed.md) | **open** |
+|  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | **open** |
+|  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | **open** |
+|  | [In Python, a sound transaction is vetoed for the error of another, unrelated transaction under the same `asyncio.gather`](failed-sibling-vetoes-a-transaction.md) | **open** |
+|  | [The gateway still commits without an unawaited call that was rejected, if the rejection comes before the request to commit](gateway-commits-past-an-uncounted-rejection.md) | **open** |
+|  | [The gateway aborts a transaction as `failure` for equal calls that are made one after the other, if other calls run beside them](gateway-takes-sequential-calls-for-a-repeat.md) | **open** |
+|  | [After a relay's process group gets SIGHUP, its delivery now keeps running, and lands after later events](hung-up-relay-leaves-its-delivery-running.md) | **open** |
+|  | [A Python transaction still commits without a rejected call of an unawaited task, if that task uses `wait_for`, a `TaskGroup` or `as_completed`](nested-task-hides-a-rejection.md) | **open** |
+|  | [During a rolling upgrade, an owner of the earlier release gets another result than the first for an idempotent request, or is told that it was rejected](older-owner-misreads-a-saved-result.md) | **open** |
+|  | [Parallel calls of one transaction can each read a key that the other then writes, and both commit](parallel-calls-skew-two-keys.md) | **open** |
+|  | [With `carry` and no digest, an owner can commit with the response of a run that a VM rollback has undone](plain-carry-misses-a-rollback.md) | **open** |
+|  | [The guide's `Meter` never checkpoints under a steady load](sample-never-checkpoints.md) | fixed |
+|  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
+|  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
