@@ -141,10 +141,12 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Tokens](tokens.md) | How does a transaction cross HTTP? | As a token that is good once, and a receipt for the response |
 | [Heirs](heirs.md) | How does long work commit, and keep its locks? | A new transaction inherits them as the votes are asked for |
 | [Java](java.md) | How do JTA and XA resources take part? | By JNI over the Rust SDK, with a two-phase server for each resource |
+| [The Java pool](java-pool.md) | What may the pool assume of its database? | Nothing. The database keeps a branch's bounds, and a row proves each commit |
 | [The gateway](gateway.md) | How does a language without an SDK take part? | Over HTTP, with a secret handle for each transaction. Servers poll for their calls |
 | [PostgreSQL](postgres.md) | How does a database take part? | Its gid goes into the host's log, and its reads wait for what is prepared |
 | [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |
 | [The PostgreSQL proxy](postgres-proxy.md) | How does a service in another language use the adapter? | Through its own driver. The proxy runs each statement as a handler would |
+| [Writes that follow a join](postgres-unjoined-writes.md) | What if a request commits twice? | The proxy refuses a write that may belong to a request which has joined |
 | [PostgreSQL's speed](postgres-speed.md) | What does a keyed statement cost? | Less, since the catalog is remembered. The aim of half of plain two-phase commit was missed, and a server that adds no SQL misses it too |
 | [Python](python.md) | Bind the Rust SDK, or write another? | Another, on asyncio, which also tried the protocol's page |
 | [Rough edges](rough-edges.md) | What does a new user trip over? | Three things that we mended, and three that we left |
@@ -153,6 +155,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | entry | question | answer |
 | --- | --- | --- |
 | [The map and the certificates](fleet-map.md) | How do 400 hosts change, with no central place? | By signed decrees, in a set that only grows |
+| [Agreeing on changes](agreeing-on-changes.md) | What if two of the operator's commands race? | Each change takes a slot by Paxos, and the loser checks again |
 | [The model of counting](replicas-model.md) | Does hearing five of six hold with delayed messages, and how do four grow to six? | Yes, with three more rules. One learner at a time |
 | [Names](names.md) | What if addresses change? | Names are kept, looked up on other threads, and remembered on disk |
 | [Going on without hosts](going-on-without-hosts.md) | How does an operator go on without hosts that do not answer? | With most of the fleet, and only after shutting those hosts out |
@@ -162,6 +165,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Two binaries](two-binaries.md) | Why is the lab a second binary? | The daemon's package does without it. The entry says what that gained |
 | [Seeing](seeing.md) | How does one command see every host? | The local daemon passes the question on, and the command draws the conclusions |
 | [The local guard](local-guard.md) | What can one greedy client do? | Use up its own share. Each user has an account, outside the core |
+| [Who gives way](who-gives-way.md) | Who is refused at a limit that callers share? | The user who holds far more than the newcomer's, or else the newcomer |
 | [Pushing back](push-back.md) | Who pays when a server or a link is flooded, or a field is too long? | The transaction that does not fit. Nobody is closed for what others sent |
 
 ## Testing and measuring
