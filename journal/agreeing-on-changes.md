@@ -21,8 +21,9 @@ Bids are ordinary decrees with two more fields. The previous release stores and 
 **The quorum is a plain majority**, with the lowest id as the tie-break. New ids need a margin of two, against a host that is restored between two bids. Two hosts of three fail that, and could then not even resume one.
 `remove --dead --accept-data-loss` needs no quorum, since with one replica most hosts may be lost for good.
 
-**An interrupted command leaves its proposal**, and Paxos makes the next command deliver it. By then a standby may have data, a dead host may be back, or the new authority's key may be in another directory.
-So those things are checked again just before each delivery. If that fails for 10 s, the slot gets a decree that does nothing. This is the one place where time matters: a command that has passed this check, and then pauses for 10 s before it sends, can deliver too.
+**An interrupted command leaves its proposal.** At first the next command delivered it, as Paxos says, after checking it again. That was wrong: [`fleet drain` completed a removal](bugs/drain-completes-an-abandoned-removal.md) that its operator had abandoned.
+Now only its own command delivers a proposal. Another waits 10 s, and then gives the slot a decree that does nothing. A host that has this refuses the late delivery.
+That departs from Paxos in one case. If the decree reaches only hosts that the second command cannot reach, and gossip has not spread it, both commands' changes take effect.
 
 **The directory is only a cache.** A decree from there is given to nobody until some host shows it. Commands that only look still pass on what one host has to the others, as gossip would.
 Without that, `show --wait` would wait for links that idle hosts do not make.

@@ -14,7 +14,7 @@ It is retired at once. The decree spares the certificates of the hosts that were
 Retiring with no exception would be simpler, but a routine rotation would then shut out every host that is down.
 
 ## What it costs
-A host of the previous release spares none, so it refuses a missed host until that is rotated. A host that alone holds a decree of the old authority must be replaced.
+A host of the previous release spares none, so the old key stays good while one runs and a host is down. A host that alone holds a decree of the old authority must be replaced.
 
 ## Tests
 `the_old_key_makes_no_good_certificate_while_a_host_is_down`.

@@ -3,10 +3,12 @@
 use std::{fs, process::Command, thread, time::Duration};
 
 use amalgam_lab::faults::Fault;
+use amalgam_wire::fleet::{Decree, DecreeFrame, Decrees, Signed, Trust};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use prost::Message;
 
 use crate::{bad_input::is_turned_away, fixture::*, fleet::*};
 
@@ -45,10 +47,7 @@ fn a_rotation_that_another_has_overtaken_does_not_overwrite_its_key() {
 fn the_old_key_makes_no_good_certificate_while_a_host_is_down() {
     let cluster = Fixture::plain(4);
     let forged = copy(&cluster.layout().host(0), &["host.pem", "host.key"]);
-    let stolen = fs::read_to_string(cluster.directory().join("authority.key")).unwrap();
-    let mut name = rcgen::CertificateParams::default();
-    name.distinguished_name.push(rcgen::DnType::CommonName, "Amalgam authority 0");
-    let issuer = rcgen::Issuer::new(name, rcgen::KeyPair::from_pem(&stolen).unwrap());
+    let issuer = first_authority(&cluster);
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let mut params = rcgen::CertificateParams::new(["host-0.amalgam".into()]).unwrap();
     params.serial_number = Some(1000.into());
@@ -62,4 +61,47 @@ fn the_old_key_makes_no_good_certificate_while_a_host_is_down() {
         assert!(is_turned_away(&cluster, forged.path()));
     });
     cluster.deposit(0, &[0, 1]);
+}
+
+fn authority_key(cluster: &Fixture) -> rcgen::KeyPair {
+    let key = fs::read_to_string(cluster.directory().join("authority.key")).unwrap();
+    rcgen::KeyPair::from_pem(&key).unwrap()
+}
+
+fn first_authority(cluster: &Fixture) -> rcgen::Issuer<'static, rcgen::KeyPair> {
+    let mut name = rcgen::CertificateParams::default();
+    name.distinguished_name.push(rcgen::DnType::CommonName, "Amalgam authority 0");
+    rcgen::Issuer::new(name, authority_key(cluster))
+}
+
+/// Makes this the only decree, as if a command had been interrupted after it.
+pub fn give_all_hosts(cluster: &Fixture, decree: Decree) {
+    let decree = DecreeFrame { decree: Some(decree), slot: None }.encode_to_vec();
+    let signature = rcgen::SigningKey::sign(&authority_key(cluster), &decree).unwrap().into();
+    let body = Decrees::from(vec![Signed { decree: decree.into(), signature }]).encode_to_vec();
+    let file = [b"amalgam changes 1\n", &crc32c::crc32c(&body).to_le_bytes()[..], &body].concat();
+    cluster.during(Fault::Kill, &cluster.hosts(), || {
+        let hosts = cluster.hosts().into_iter().map(|host| cluster.layout().host(host));
+        for directory in hosts.chain([cluster.directory().into()]) {
+            fs::write(directory.join("cluster.changes"), &file).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_rotation_retires_no_authority_while_it_does_not_know_the_certificate_of_a_silent_host() {
+    let cluster = Fixture::plain(4);
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    params.distinguished_name.push(rcgen::DnType::CommonName, "Amalgam authority 1");
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let certificate =
+        params.signed_by(&key, &first_authority(&cluster)).unwrap().der().to_vec().into();
+    give_all_hosts(&cluster, Trust { generation: 1, certificate }.into());
+    let operator = copy(cluster.directory(), &["cluster.toml", "authority.pem", "cluster.changes"]);
+    fs::write(operator.path().join("authority.key"), key.serialize_pem()).unwrap();
+
+    cluster.during(Fault::Kill, &[3], || refused(operator.path(), "rotate", "STILL GOOD"));
+    cluster.deposit(0, &[3]);
+    assert_eq!(fleet(operator.path(), "rotate")["authorities"].to_string(), "[1]");
 }

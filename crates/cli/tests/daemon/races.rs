@@ -9,7 +9,8 @@ use std::{
 
 use amalgam_daemon::Cluster;
 use amalgam_lab::faults::Fault;
-use amalgam_wire::fleet::State;
+use amalgam_wire::fleet::{Bid, DecreeFrame, Restate, State};
+use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
@@ -206,4 +207,27 @@ fn survives_random_commands(seed: u64) {
 fn random_pairs_of_commands_leave_every_service_served_with_every_commit() {
     let seed = std::env::var("AMALGAM_SEED").map(|it| it.parse().unwrap());
     survives_random_commands(seed.unwrap_or(1));
+}
+
+#[test]
+fn no_command_completes_a_removal_that_another_has_left_unfinished() {
+    let cluster = Fixture::plain(5);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[4]);
+    // What `fleet remove 4 --dead` leaves if it is interrupted after its second bid.
+    let removal = Restate { host: 4, state: State::Removed.into(), clock: 1, is_unsettled: None };
+    let proposal = DecreeFrame { decree: Some(removal.into()), slot: Some(0) }.encode_to_vec();
+    let bid = Bid {
+        host: u32::MAX,
+        ballot: 1,
+        admit: None,
+        slot: Some(0),
+        proposal: Some(proposal.into()),
+    };
+    crate::authorities::give_all_hosts(&cluster, bid.into());
+
+    cluster.during(Fault::Kill, &[4], || {
+        assert_eq!(fleet(directory, "resume 2")["hosts"][4]["state"], "active");
+    });
+    assert_eq!(cluster.balance(4), 1);
 }

@@ -12,17 +12,17 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    fleet::{Bid, Decree, DecreeFrame, Held, State},
+    fleet::{Bid, Decree, DecreeFrame, Held},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use prost::Message;
 
-use super::{Fleet, POLL_PAUSE, Removal, list};
+use super::{Fleet, POLL_PAUSE, list};
 use crate::{certificate, clock};
 
 /// A command bids for at least this long, whatever its timeout.
 const BIDDING_TIME: Duration = Duration::from_secs(30);
-/// So long the winner of a slot has to deliver a decree that this operator cannot deliver for it.
+/// So long the winner of a slot has to deliver its decree.
 const DELIVERY_TIME: Duration = Duration::from_secs(10);
 
 impl Fleet {
@@ -54,24 +54,35 @@ impl Fleet {
             if let Some(chosen) =
                 self.vote(Bid { proposal: Some(frame.into()), ..blank(slot) }, &quorum)?
             {
-                self.fill(slot, chosen.proposal())?;
+                // No command delivers another's decree, whose operator may have thought better of it long ago.
+                let is_ours = ours.contains(&certificate::fingerprint(chosen.proposal()));
+                self.fill(slot, chosen.proposal(), |fleet| {
+                    ensure!(is_ours, "its command has not gone on");
+                    propose(fleet).map(drop)
+                })?;
             }
         }
         Ok(())
     }
 
-    /// Delivers the decree that has won a slot. It may be that of a command which was interrupted long ago.
-    fn fill(&mut self, slot: u64, frame: &[u8]) -> Result<()> {
-        let decree = DecreeFrame::decode(frame)?.decree;
-        let decree = decree.context("an unfinished change to the map needs a newer build")?;
+    /// Delivers the decree that has won a slot once it passes `check`. If it does not in time, the slot is left empty.
+    fn fill(
+        &mut self,
+        slot: u64,
+        frame: &[u8],
+        mut check: impl FnMut(&Self) -> Result<()>,
+    ) -> Result<()> {
         let until = Instant::now() + DELIVERY_TIME;
         while self.cluster.next_slot() == slot {
-            let frame = match self.clear_the_way(&decree) {
-                Ok(()) => frame.to_vec(),
+            let (frame, claim) = match check(self).and_then(|()| self.reserve_names(frame)) {
+                Ok(()) => (frame.to_vec(), Some(slot)),
                 Err(why) if Instant::now() >= until => {
                     (self.narrate)(&format!("an unfinished change is dropped: {why:#}"));
-                    DecreeFrame { decree: Some(blank(slot).into()), slot: Some(slot) }
-                        .encode_to_vec()
+                    (
+                        DecreeFrame { decree: Some(blank(slot).into()), slot: Some(slot) }
+                            .encode_to_vec(),
+                        None,
+                    )
                 }
                 Err(_) => {
                     thread::sleep(POLL_PAUSE);
@@ -79,25 +90,14 @@ impl Fleet {
                     continue;
                 }
             };
-            self.deliver(self.authority.sign_encoded(frame)?)?;
+            self.deliver(self.authority.sign_encoded(frame)?, claim)?;
         }
         Ok(())
     }
 
-    /// A slot only holds the map still. This checks what else the decree rests on, just before it takes effect.
-    fn clear_the_way(&self, decree: &Decree) -> Result<()> {
-        match decree {
-            Decree::NameService(naming) => self.check_new_hosts(naming, true),
-            Decree::Trust(trust) => {
-                let key = certificate::read_key(&self.layout.authority_key(), &trust.certificate)?;
-                key.map(drop).context("only another operator has the key of the new authority")
-            }
-            Decree::Restate(it) if it.state() == State::Removed => {
-                let is_replaced = self.cluster.objection(it.host, it.clock).is_some();
-                ensure!(!is_replaced, "host {} has been replaced since", it.host);
-                let is_dead = self.state(it.host)? != State::Closed || !self.is_running(it.host);
-                self.check_removal(Removal { host: it.host, is_dead, accepts_loss: true })
-            }
+    fn reserve_names(&self, frame: &[u8]) -> Result<()> {
+        match DecreeFrame::decode(frame)?.decree {
+            Some(Decree::NameService(naming)) => self.check_new_hosts(&naming, true),
             _ => Ok(()),
         }
     }

@@ -2,20 +2,21 @@
 //! then moves the hosts over, and only then narrows it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, thread,
     time::{Duration, Instant},
 };
 
 use amalgam_wire::{
     HostId,
-    fleet::{ListLinks, Retire, Revocation, Revoke, Spared},
+    fleet::{ListLinks, Renew, Retire, Revocation, Revoke, Spared},
 };
 use anyhow::{Result, ensure};
+use rustls::pki_types::pem::PemObject;
 
 use super::{Fleet, POLL_PAUSE, list};
 use crate::{
-    certificate::{self, Facts},
+    certificate::{self, Der, Facts},
     durably::{self, SECRET},
 };
 
@@ -27,15 +28,7 @@ impl Fleet {
     /// Makes a new authority, and replaces the key in the directory. The old one can sign until
     /// [`Self::renew`] has given the hosts new certificates.
     pub fn renew_authority(&mut self) -> Result<()> {
-        let is_unknown = |&host: &HostId| self.certificates_of(host).is_empty();
-        let unknown = Vec::from_iter(self.cluster.present().filter(is_unknown));
-        ensure!(
-            unknown.is_empty(),
-            "hosts {} do not answer, and this directory does not know their certificates. So those \
-             could not be told from forgeries by the old key. Bring the hosts back, or replace or \
-             remove them first",
-            list(&unknown)
-        );
+        self.ensure_certificates_are_known()?;
         let ((trust, key), file) = (self.authority.beget()?, self.layout.authority_key());
         // Wherever this is interrupted, the file has the key that the map wants.
         let lock = self.lock_directory()?;
@@ -56,10 +49,49 @@ impl Fleet {
         durably::write(&file, &&keys[keys.find(&key).unwrap_or(0)..], SECRET)
     }
 
-    /// Notes which certificate a host has, so that a new authority can spare it while the host is down.
+    fn ensure_certificates_are_known(&self) -> Result<()> {
+        let is_unknown = |&host: &HostId| self.certificates_of(host).is_empty();
+        let unknown = Vec::from_iter(self.cluster.present().filter(is_unknown));
+        ensure!(
+            unknown.is_empty(),
+            "hosts {} do not answer, and this directory does not know their certificates. So those \
+             could not be told from forgeries by the old key. Bring the hosts back, or replace or \
+             remove them first",
+            list(&unknown)
+        );
+        Ok(())
+    }
+
+    /// Whether the key of an earlier authority can still sign.
+    pub fn is_old_key_good(&self) -> bool {
+        self.cluster.oldest_signer() < self.authority.generation
+    }
+
+    /// Notes a certificate that a host has or is about to get, so that a new authority can spare it while the host is down.
     pub(super) fn note_certificate(&self, host: HostId, facts: &Facts) {
-        let note = format!("{} {}\n", facts.serial, hex::encode(facts.digest));
-        self.keep(&self.layout.certificate_note(host), &note);
+        let mut all = BTreeSet::from_iter(self.noted_certificates(host));
+        all.retain(|(serial, _)| *serial >= self.cluster.hosts[host as usize].serial_min);
+        all.insert((facts.serial, facts.digest.into()));
+        let lines =
+            all.iter().map(|(serial, digest)| format!("{serial} {}\n", hex::encode(digest)));
+        self.keep(&self.layout.certificate_note(host), &String::from_iter(lines));
+    }
+
+    fn noted_certificates(&self, host: HostId) -> Vec<(u64, Vec<u8>)> {
+        let parse = |line: &str| {
+            let (serial, digest) = line.split_once(' ')?;
+            Some((serial.parse().ok()?, hex::decode(digest).ok()?))
+        };
+        let note = fs::read_to_string(self.layout.certificate_note(host)).unwrap_or_default();
+        note.lines().filter_map(parse).collect()
+    }
+
+    /// Makes a certificate for a host, and notes it.
+    pub(super) fn issue(&self, host: HostId, serial: u64, days: u32) -> Result<Renew> {
+        let pass = self.authority.issue(host, serial, days)?;
+        let leaf = Der::from_pem_slice(pass.chain.as_bytes())?;
+        Facts::of(&leaf).inspect(|facts| self.note_certificate(host, facts));
+        Ok(pass)
     }
 
     /// The certificate that a host shows, or else those that it may have.
@@ -68,10 +100,7 @@ impl Fleet {
         if let Some(reply) = self.reply(host) {
             return vec![spare(reply.facts.digest.into())];
         }
-        let noted = fs::read_to_string(self.layout.certificate_note(host)).ok().and_then(|note| {
-            let (serial, digest) = note.trim().split_once(' ')?;
-            Some((serial.parse().ok()?, hex::decode(digest).ok()?))
-        });
+        let noted = self.noted_certificates(host);
         let own = certificate::read(&self.layout.host(host).join("host.pem")).ok();
         let own = own.and_then(|it| Facts::of(&it)).map(|it| (it.serial, it.digest.into()));
         let serial_min = self.cluster.hosts[host as usize].serial_min;
@@ -96,6 +125,16 @@ impl Fleet {
             if oldest == generation || spared.len() == before && before > 0 {
                 return Ok(());
             }
+        } else if let Err(why) = self.ensure_certificates_are_known() {
+            (self.narrate)(&format!("the old authority is not retired: {why}"));
+            return Ok(());
+        } else if !spared.is_empty()
+            && !self.replies.values().flatten().all(|it| it.answer.spares_certificates())
+        {
+            (self.narrate)(
+                "the old authority is not retired: hosts of the previous release would shut out those that were missed",
+            );
+            return Ok(());
         }
         self.decree(Retire { generation, spared })
     }
@@ -108,8 +147,7 @@ impl Fleet {
         // Just above its own, and so below that of any replacement which this operator has not heard of.
         let next = |host| Some((host, self.reply(host)?.facts.serial + 1));
         let serials = BTreeMap::from_iter(wanted.filter_map(next));
-        let order =
-            |(&host, &serial)| Ok((host, Some(self.authority.issue(host, serial, days)?.into())));
+        let order = |(&host, &serial)| Ok((host, Some(self.issue(host, serial, days)?.into())));
         let replies = self.tell(serials.iter().map(order).collect::<Result<Vec<_>>>()?);
         let mut renewed = Vec::new();
         for (host, reply) in replies {

@@ -11,12 +11,10 @@ use amalgam_wire::{
     fleet::{Admit, Decree, Restate, Revocation, Revoke, State},
 };
 use anyhow::{Context, Result, bail, ensure};
-use rustls::pki_types::pem::PemObject;
 
 use super::{Fleet, GroupView, directory::Lock, list};
 use crate::{
     Address, Cluster, Files, HostConfig,
-    certificate::{Der, Facts},
     setup::{self, Options, Site, VALID_DAYS_DEFAULT},
 };
 
@@ -253,9 +251,7 @@ impl Fleet {
     }
 
     fn equip(&self, host: HostId, serial: u64, options: &Options) -> Result<()> {
-        let pass = self.authority.issue(host, serial, VALID_DAYS_DEFAULT)?;
-        let leaf = Der::from_pem_slice(pass.chain.as_bytes())?;
-        Facts::of(&leaf).inspect(|facts| self.note_certificate(host, facts));
+        let pass = self.issue(host, serial, VALID_DAYS_DEFAULT)?;
         setup::equip(&self.layout, host, pass, options)
             .with_context(|| format!("cannot make {}", self.layout.host(host).display()))?;
         self.cluster.save(&self.layout.host(host).join("cluster.toml"))

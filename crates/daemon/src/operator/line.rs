@@ -68,8 +68,9 @@ pub fn ask(
     let address = &cluster.hosts[host as usize].address;
     let (mut line, facts, generation) = connect(cluster, credentials, host)?;
     let mut exchange = |order| granted(exchange(&mut line, order), address);
-    let Order { epochs, is_mending, .. } = order;
-    let plain = Order { held: cluster.held(), epochs, is_mending, ..Order::default() };
+    let Order { epochs, is_mending, claimed_slot, .. } = order;
+    let plain =
+        Order { held: cluster.held(), epochs, is_mending, claimed_slot, ..Order::default() };
     let mut answer = exchange(plain.clone())?;
     let lacking = |it: &Answer| {
         cluster.beyond(&Held { names: [&it.held.names[..], &withheld.names].concat() })

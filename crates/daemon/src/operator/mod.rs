@@ -87,6 +87,8 @@ pub struct Fleet {
     shut_out: BTreeSet<HostId>,
     /// See [`Order::is_mending`].
     is_mending: bool,
+    /// See [`Order::claimed_slot`]. It lasts for one round.
+    claimed_slot: Option<u64>,
     deadline: Instant,
     narrate: Box<dyn Fn(&str) + Send + Sync>,
 }
@@ -117,6 +119,7 @@ impl Fleet {
             said_to_be_off: BTreeSet::new(),
             shut_out: BTreeSet::new(),
             is_mending: false,
+            claimed_slot: None,
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),
             layout,
@@ -178,6 +181,7 @@ impl Fleet {
     }
 
     fn absorb(&mut self, mut replies: BTreeMap<HostId, Result<Reply>>) -> Result<()> {
+        self.claimed_slot = None;
         let changes = self.cluster.changes();
         for reply in replies.values_mut() {
             let Ok(Reply { answer, .. }) = reply else { continue };
@@ -210,7 +214,13 @@ impl Fleet {
         thread::scope(|scope| {
             let ask = |(host, action)| {
                 let (epochs, is_mending) = (epochs.clone(), Some(self.is_mending));
-                let order = Order { action, epochs, is_mending, ..Order::default() };
+                let order = Order {
+                    action,
+                    epochs,
+                    is_mending,
+                    claimed_slot: self.claimed_slot,
+                    ..Order::default()
+                };
                 (
                     host,
                     scope.spawn(move || {
@@ -246,17 +256,18 @@ impl Fleet {
 
     /// Returns once it is on the disk of every host that answers. The others hear of it by gossip.
     fn decree(&mut self, decree: impl Into<Decree>) -> Result<()> {
-        self.deliver(self.authority.sign(decree)?)
+        self.deliver(self.authority.sign(decree)?, None)
     }
 
     /// The directory gets it first, since hosts that know of a new authority take no order by the old one's key.
-    fn deliver(&mut self, signed: Signed) -> Result<()> {
+    fn deliver(&mut self, signed: Signed, slot: Option<u64>) -> Result<()> {
         self.ensure_answers()?;
         let lock = self.lock_directory()?;
         self.prepare_to_sign(&lock)?;
         self.adopt(self.cluster.with(Decrees::from(vec![signed]), &self.first_authority)?)?;
         self.save_map(&lock)?;
         let saved = self.cluster.digest();
+        self.claimed_slot = slot;
         self.exchange()?;
         if self.cluster.digest() != saved {
             self.save_map(&lock)?;

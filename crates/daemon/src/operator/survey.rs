@@ -123,7 +123,7 @@ impl Fleet {
                 },
             ));
         }
-        if self.cluster.oldest_signer() < self.authority.generation {
+        if self.is_old_key_good() {
             problems
                 .push("an old authority's key is still good; run `amalgam fleet rotate`".into());
         }

@@ -153,6 +153,16 @@ impl Steward {
                 Mail::Order(id, _) if self.waiting.len() >= ORDERS_MAX => {
                     refuse(parts.links, id, anyhow!("too many orders wait for its disk"));
                 }
+                Mail::Order(id, Order { claimed_slot: Some(slot), held, .. })
+                    if slot < self.config.cluster.next_slot()
+                        && !self.config.cluster.has(&held) =>
+                {
+                    refuse(
+                        parts.links,
+                        id,
+                        anyhow!("another command has dropped this change, which took too long"),
+                    );
+                }
                 Mail::Order(id, mut order) => {
                     match self.learn(std::mem::take(&mut order.decrees), parts) {
                         Ok(()) => self.waiting.push((id, order)),

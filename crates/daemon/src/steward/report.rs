@@ -40,6 +40,7 @@ impl Steward {
             settings: self.settings.clone(),
             upgrade_awaits: Vec::new(),
             backup: None,
+            spares_certificates: Some(true),
             services: host.service_states(),
             protocol: Some(PEER_VERSION),
             logs_with_losses: host.logs_with_losses().into_iter().collect(),

@@ -336,7 +336,11 @@ fn rotate(fleet: &mut Fleet, hosts: &[HostId], authority: bool, days: u32) -> Re
             list(&missed)
         ));
     }
-    if survey.authorities.len() > 1 {
+    if fleet.is_old_key_good() {
+        lines.push(
+            "The old authority's key is STILL GOOD. Run `amalgam fleet rotate` again.".into(),
+        );
+    } else if survey.authorities.len() > 1 {
         lines.push(
             "The old authority's key is void. The hosts that were missed keep their certificates."
                 .into(),
