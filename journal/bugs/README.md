@@ -823,6 +823,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The guide's `Meter` never checkpoints under a steady load](sample-never-checkpoints.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
 |  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | **open** |
+|  | [`fleet drain` of another host, or `fleet resume`, silently completes an abandoned removal, and puts later commits out of reach](drain-completes-an-abandoned-removal.md) | fixed |
+|  | [`fleet rotate` retires the old authority without sparing a host that is down, and so locks that host out](rotate-locks-out-a-host-that-is-down.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
