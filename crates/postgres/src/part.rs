@@ -219,7 +219,7 @@ impl Part {
             lock(&self.calls).enter(number, call);
             lock(&self.numbers).begin_statement(number);
             if let Some(relayed) = query.relayed {
-                locking.apply(number, query, relayed).await?;
+                locking.apply(number, relayed).await?;
             }
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,

@@ -122,12 +122,7 @@ fn veto<T>(why: &str) -> Result<T, Trouble> {
 
 impl Locking<'_> {
     /// Gives the connection the settings of the client whose statement is next, in the call with this number.
-    pub async fn apply(
-        &self,
-        call: u64,
-        query: Query<'_>,
-        relayed: Relayed<'_>,
-    ) -> Result<(), Trouble> {
+    pub async fn apply(&self, call: u64, relayed: Relayed<'_>) -> Result<(), Trouble> {
         let (Relayed { settings, renewed, .. }, connection) = (relayed, self.connection);
         // A part runs one statement at a time, and none after an error.
         let mut applied = std::mem::take(&mut *lock(&self.part.applied));
