@@ -45,6 +45,17 @@ fn shown_age(stage: &mut Stage, host: u32, lead_s: i64, age: Option<u64>, server
     Time(invoke.age)
 }
 
+// Known issue: journal/bugs/wrong-clock-passes-others-at-first.md
+#[test]
+#[should_panic(expected = "the later transaction looks older")]
+fn the_first_transaction_of_a_host_whose_clock_is_behind_passes_nobody() {
+    let mut stage = Stage::new(4);
+    let server = stage.server(2, "s");
+    let earlier = shown_age(&mut stage, 1, 0, None, server);
+    let later = shown_age(&mut stage, 0, -60, None, server);
+    assert!(earlier < later, "the later transaction looks older");
+}
+
 #[test]
 fn a_host_whose_clock_is_wrong_neither_passes_the_others_in_a_queue_nor_is_passed() {
     let mut stage = Stage::new(4);
