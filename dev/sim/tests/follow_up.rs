@@ -54,7 +54,7 @@ fn a_host_that_is_cut_off_in_silence_does_not_triple_the_p99_of_bystanders() {
 }
 
 #[test]
-fn all_that_does_not_need_the_dead_host_commits_within_four_seconds_of_a_blackouts_end() {
+fn all_that_does_not_need_the_dead_host_commits_within_three_seconds_of_a_blackouts_end() {
     const START_US: u64 = 3_000_000;
     for seed in 1..=4 {
         let faults = ["power_loss@2s+1s:0-10", "power_loss@2s+5s:11"].map(|it| it.parse().unwrap());
@@ -63,7 +63,7 @@ fn all_that_does_not_need_the_dead_host_commits_within_four_seconds_of_a_blackou
         let (stories, _) = play(&trace, Conditions { replicas: 6, ..conditions(2) }, seed);
         for (it, story) in trace.transactions.iter().zip(stories) {
             let needs_it = it.from == 11 || ops(&it.steps).any(|op| op.host == 11);
-            let is_in_time = matches!(story.end, Some((at_us, Ending::Done | Ending::Unknown)) if at_us < START_US + 4_000_000);
+            let is_in_time = matches!(story.end, Some((at_us, Ending::Done | Ending::Unknown)) if at_us < START_US + 3_000_000);
             assert!(
                 is_in_time || needs_it || it.at_us > START_US + 1_000_000,
                 "seed {seed}: {story:?}"

@@ -40,7 +40,7 @@ fn six_replicas_open_after_a_power_loss_with_any_host_down_and_any_two_bad_disks
             world.shelf.insert(other, disk);
             (0..6).filter(|&host| host != down).for_each(|host| world.start(host));
             // A second of that is the wait for the sixth.
-            assert!(world.reopen().is_some_and(|took| took < ms(1500)), "{case:?}");
+            assert!(world.reopen().is_some_and(|took| took < ms(1350)), "{case:?}");
             assert_eq!(world.records_of_host_0(), Some(100), "{case:?}");
             world.force(1);
         }

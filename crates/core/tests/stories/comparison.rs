@@ -231,8 +231,8 @@ fn restore_without(stage: &mut Stage, disks: Vec<(HostId, MemoryStorage)>, dead:
     let living = hosts.filter(|&host| host != dead);
     stage.lose_power(living.clone());
     // The first second is the wait for the dead host's replicas.
-    for _ in 0..8 {
-        stage.pass_ms(250);
+    for ms in [250; 7].into_iter().chain([100]) {
+        stage.pass_ms(ms);
         living.clone().for_each(|host| stage.input(host, Input::LinkLost(dead)));
     }
 }
