@@ -16,3 +16,6 @@ Nothing.
 
 ## Tests
 `a_host_that_was_added_and_never_started_holds_up_no_backup`.
+
+## What is left
+While one of its guardians is down, or with one replica, nothing shows that the host has never run. The backup then fails, as for any log that it cannot read.

@@ -1,6 +1,6 @@
 # A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** paused at its first bid, the removal fails with "host 4 is not dead".
 
 **Cause:** `Fleet::fill` (`crates/daemon/src/operator/agreement.rs`) signs a blank for a slot whose proposal is already chosen. Nothing keeps a second decree out of a slot: `Cluster::with` and `fold` (`config/decrees.rs`) take both. So the hosts obey the removal, although all later slots were checked against the blank.
+
+**The fix:** a command names the slot when it delivers its decree, and a host refuses if another decree has that. Hosts that [have missed the other](change-on-a-silent-host-returns.md), or run 0.2.0, do not.
+
+**What it costs:** nothing.
+
+**Test:** `a_change_that_another_command_has_dropped_is_refused_when_its_own_goes_on`.

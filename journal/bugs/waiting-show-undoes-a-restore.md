@@ -1,6 +1,6 @@
 # A `fleet show --wait` that is waiting while the hosts are restored removes a host again
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data: it is out of reach until all hosts are restored once more. It is a case that the fix for `fleet show` after a restore misses.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** if the command begins once all hosts are down, the store answers.
 
 **Cause:** `Fleet::absorb` (`crates/daemon/src/operator/mod.rs`) takes a decree out of `unconfirmed` for the rest of the command, once any host has shown it. Each later round of `Fleet::wait` delivers it, also when no host has it any more. Only a backup starts anew, in `begin_again`.
+
+**The fix:** each round of questions confirms all decrees anew before it passes any on. A command fails if a majority has lost some while it ran.
+
+**What it costs:** a second round whenever a host is behind.
+
+**Test:** `a_command_that_waits_while_the_hosts_are_restored_does_not_bring_their_changes_back`.

@@ -74,12 +74,17 @@ fn first_authority(cluster: &Fixture) -> rcgen::Issuer<'static, rcgen::KeyPair> 
     rcgen::Issuer::new(name, authority_key(cluster))
 }
 
-/// Makes this the only decree, as if a command had been interrupted after it.
-pub fn give_all_hosts(cluster: &Fixture, decree: Decree) {
-    let decree = DecreeFrame { decree: Some(decree), slot: None }.encode_to_vec();
+/// The contents of a `cluster.changes` with only this decree.
+pub fn changes_with(cluster: &Fixture, decree: Decree, slot: Option<u64>) -> Vec<u8> {
+    let decree = DecreeFrame { decree: Some(decree), slot }.encode_to_vec();
     let signature = rcgen::SigningKey::sign(&authority_key(cluster), &decree).unwrap().into();
     let body = Decrees::from(vec![Signed { decree: decree.into(), signature }]).encode_to_vec();
-    let file = [b"amalgam changes 1\n", &crc32c::crc32c(&body).to_le_bytes()[..], &body].concat();
+    [b"amalgam changes 1\n", &crc32c::crc32c(&body).to_le_bytes()[..], &body].concat()
+}
+
+/// Makes this the only decree, as if a command had been interrupted after it.
+pub fn give_all_hosts(cluster: &Fixture, decree: Decree) {
+    let file = changes_with(cluster, decree, None);
     cluster.during(Fault::Kill, &cluster.hosts(), || {
         let hosts = cluster.hosts().into_iter().map(|host| cluster.layout().host(host));
         for directory in hosts.chain([cluster.directory().into()]) {
@@ -88,19 +93,35 @@ pub fn give_all_hosts(cluster: &Fixture, decree: Decree) {
     });
 }
 
-#[test]
-fn a_rotation_retires_no_authority_while_it_does_not_know_the_certificate_of_a_silent_host() {
-    let cluster = Fixture::plain(4);
+/// A new authority that no rotation has followed. Returns a directory with its key.
+fn begin_a_rotation(cluster: &Fixture) -> tempfile::TempDir {
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let mut params = rcgen::CertificateParams::default();
     params.distinguished_name.push(rcgen::DnType::CommonName, "Amalgam authority 1");
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
     let certificate =
-        params.signed_by(&key, &first_authority(&cluster)).unwrap().der().to_vec().into();
-    give_all_hosts(&cluster, Trust { generation: 1, certificate }.into());
+        params.signed_by(&key, &first_authority(cluster)).unwrap().der().to_vec().into();
+    give_all_hosts(cluster, Trust { generation: 1, certificate }.into());
     let operator = copy(cluster.directory(), &["cluster.toml", "authority.pem", "cluster.changes"]);
     fs::write(operator.path().join("authority.key"), key.serialize_pem()).unwrap();
+    operator
+}
 
+// Known issue: journal/bugs/old-authority-outlasts-an-upgrade.md
+#[test]
+#[should_panic(expected = "the old key is still good")]
+fn a_rotation_ends_the_old_key_whatever_it_knows_of_a_silent_host() {
+    let cluster = Fixture::plain(4);
+    let operator = begin_a_rotation(&cluster);
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    let said = try_fleet(operator.path(), "rotate").1;
+    assert!(!said.contains("STILL GOOD"), "the old key is still good");
+}
+
+#[test]
+fn a_rotation_retires_no_authority_while_it_does_not_know_the_certificate_of_a_silent_host() {
+    let cluster = Fixture::plain(4);
+    let operator = begin_a_rotation(&cluster);
     cluster.during(Fault::Kill, &[3], || refused(operator.path(), "rotate", "STILL GOOD"));
     cluster.deposit(0, &[3]);
     assert_eq!(fleet(operator.path(), "rotate")["authorities"].to_string(), "[1]");

@@ -135,6 +135,36 @@ fn a_directory_from_before_a_restore_does_not_bring_its_changes_back() {
 }
 
 #[test]
+fn a_command_that_waits_while_the_hosts_are_restored_does_not_bring_their_changes_back() {
+    let (cluster, all) = (Fixture::plain(5), [0, 1, 2, 3, 4]);
+    let copies = cluster.during(Fault::Kill, &all, || cluster.snapshot(&all, Instant::now()));
+    let operator = another_operator(&cluster);
+    fleet(operator.path(), "drain 4");
+    let layout = amalgam_daemon::setup::Layout(operator.path().into());
+    let mut waiting = amalgam_daemon::operator::Fleet::open(layout, LIMIT, |_| ()).unwrap();
+    cluster.during(Fault::Rollback(copies.unwrap()), &all, || {
+        all.map(|host| _ = fs::remove_file(cluster.layout().host(host).join("cluster.changes")))
+    });
+    assert_says(waiting.wait_until_sound().unwrap_err(), "have lost changes");
+    cluster.deposit(4, &[4]);
+}
+
+// Known issue: journal/bugs/change-on-a-silent-host-returns.md
+#[test]
+#[should_panic(expected = "two changes have taken one slot")]
+fn a_change_that_has_reached_only_a_silent_host_takes_no_effect_after_a_later_one() {
+    let cluster = Fixture::plain(6);
+    let drain = Restate { host: 3, state: State::Draining.into(), clock: 1, is_unsettled: None };
+    let file = crate::authorities::changes_with(&cluster, drain.into(), Some(0));
+    cluster.during(Fault::Kill, &[5], || {
+        fs::write(cluster.layout().host(5).join("cluster.changes"), file).unwrap();
+        fleet(cluster.directory(), "resume 2");
+    });
+    let shown = fleet(cluster.directory(), "show --wait");
+    assert!(shown["hosts"][3]["state"] == "active", "two changes have taken one slot");
+}
+
+#[test]
 fn a_host_that_cannot_store_a_change_obeys_it_and_is_not_taken_for_dead() {
     let cluster = Fixture::plain(5);
     let directory = cluster.directory();
@@ -230,4 +260,32 @@ fn no_command_completes_a_removal_that_another_has_left_unfinished() {
         assert_eq!(fleet(directory, "resume 2")["hosts"][4]["state"], "active");
     });
     assert_eq!(cluster.balance(4), 1);
+}
+
+#[test]
+fn a_change_that_another_command_has_dropped_is_refused_when_its_own_goes_on() {
+    let cluster = Fixture::plain(5);
+    let slow = another_operator(&cluster);
+    // The command reads this file once to begin, and before it sends each of its two bids and its decree.
+    let pipe = slow.path().join("cluster.toml");
+    let founders = fs::read(&pipe).unwrap();
+    let lay_pipe = || {
+        fs::remove_file(&pipe).unwrap();
+        nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    };
+    lay_pipe();
+    thread::scope(|scope| {
+        scope.spawn(|| refused(slow.path(), "drain 4", "another command has dropped this change"));
+        for reading in 1..=4 {
+            let mut writer = fs::File::create(&pipe).unwrap();
+            if reading < 4 {
+                lay_pipe();
+            } else {
+                fs::remove_file(&pipe).and_then(|()| fs::write(&pipe, &founders)).unwrap();
+                fleet(cluster.directory(), "resume 2");
+            }
+            std::io::Write::write_all(&mut writer, &founders).unwrap();
+        }
+    });
+    assert_eq!(fleet(slow.path(), "show --wait")["hosts"][4]["state"], "active");
 }

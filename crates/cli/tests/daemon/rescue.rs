@@ -348,3 +348,18 @@ fn a_rescue_reads_the_log_that_the_config_names() {
     old.deposit(0, &[0]);
     assert_eq!(rescue(&old, &[0, 1], "").0.balance(0), 2);
 }
+
+// Known issue: journal/bugs/rescue-trusts-disks-of-former-members.md
+#[test]
+#[should_panic(expected = "it calls a log whole that lacks a commit")]
+fn a_rescue_doubts_the_disks_of_hosts_that_have_since_lost_their_seats() {
+    let old = Fixture::plain(8);
+    old.deposit(0, &[0]);
+    fleet(old.directory(), "show --wait");
+    let _dead = old.apply(Fault::Kill, &[2, 3]).unwrap();
+    fleet(old.directory(), "reopen --no-disk-was-restored --machines-off 2,3");
+    old.deposit(0, &[0]);
+    let said = rescue_without_waiting(&old, &[2, 3], "").1;
+    let line = said.lines().find(|it| it.starts_with("The log of host 0 ")).unwrap();
+    assert!(!line.contains("has every commit"), "it calls a log whole that lacks a commit");
+}

@@ -66,9 +66,14 @@ impl Fleet {
 
     /// Drops the unconfirmed decrees from this map, if enough hosts have answered without them.
     pub(super) fn disown_unconfirmed(&mut self) -> Result<()> {
+        self.was_confirmed |= self.unconfirmed.is_empty();
         if self.unconfirmed.is_empty() || self.ensure_quorum(None).is_err() {
             return Ok(());
         }
+        ensure!(
+            !self.was_confirmed,
+            "the hosts that answer have lost changes to the map, as by a restore; run this command again"
+        );
         let news = self.unconfirmed_in_words();
         self.adopt(Some(self.cluster.without(&self.unconfirmed)?)).context(news.clone())?;
         (self.narrate)(&format!("{news}; they are ignored"));

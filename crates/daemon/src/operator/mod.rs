@@ -71,6 +71,8 @@ pub struct Fleet {
     /// The names of the decrees that only the [directory] is known to have, and of those that were dropped for that.
     unconfirmed: FxHashSet<u64>,
     disowned: FxHashSet<u64>,
+    /// All of the map has once been confirmed, so the command may have acted on it.
+    was_confirmed: bool,
     /// The last from each host that is not removed.
     replies: BTreeMap<HostId, Result<Reply>>,
     /// The latest that any host has told of, for each group that has left its first.
@@ -109,8 +111,9 @@ impl Fleet {
         let authority = Authority::load(&layout.authority_key(), &cluster, &first_authority)?;
         let mut fleet = Self {
             credentials: line::credentials(&authority, cluster.authorities(&first_authority))?,
-            unconfirmed: cluster.held().names.into_iter().collect(),
+            unconfirmed: FxHashSet::default(),
             disowned: FxHashSet::default(),
+            was_confirmed: false,
             replies: BTreeMap::new(),
             rosters: BTreeMap::new(),
             findings: Vec::new(),
@@ -138,7 +141,7 @@ impl Fleet {
         if !self.cluster.has(&cluster.held()) {
             self.adopt(Some(cluster))?;
         }
-        self.unconfirmed = self.cluster.held().names.into_iter().collect();
+        self.was_confirmed = false;
         self.rosters.clear();
         self.canvass()
     }
@@ -156,6 +159,8 @@ impl Fleet {
     /// Asks every host, and keeps what they tell of the map.
     fn canvass(&mut self) -> Result<()> {
         let before = self.cluster.digest();
+        // The hosts may have been restored since they were last asked.
+        self.unconfirmed = self.cluster.held().names.into_iter().collect();
         self.exchange()?;
         if self.cluster.digest() != before {
             self.cache_map();

@@ -109,3 +109,18 @@ fn half_of_those_logs_are_rescued_with_every_commit() {
         assert_whole(&start(&old.path().join("new")), old.path());
     }
 }
+
+// Known issue: journal/bugs/segments-of-format-4-name-no-cluster.md
+#[test]
+#[should_panic(expected = "it takes them for its own")]
+fn another_clusters_segments_of_format_4_are_refused_by_a_host_that_has_run_no_later_format() {
+    let (theirs, ours) = (unpack(4), tempfile::tempdir().unwrap());
+    assert!(amalgam(ours.path(), &["init", "--hosts", "4", "--dir", "."]).0);
+    let layout = Layout(ours.path().into());
+    fs::remove_dir_all(layout.log(0)).unwrap();
+    fs::rename(Layout(theirs.path().into()).log(0), layout.log(0)).unwrap();
+    fs::remove_file(layout.log(0).join("cluster")).unwrap();
+    name_the_cluster(&layout);
+    let (is_sound, said) = amalgam(ours.path(), &["log", "verify", "--dir", "host-0"]);
+    assert!(!is_sound, "it takes them for its own: {said}");
+}
