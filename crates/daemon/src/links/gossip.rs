@@ -18,6 +18,7 @@ use crate::poller::Turn;
 const ANNOUNCEMENT_PAUSE: Duration = Duration::from_millis(500);
 
 /// What has come for the daemon itself, and not for its core.
+#[allow(clippy::large_enum_variant, reason = "mail is rare")]
 pub enum Mail {
     Decrees(HostId, Decrees),
     Readiness(HostId, Readiness),

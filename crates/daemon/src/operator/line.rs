@@ -12,7 +12,7 @@ use amalgam_wire::{
     fleet::{Answer, Held, Order},
     frame::Framed,
 };
-use anyhow::{Context, Error, Result, anyhow, bail};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::BytesMut;
 use rustls::{ClientConnection, StreamOwned, pki_types::UnixTime, time_provider::TimeProvider};
 
@@ -57,7 +57,7 @@ pub fn credentials(authority: &Authority, authorities: Authorities) -> Result<Cr
     Credentials::parse(&pass.chain, &pass.key, authorities, Arc::new(StoppedClock))
 }
 
-/// Gives the host all decrees but the `withheld`, and then the order.
+/// Gives the host all decrees but the `withheld`, or else the order's action if it has them already.
 pub fn ask(
     cluster: &Cluster,
     withheld: &Held,
@@ -76,6 +76,11 @@ pub fn ask(
         cluster.beyond(&Held { names: [&it.held.names[..], &withheld.names].concat() })
     };
     let mut decrees = lacking(&answer);
+    // Only a round of questions passes decrees on, since only that confirms them.
+    ensure!(
+        order.action.is_none() || decrees.signed.is_empty(),
+        "it lacks changes to the map; try again"
+    );
     while decrees.has_more() {
         answer = exchange(Order { decrees, ..plain.clone() })?;
         decrees = lacking(&answer);
