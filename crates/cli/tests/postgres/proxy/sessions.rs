@@ -126,7 +126,8 @@ async fn no_client_gets_the_settings_of_another() {
                   INSERT INTO cells VALUES (0, 7)";
     expect(&tenant, &[(schema, ""), (&get(0), "7")]).await;
     let hidden = "DO $$BEGIN SET search_path = a; END$$";
-    expect(&other, &[(&get(0), "0"), (hidden, "")]).await;
+    expect(&other, &[(&get(0), "0")]).await;
+    expect(&proxy.connect().await, &[(hidden, "")]).await;
     eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
     let txn = fleet.begin().await;
     for (client, value) in [(&other, "0"), (&tenant, "7"), (&other, "0")] {
