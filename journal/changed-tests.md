@@ -317,3 +317,5 @@ A rebooted group of six now [waits a second for its last replica](bugs/three-bad
 | `a_slow_server_holds_nobody_back_until_it_has_a_long_queue`, now `a_slow_server_or_a_far_one_holds_nobody_back` | Its last assertion is reversed | It demanded that one slow server holds back all of a host's owners, which is [the bug](bugs/slow-service-holds-back-all-owners.md) |
 
 The two new tests of slow networks in `dev/sim/tests/load.rs` were first written with tighter bounds, and failed those: owners waited 193 ms where 100 were allowed, and 1.3 s two seconds after a stall. They allow 500 ms, and look from five seconds after it.
+
+The first of them, `a_slow_and_uneven_network_holds_nobody_back`, later failed its 500 ms too. It is now an expected failure of [an open bug](bugs/uneven-network-holds-back-owners.md), with the same seed and bound.

@@ -9,7 +9,7 @@ Found on 100 virtual machines. Nothing was lost. Open.
 3. **A starved machine's hosts stayed closed for 50 s**, while all other hosts sent them retries. Retries now leave a closed host alone for a while. It did not recur in three later runs, on other machines, which proves little.
 
 ## In the simulator
-Admission took a slow and uneven network for a lack of processors. [That is fixed](slow-service-holds-back-all-owners.md).
+Admission took a slow and uneven network for a lack of processors. [That is only partly fixed](uneven-network-holds-back-owners.md).
 
 We then looked for a jam that feeds itself. Sixteen hosts got 2,400 transactions a second, and eight of them were paused for 60 ms of every 100, from the third second to the sixth.
 
