@@ -766,7 +766,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A handler's `confirm` succeeded although it had read what a forgotten call wrote](confirm-missed-a-forgotten-write.md) | fixed |
 |  | [Hosts that are restored from copies of different times can serve half of a transaction](copies-of-different-times-serve-halves.md) | **open** |
 |  | [A host that kept crashing could stop cleaning its log for good](crash-loop-stopped-cleaning.md) | fixed |
-|  | [A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data](dropped-removal-still-takes-effect.md) | **open** |
+|  | [A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data](dropped-removal-still-takes-effect.md) | fixed |
 |  | [A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read](erased-force-beside-an-unreadable-mirror.md) | **open** |
 |  | [After an error from `accept`, waiting connections were not served until another came](failed-accept-left-connections-waiting.md) | fixed |
 |  | [A user directory that failed took its users' rights away](failed-lookup-revoked-rights.md) | fixed |
@@ -808,7 +808,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | **open** |
 |  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | **open** |
-|  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | **open** |
+|  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | fixed |
 |  | [A store now vetoes parallel calls that read a key and then `add` or `append` to it, although they lose no update](add-after-a-read-is-vetoed.md) | **open** |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | **open** |
 |  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | **open** |
@@ -833,6 +833,13 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema](functions-reset-drops-a-logins-setting.md) | **open** |
 |  | [SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE](set-transaction-fails-as-a-first-statement.md) | **open** |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | **open** |
+|  | [A change to the fleet that has reached only silent hosts can take effect after a later one that conflicts with it](change-on-a-silent-host-returns.md) | **open** |
+|  | [A dropped removal still takes effect through one host that was cut off, and a named service vanishes with its data](cut-off-host-lets-a-dropped-removal-in.md) | **open** |
+|  | [An old authority's key stays good while a host is down, if daemons of 0.2.0 run or that host's certificate is unknown](old-authority-outlasts-an-upgrade.md) | **open** |
+|  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | **open** |
+|  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
+|  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | **open** |
+|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
