@@ -1,6 +1,6 @@
 # An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** the function spells the name out. That passes.
 
 **Cause:** `IN_EFFECT` in `settings.rs` takes the string's start for a name, and `apply_for_triggers` then sets it. By reading, a call that another has come between is given the same list. Leaving out names whose value is null would mend this, and the unset setting that turns empty.
+
+**Fix:** Only settings whose values have changed are put back.
+
+**Test:** `a_deferred_trigger_runs_under_the_settings_of_its_own_commit`.

@@ -1,6 +1,6 @@
 # In a transaction of two calls, a deferred trigger sees an empty string for a setting that nobody has ever set, and stores a wrong value.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** the transaction has one call. That passes.
 
 **Cause:** `in_effect` in `settings.rs` reads `IN_EFFECT` with `texts`, which turns null into ''. `apply_for_triggers` then sets each name, which defines it for that pooled session for good. A fix could leave out the names whose value is null when it sets them.
+
+**Fix:** Only settings whose values have changed are put back.
+
+**Test:** `a_deferred_trigger_runs_under_the_settings_of_its_own_commit`.

@@ -1,6 +1,6 @@
 # A function that inserts a row and uses that row's own currval is vetoed, if its transaction has drawn from that sequence before.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** the first insert is left out. That commits, with the right number.
 
 **Cause:** by reading, the trial is undone to lock `prices`, `note_undone` in `numbers.rs` marks the sequence as spoiled, and `numbers_for` refuses the second run, although that would draw a new number before it reads one.
+
+**Fix:** A function that inserts or draws a number before it uses one is not checked. So one that does that, and then uses its caller's number, can still be misled.
+
+**Test:** `a_function_may_use_the_number_that_it_has_drawn`.

@@ -1,6 +1,6 @@
 # After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** the function is not called. That passes.
 
 **Cause:** the proxy applies a login's settings by `set_config` on a pooled session, so a RESET there gives that session's default. `run_code` in `proxy/read_back.rs` reads that back and keeps it as the client's own value, where it should treat it as the client's RESET. Before, the wrong value ended with the transaction.
+
+**Fix:** A setting that the code also resets, or makes for the transaction, is not read back. It ends with the transaction, as it did before.
+
+**Test:** `what_a_function_sets_for_the_transaction_or_resets_does_not_last`.

@@ -77,6 +77,17 @@ struct InEffect {
 }
 
 impl Settings {
+    /// The script that puts back those which have changed. One that was never set is empty here, and stays null.
+    fn restoration(&self) -> String {
+        let restore = |(name, value): (&String, &String)| {
+            let (name, value) = (literal(name), literal(value));
+            format!(
+                "SELECT set_config({name}, {value}, true) WHERE concat(current_setting({name}, true)) <> {value};"
+            )
+        };
+        self.0.iter().map(restore).collect()
+    }
+
     /// The statement that brings a transaction from `former` to these, if they differ or any is `renewed`.
     pub fn statement(&self, former: &Self, renewed: &BTreeSet<String>) -> Option<String> {
         let set = |name: &str, value: &str| {
@@ -162,7 +173,7 @@ impl Locking<'_> {
             values.0.retain(|name, _| {
                 !renewed.names.contains(name) && (!renewed.is_all || name == "role")
             });
-            script.extend(values.statement(&Settings::default(), &BTreeSet::new()));
+            script.push(values.restoration());
             applied.has_run_code = true;
         }
         applied.settings.clone_from(settings);
@@ -184,8 +195,7 @@ impl Locking<'_> {
             self.note_triggers(&mut applied).await?;
         }
         let Some((InEffect { values, .. }, _)) = applied.for_triggers else { return Ok(()) };
-        self.command(&values.statement(&Settings::default(), &BTreeSet::new()).unwrap_or_default())
-            .await
+        self.command(&values.restoration()).await
     }
 
     /// The connection is leaving a call. All deferred triggers run together, so their calls must agree.

@@ -31,7 +31,7 @@ impl Session {
             return Ok(done.answer);
         }
         let sources = Box::pin(self.sources(&statement.text, client)).await?;
-        let mut names = Vec::from_iter(sources.iter().flat_map(|it| set_config::lasting_in(it)));
+        let mut names = set_config::lasting_in(&sources.join("\n;")).unwrap_or_default();
         names.retain(|it| !FIXED.contains(&&**it));
         for (name, value) in names.iter().zip(Box::pin(self.read_settings(&names, client)).await?) {
             if value.as_deref().unwrap_or_default()

@@ -65,24 +65,30 @@ impl SetConfig {
 }
 
 /// The settings that a function's source may make for the whole session, as far as it spells their names out.
-pub fn lasting_in(source: &str) -> Vec<String> {
+/// Not those that it also resets or makes for the transaction, whose values may be of either kind.
+pub fn lasting_in(source: &str) -> Option<Vec<String>> {
     let lexemes = Vec::from_iter(lex(";").chain(lex(source)));
-    let calls = SetConfig::all_in(&lexemes).unwrap_or_default();
-    let is_lasting =
-        |it: &&SetConfig| matches!(it.is_local, Operand::Constant(_)) && !it.is_local(&[]);
-    let mut names = Vec::from_iter(calls.iter().filter(is_lasting).filter_map(|it| it.name(&[])));
+    let (mut lasting, mut local) = (Vec::new(), Vec::new());
+    for call in SetConfig::all_in(&lexemes).ok()? {
+        let Some(Operand::Constant(name)) = &call.name else { return None };
+        let is_lasting = matches!(call.is_local, Operand::Constant(_)) && !call.is_local(&[]);
+        if is_lasting { &mut lasting } else { &mut local }.push(name.to_lowercase());
+    }
     let is_any = |it: &Lexeme, words: &[&str]| words.iter().any(|word| it.is(word));
     for statement in lexemes.split(|it| is_any(it, &[";", "begin", "then", "else", "loop"])) {
         if let [verb, first, rest @ ..] = statement
             && is_any(verb, &["set", "reset"])
-            && !is_any(first, &["local", "constraints", "transaction", "all"])
+            && !is_any(first, &["constraints", "transaction"])
         {
-            let has_scope = first.is("session") && !rest.first().is_some_and(|it| it.is("."));
-            names.push(setting(if has_scope { rest } else { &statement[1..] }).0);
+            let has_scope =
+                is_any(first, &["session", "local"]) && !rest.first().is_some_and(|it| it.is("."));
+            let (name, is_default) = setting(if has_scope { rest } else { &statement[1..] });
+            let is_local = is_default || verb.is("reset") || has_scope && first.is("local");
+            if is_local { &mut local } else { &mut lasting }.push(name);
         }
     }
-    names.retain(|it| !it.is_empty());
-    names
+    lasting.retain(|it| !it.is_empty() && !local.contains(it));
+    Some(lasting)
 }
 
 /// Splits what follows a call's opening bracket.

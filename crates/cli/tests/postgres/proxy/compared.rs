@@ -272,3 +272,24 @@ async fn an_error_comes_with_its_notices_and_its_place() {
         assert_eq!(error.as_db_error().unwrap().position(), Some(&ErrorPosition::Original(18)));
     }
 }
+
+#[tokio::test]
+async fn what_a_function_sets_for_the_transaction_or_resets_does_not_last() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "CREATE FUNCTION act(name text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+        IF name = '' THEN RESET app.a; ELSE PERFORM set_config('app.a', name, true); END IF; END$$";
+    fleet.alter(schema).await;
+    let client = proxy.connect_with("options=--app.a=ada").await.unwrap();
+    for call in ["SELECT act('bob')", "SELECT act('')"] {
+        expect(&client, &[(call, ""), ("SHOW app.a", "ada")]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_function_may_use_the_number_that_it_has_drawn() {
+    assert_alike(
+        "CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers'); SELECT currval('numbers') FROM cells$$
+         SELECT nextval('numbers'); SELECT draw() > 1",
+    )
+    .await;
+}
