@@ -825,12 +825,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | **open** |
 |  | [`fleet drain` of another host, or `fleet resume`, silently completes an abandoned removal, and puts later commits out of reach](drain-completes-an-abandoned-removal.md) | fixed |
 |  | [`fleet rotate` retires the old authority without sparing a host that is down, and so locks that host out](rotate-locks-out-a-host-that-is-down.md) | fixed |
-|  | [An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger](computed-setting-name-vetoes-commits.md) | **open** |
-|  | [In a transaction of two calls, a deferred trigger sees an empty string for a setting that nobody has ever set, and stores a wrong value](deferred-trigger-sees-an-unset-setting-as-empty.md) | **open** |
+|  | [An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger](computed-setting-name-vetoes-commits.md) | fixed |
+|  | [In a transaction of two calls, a deferred trigger sees an empty string for a setting that nobody has ever set, and stores a wrong value](deferred-trigger-sees-an-unset-setting-as-empty.md) | fixed |
 |  | [A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument](described-statement-hides-a-cycle.md) | **open** |
-|  | [A setting that a function makes for one transaction lasts for the proxy's whole session if that function also has a RESET of it, so the next transaction sees another tenant's rows](functions-local-setting-outlives-its-commit.md) | **open** |
-|  | [A function that inserts a row and uses that row's own currval is vetoed, if its transaction has drawn from that sequence before](functions-own-currval-is-vetoed.md) | **open** |
-|  | [After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema](functions-reset-drops-a-logins-setting.md) | **open** |
+|  | [A setting that a function makes for one transaction lasts for the proxy's whole session if that function also has a RESET of it, so the next transaction sees another tenant's rows](functions-local-setting-outlives-its-commit.md) | fixed |
+|  | [A function that inserts a row and uses that row's own currval is vetoed, if its transaction has drawn from that sequence before](functions-own-currval-is-vetoed.md) | fixed |
+|  | [After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema](functions-reset-drops-a-logins-setting.md) | fixed |
 |  | [SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE](set-transaction-fails-as-a-first-statement.md) | **open** |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | **open** |
 |  | [A change to the fleet that has reached only silent hosts can take effect after a later one that conflicts with it](change-on-a-silent-host-returns.md) | **open** |
