@@ -108,3 +108,16 @@ Simulation shows that nearly all of that was [the poll before each call](bugs/fr
 ## Formats
 The log's format and the peers' protocol are both at version 7, and [all hosts upgrade at once](../docs/installing.md#upgrading-and-removing). The stores' checkpoints and the records of the
 adapter for PostgreSQL have changed too. Each reads what the last version wrote, but there is no way back.
+
+## The fixes after `f5844a5e`
+Five alternating runs of `amalgam bench --hosts 8 --rate 3000 --seconds 10 --seed 5201`, on 32 idle cores (AMD EPYC), with release builds without LTO. Every history passed the checker.
+
+| | `f5844a5e` | `2ed61448` |
+| --- | --- | --- |
+| p50, ms | 8.04, 7.96, 7.96, 7.65, 7.18 | 8.15, 8.32, 7.77, 7.39, 7.53 |
+| p99, ms | 20.8, 22.1, 22.1, 19.9, 19.0 | 21.2, 24.2, 20.1, 19.1, 19.3 |
+| daemons' CPU, µs a transaction | 2,364, 2,349, 2,354, 2,354, 2,315 | 2,381, 2,386, 2,364, 2,351, 2,344 |
+| services' CPU, µs a transaction | 441, 452, 445, 445, 411 | 489, 495, 473, 453, 432 |
+
+Latency did not change beyond the noise. All processes together take 1.4% more CPU, and the services 6%, probably since a store now notes which call read or wrote each key. The fixes were timed only together.
+The PostgreSQL adapter's added statements and the operator's commands were not timed. [Java's pool](java-pool.md) has its own figures.
