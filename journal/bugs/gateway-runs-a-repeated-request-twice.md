@@ -6,7 +6,7 @@ Found by an independent check. Fixed.
 
 **Cause.** Only too high a count of answers was checked.
 
-**Fix.** A request aborts the transaction if it equals one whose answer its client has not shown that it had. Demanding an equal count would have aborted all parallel requests. `transact` without `once` cannot be protected.
+**Fix.** A request aborts the transaction if it equals one whose answer its client cannot have had. After any equal requests, the commit must count every answer. Demanding an equal count would have aborted all parallel requests. `transact` without `once` cannot be protected.
 
 **Cost.** Equal requests in parallel need the header `amalgam-request`.
 

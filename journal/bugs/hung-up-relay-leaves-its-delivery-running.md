@@ -1,15 +1,7 @@
-# After a relay's process group gets SIGHUP, its delivery now keeps running, and lands after later events.
+# After SIGHUP, a relay's delivery runs on and lands after later events
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind.** Wrong answer.
+The command's own process group no longer got the terminal's signals. The relay now also stops it at SIGHUP and SIGQUIT, unless those are ignored. SIGKILL still leaves it running.
 
-**Promise.** Events go one at a time, and keep their order within a transaction.
-
-**Steps.** One transaction publishes 1 and 2. During a slow delivery of 1, the relay's process group gets SIGHUP, as when its terminal closes. A new relay delivers both. The receiver gets 1, 2, 1.
-
-**Repeats.** 2 of 2 runs.
-
-**Control.** With SIGTERM it gets 1, 2. So it does with SIGHUP under `f5844a5e`.
-
-**Cause.** The command now has a process group of its own, so a signal to the relay's group no longer reaches it. The relay kills that group only at SIGTERM and SIGINT. By the code, SIGQUIT and a SIGKILL of the relay's whole group do the same as SIGHUP.
+**Test.** `a_relay_that_is_hung_up_on_leaves_no_process_behind`.

@@ -6,7 +6,7 @@ Found by an independent check. Fixed.
 
 **Cause.** Python saved `repr`, and nothing said which language had saved a result.
 
-**Fix.** The store keeps the encoding. Bytes and text are saved as they are, other Python values as a pickle that can name no code, and the gateway's replies with their lengths. The old forms are still read.
+**Fix.** The store keeps the encoding. Rust rejects what Python has saved. A result that is too long in the old form is saved as a pickle that can name no code, or as the gateway's replies with their lengths.
 
 **Cost.** An owner from before the upgrade cannot read a result in the new forms.
 

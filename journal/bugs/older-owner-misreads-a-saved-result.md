@@ -1,17 +1,7 @@
-# During a rolling upgrade, an owner of the earlier release gets another result than the first for an idempotent request, or is told that it was rejected.
+# During an upgrade, an owner of the earlier release misreads an idempotent request's result
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind.** Wrong answer.
+The fix for large results saved every result in a new form, so `b"42"` came back as 42. The old form is now used whenever it fits.
 
-**Promise.** A repeat of an idempotent request, from any host, gets the first result. An upgrade goes host by host, and a client works with every later daemon. If the gateway's `transact` is rejected, nothing has committed.
-
-**Steps.** An owner with the new Python SDK runs `transact(key=...)` against a store with the new SDK. An owner of `f5844a5e`, on a host that is not upgraded yet, gets the repeat. It returns `42` for `b"42"`, `1.1` for `"1.10"` and a dict for JSON bytes, and raises `ValueError` or `UnicodeDecodeError` for other text, a dict or `None`. Likewise, after a new gateway has committed a `transact` with `once`, a gateway of `f5844a5e` answers the repeat with 422 `rejected`, `retry: false`, so its client takes a committed order for refused.
-
-A new owner gets the same `42` and `1.1` if the store goes back to the SDK of `f5844a5e`, which names no encoding.
-
-**Repeats.** 2 of 2 runs, with all eight requests in each.
-
-**Control.** With the earlier owner first, every repeat gets the first result.
-
-**Cause.** The fixes changed the saved formats at once, and the earlier readers cannot tell. `_once.py` saves raw bytes, text or a pickle whenever the store keeps encodings, and the earlier SDK gives any of them to `literal_eval`. The gateway's `pack` saves frames, and the earlier gateway turns its JSON error into a rejection. `FindResult` does not say which encodings its asker can read.
+**Test.** `an_owner_of_the_earlier_release_can_read_a_result`.

@@ -99,3 +99,25 @@ async def test_a_rejection_that_was_seen_lets_the_transaction_go_on(cluster):
                 with pytest.raises(Rejected):
                     await asyncio.wait_for(start(tx.call(1, "inventory", "take tea 1")), 60)
         assert await once_async(host, 2, "inventory", "count tea") == "1"
+
+
+async def test_a_rejection_that_ends_in_an_outer_unawaited_task_vetoes_the_commit(cluster):
+    async def debit(tx):
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(tx.call(1, "inventory", "take tea 1"))
+
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(Vetoed):
+            await host.transact(lambda tx: asyncio.wait([asyncio.create_task(debit(tx))]))
+
+
+async def test_the_error_of_another_transaction_under_the_same_gather_vetoes_nothing(cluster):
+    async def work(tx):
+        await tx.call(2, "inventory", "add tea 1")
+        await asyncio.wait([both])
+
+    async with AsyncHost(cluster.socket(0)) as host:
+        sound = asyncio.create_task(host.transact(work))
+        both = asyncio.gather(sound, once_async(host, 1, "inventory", "take tea 1"))
+        await sound
+        assert isinstance(both.exception(), Rejected)

@@ -19,6 +19,7 @@ from typing import Any, Self, cast
 from google.protobuf.message import Message
 
 from ._errors import Disconnected, Error, Refused
+from ._lineage import trace
 from ._runtime import running_loop, this_process
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
@@ -106,6 +107,7 @@ class Link(asyncio.Protocol):
 
     def __init__(self) -> None:
         self.loop, self.process = running_loop(), this_process()
+        trace(self.loop)
         self._incoming = bytearray()
         self._outgoing: list[bytes] = []
         self._tags = itertools.count(1)

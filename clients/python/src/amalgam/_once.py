@@ -14,6 +14,9 @@ from ._transaction import AsyncTransaction
 from ._wire import store_pb2
 
 _REPLY_PREFIX = b"\xffamalgam\xff!"
+_RESULT_BYTES_MAX = 256 << 10
+#: The text of a Python literal.
+_LITERAL = store_pb2.ENCODING_TEXT
 _KEEP_S = 24 * 3600
 _KEEP_MS_MAX = 1 << 62
 
@@ -58,10 +61,10 @@ class Once:
 
     async def keep(self, tx: AsyncTransaction, result: object) -> None:
         keep = store_pb2.KeepResult(request=self._request, keep_ms=self._keep_ms)
-        if self._keeps_encodings:
-            keep.encoding, keep.result = _encode(_plain(result))
-        else:
-            keep.result = repr(_plain(result)).encode()
+        keep.encoding, keep.result = _LITERAL, repr(plain := _plain(result)).encode()
+        # Earlier releases can read only a literal, but that has up to four characters for a byte.
+        if len(keep.result) > _RESULT_BYTES_MAX and self._keeps_encodings:
+            keep.encoding, keep.result = store_pb2.ENCODING_PICKLE, pickle.dumps(plain, protocol=4)
         await self._ask(tx, store_pb2.StoreRequest(keep_result=keep))
 
     async def delete_expired(self, tx: AsyncTransaction) -> None:
@@ -89,23 +92,12 @@ class _PlainUnpickler(pickle.Unpickler):
         return complex
 
 
-def _encode(result: object) -> tuple[store_pb2.Encoding, bytes]:
-    """Bytes and text are saved as they are, so that an owner in any language can read them."""
-    if isinstance(result, bytes):
-        return store_pb2.ENCODING_BYTES, result
-    if isinstance(result, str):
-        return store_pb2.ENCODING_TEXT, result.encode(errors="surrogatepass")
-    return store_pb2.ENCODING_PICKLE, pickle.dumps(result, protocol=4)
-
-
 def _decode(reply: store_pb2.StoreReply) -> Any:
     try:
-        if not reply.HasField("encoding"):  # An earlier release has saved it.
+        if not reply.HasField("encoding") or reply.encoding == _LITERAL:
             return ast.literal_eval(reply.result.decode())
         if reply.encoding == store_pb2.ENCODING_PICKLE:
             return _PlainUnpickler(io.BytesIO(reply.result)).load()
-        if reply.encoding == store_pb2.ENCODING_TEXT:
-            return reply.result.decode(errors="surrogatepass")
     except (ValueError, SyntaxError, pickle.UnpicklingError) as error:
         raise Rejected("the idempotency key has a result that Python cannot read") from error
     return reply.result

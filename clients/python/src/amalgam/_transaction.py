@@ -43,6 +43,7 @@ class AsyncTransaction(AsyncCaller):
         #: How many of its checkpoints are known to have committed.
         self.checkpoints = 0
         self._owner = host
+        self._operations.root = asyncio.current_task()
         #: Set once the owner has made its last request: what another would have to raise.
         self._ending: Error | None = None
         self._is_handed_over = False

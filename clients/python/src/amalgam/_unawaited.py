@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 from ._errors import Vetoed
+from ._lineage import between
 
 F = TypeVar("F", bound=Callable[..., Coroutine[Any, Any, Any]])
 
@@ -17,23 +18,30 @@ _KEPT_MIN = 32
 class Operations:
     """The coroutines that were made for one owner or handler, and may not have finished."""
 
-    __slots__ = ("_futures", "_futures_max", "_kept_max", "_must_finish")
+    __slots__ = ("_futures", "_futures_max", "_kept_max", "_must_finish", "root")
 
     def __init__(self) -> None:
         self._must_finish: dict[Any, bool] = {}
         self._kept_max = self._futures_max = _KEPT_MIN
         #: The tasks that have run operations, and the futures to which those pass their errors.
         self._futures: set[asyncio.Future[Any]] = set()
+        #: The owner's or the handler's own task. Whatever awaits that is no part of the work.
+        self.root: asyncio.Task[Any] | None = None
 
-    def watch(self, future: asyncio.Future[Any] | None) -> None:
-        if future is None or future in self._futures:
+    def watch(self, task: asyncio.Task[Any] | None) -> None:
+        if task is not None and task is not self.root and task not in self._futures:
+            for future in [task, *between(self.root, task)]:
+                self._follow(future)
+
+    def _follow(self, future: asyncio.Future[Any]) -> None:
+        if future is self.root or future in self._futures:
             return
         if len(self._futures) > self._futures_max:
             self._futures = {it for it in self._futures if not it.done() or _has_unseen_error(it)}
             self._futures_max = 2 * len(self._futures) + _KEPT_MIN
         self._futures.add(future)
         for follower in _followers(future):
-            self.watch(follower)
+            self._follow(follower)
 
     def add(self, operation: Coroutine[Any, Any, Any], must_finish: bool) -> None:
         """Any thread may call this."""

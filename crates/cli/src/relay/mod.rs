@@ -9,8 +9,9 @@ use std::{ffi::OsString, process::ExitCode, time::Duration};
 use amalgam::{Error, Host, HostId, store::Topic};
 use amalgam_daemon::SocketPath;
 use anyhow::Result;
+use futures::future::select_all;
 use tokio::{
-    signal::unix::{SignalKind, signal},
+    signal::unix::{Signal, SignalKind, signal},
     time::{Instant, sleep, timeout},
 };
 
@@ -72,19 +73,28 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let topic = Topic { host: args.host, store: args.store, name: args.topic };
     let courier = Courier::new(&host, &topic, sink, Duration::from_secs(args.timeout_s));
     let poll = (!args.drain).then_some(Duration::from_millis(args.poll_ms));
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signals = stop_signals()?;
     // A drain that is stopped has not finished.
     let stopped = if args.drain { ExitCode::FAILURE } else { ExitCode::SUCCESS };
     let ending = tokio::select! {
         ended = relay(courier, poll) => ended.map(|()| ExitCode::SUCCESS),
         taken = keep_claim(&host, &topic) => Err(taken.into()),
-        _ = terminate.recv() => Ok(stopped),
-        _ = interrupt.recv() => Ok(stopped),
+        _ = select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))) => Ok(stopped),
     };
     // Otherwise the next relay waits for the claim to lapse.
     _ = timeout(RENEWAL, async { topic.release(&*host.begin().await?).await }).await;
     ending
+}
+
+/// A delivery is in another process group, so the relay must stop it. A signal that is ignored, as under
+/// `nohup`, stays so.
+fn stop_signals() -> Result<Vec<Signal>> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let ignored = u64::from_str_radix(ignored.unwrap_or("0").trim(), 16)?;
+    let of_terminal = [SignalKind::hangup(), SignalKind::interrupt(), SignalKind::quit()];
+    let heeded = of_terminal.into_iter().filter(|it| ignored & (1 << (it.as_raw_value() - 1)) == 0);
+    heeded.chain([SignalKind::terminate()]).map(|it| Ok(signal(it)?)).collect()
 }
 
 /// Without an interval at which to `poll`, it ends when no event is left, or at the first failure.

@@ -175,3 +175,22 @@ async fn the_node_client_commits_nothing_that_it_has_lost_track_of() {
     let status = node.arg("crates/cli/tests/gateway/loose_ends.mjs").current_dir(ROOT).status();
     assert!(status.await.unwrap().success());
 }
+
+#[tokio::test]
+async fn a_commit_needs_every_answer_after_a_rejection_or_after_equal_requests() {
+    let (_fleet, gateway) = start(&PATIENT).await;
+    let two_loops = &[("0", "put a 1"), ("0", "put b 1"), ("1", "put a 1")][..];
+    let rejected = &[("0", "put a 1"), ("1", "reject")][..];
+    for (calls, answers, ending) in [
+        (two_loops, "3", "200"),
+        (two_loops, "2", "409 aborted failure"),
+        (rejected, "2", "200"),
+        (rejected, "1", "409 aborted vetoed"),
+    ] {
+        let owner = begin(&gateway).await;
+        for (answers, request) in calls {
+            owner.after(answers, "call", cells(request)).await;
+        }
+        assert_eq!(owner.after(answers, "commit", json!({})).await, ending);
+    }
+}

@@ -277,3 +277,13 @@ async fn a_fetch_finds_an_event_whose_commit_has_yet_to_reach_the_store() {
     txn.commit().await.unwrap();
     assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "a");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_that_is_hung_up_on_leaves_no_process_behind() {
+    // A handler is not inherited, so the relay heeds the signal even if this process had ignored it.
+    let _heeded = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup()).unwrap();
+    let fleet = start().await;
+    fleet.call(1, "news", "orders a").await;
+    let slow = ["--drain", "--", "sh", "-c", "kill -HUP $PPID; sleep 20; echo late"];
+    assert_eq!(relay(&fleet, &slow).output().await.unwrap().stdout, b"");
+}

@@ -31,7 +31,7 @@ pub struct Handle {
     pub(super) gateway: Arc<Gateway>,
     pub text: String,
     operation: String,
-    answered: u64,
+    pub answered: u64,
     number: Option<HeaderValue>,
     body: RawBody,
     _under_way: Option<UnderWay>,
@@ -100,7 +100,7 @@ impl Handle {
             return Err(self.abort(&session, Abort::new(Reason::Failure, why)).into());
         }
         let answer = self.gateway.sessions.attend(&session, work(session.clone())).await;
-        session.history().end(hash, matches!(answer, Ok(_) | Err(Error::Rejected(_))));
+        session.history().end(hash, self.answered, &answer);
         match answer {
             // The request was not wrong: the call ended while it waited.
             Err(Error::Refused(_)) if session.caller.is_over() => {

@@ -22,6 +22,7 @@ use crate::{
 };
 
 const IDLE_MS_MAX: u32 = 3_600_000;
+const SAVED_BYTES_MAX: usize = 256 << 10;
 const CALLS_MAX: usize = 64;
 
 pub fn routes() -> Routes {
@@ -82,9 +83,12 @@ impl Handle {
     /// Ends the handle and returns its transaction, unless it had ended before.
     fn take(&self) -> Result<Option<Transaction>> {
         self.ensure_owner()?;
-        if let Some(session) = self.gateway.sessions.find(&self.text).filter(|it| it.has_upload()) {
+        if let Some(session) = self.gateway.sessions.find(&self.text) {
             let why = "its owner ended it while one of its requests was still arriving";
-            self.abort(&session, Abort::new(Reason::Vetoed, why));
+            let overtaking = session.has_upload().then(|| Abort::new(Reason::Vetoed, why));
+            if let Some(abort) = overtaking.or_else(|| session.history().objection(self.answered)) {
+                self.abort(&session, abort);
+            }
         }
         match self.gateway.sessions.close(&self.text) {
             Some(Role::Owner(txn)) => Ok(Some(txn)),
@@ -308,8 +312,13 @@ async fn transact(
     Ok(Json(Replies { replies: unpack(&host.transact_once(&once, saving).await?)? }))
 }
 
-/// Each reply is saved as a zero byte, its length in four bytes, and its bytes.
+/// Replies are saved as JSON, which earlier releases can read too. If that is too long, each is saved as
+/// a zero byte, its length in four bytes, and its bytes.
 fn pack(replies: Vec<Data>) -> Result<Bytes> {
+    let json = serde_json::to_vec(&replies).expect("it has only strings");
+    if json.len() <= SAVED_BYTES_MAX {
+        return Ok(json.into());
+    }
     let mut packed = Vec::new();
     for reply in replies {
         let reply = reply.decode()?;
@@ -329,7 +338,6 @@ fn unpack(saved: &[u8]) -> Result<Vec<Data>> {
     }
     match unread {
         [] => Ok(replies),
-        // An earlier release has saved them.
         _ => serde_json::from_slice(saved).map_err(Error::rejected),
     }
 }

@@ -134,6 +134,10 @@ async fn reply(handle: Handle, Json(answer): Json<Answer>) -> Response<Replied> 
         return Err(Error::Refused("only a handler may reply".into()).into());
     }
     let (sessions, session) = (&handle.gateway.sessions, handle.session().await?);
+    let objection = session.history().objection(handle.answered);
+    if let (Answer::Reply(_), Some(abort)) = (&answer, objection) {
+        return Err(handle.abort(&session, abort).into());
+    }
     let result = match &answer {
         Answer::Abort { reason, message } => Err(Abort::new((*reason).into(), message).into()),
         _ if session.requests() > 1 => {

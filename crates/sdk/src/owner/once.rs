@@ -61,7 +61,7 @@ impl Host {
         let work_once = |txn: Caller| async move {
             let found = txn.ask_store(*host, store, Kind::FindResult(request.clone())).await?;
             has_expired.store(found.has_expired(), Relaxed);
-            if found.encoding() == Encoding::Pickle {
+            if found.encoding() != Encoding::Bytes {
                 return Err(Error::rejected(
                     "the idempotency key has a result that only Python can read",
                 ));

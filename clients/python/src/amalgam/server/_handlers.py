@@ -156,7 +156,7 @@ class Handlers(abc.ABC):
         outcome: T | Aborted | Rejected = Failure("it ended during the call")
         try:
             if not call._has_ended:
-                calls[call] = asyncio.current_task()
+                calls[call] = call._operations.root = asyncio.current_task()
                 if call._within is not None:
                     await self._turns.start(call)
                 if self._endings:

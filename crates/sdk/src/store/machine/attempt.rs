@@ -96,7 +96,7 @@ impl Attempt<'_> {
         let answer = self.machine.add(self.now, self.txn, key, Addition { delta, floor, ceiling });
         let is_added = answer.into_result()?.map_err(|error| misused("add to", key, error))?;
         if is_added {
-            self.note_change(key)?;
+            self.note_change(key, false)?;
         }
         Ok(is_added)
     }

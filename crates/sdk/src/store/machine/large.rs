@@ -70,7 +70,7 @@ impl Attempt<'_> {
             Some(value) if is_large => self.extend(key, &[], 0, value.clone()),
             _ => self.machine.note_write(self.txn, key, value.cloned()),
         }
-        self.note_change(key)
+        self.note_change(key, true)
     }
 
     /// Adds bytes to the end of a value. [`Self::keep_pace`] must follow.
@@ -80,7 +80,7 @@ impl Attempt<'_> {
         check_large(key, size + bytes.len())?;
         self.prepare_to_write()?;
         self.extend(key, &head, size, bytes.clone());
-        self.note_change(key)
+        self.note_change(key, false)
     }
 
     /// Waits until the log has caught up with the transaction. A write of any size takes effect in one step,
@@ -97,7 +97,7 @@ impl Attempt<'_> {
     /// Like [`Self::head`], for a value that the handler gets to see.
     fn read_head(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
         let head = self.head(key, mode)?;
-        self.machine.part(self.txn).overlaps.note_read(self.call, key);
+        self.machine.part(self.txn).overlaps.note_read(self.call, key, mode != Mode::Shared);
         Ok(head)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Locks belong to the transaction, so they do not keep its calls apart. Nor can the calls take turns, since
 //! one may be waiting for the other. Instead, a call may not change a key that another call has changed since
-//! this one last read it.
+//! this one last read it. An add or an append overwrites nothing, so for those only a read for update counts.
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -16,38 +16,40 @@ pub(super) struct Overlaps {
     changes: u64,
     /// Which call has last changed each key, and when.
     changed: FxHashMap<Bytes, (u64, u64)>,
-    /// When each call has last read each key.
-    read: FxHashMap<(u64, Bytes), u64>,
+    /// When each call has last read each key, and whether for update.
+    read: FxHashMap<(u64, Bytes), (u64, bool)>,
     /// The same for the pages of its scans.
     scanned: FxHashMap<u64, Vec<(KeyRange, u64)>>,
 }
 
 impl Overlaps {
-    pub fn note_read(&mut self, call: u64, key: &Bytes) {
-        self.read.insert((call, key.clone()), self.changes);
+    pub fn note_read(&mut self, call: u64, key: &Bytes, is_for_update: bool) {
+        self.read.insert((call, key.clone()), (self.changes, is_for_update));
     }
 
     pub fn note_scan(&mut self, call: u64, range: KeyRange) {
         self.scanned.entry(call).or_default().push((range, self.changes));
     }
 
-    fn is_stale(&self, call: u64, key: &Bytes) -> bool {
+    fn is_stale(&self, call: u64, key: &Bytes, overwrites: bool) -> bool {
         let Some(&(_, changed_at)) = self.changed.get(key).filter(|(by, _)| *by != call) else {
             return false;
         };
         let mut pages = self.scanned.get(&call).into_iter().flatten();
         let page = pages.rfind(|(range, _)| range.start <= key && range.ends_after(key));
-        let read_at = self.read.get(&(call, key.clone())).max(page.map(|(_, at)| at));
+        let read =
+            self.read.get(&(call, key.clone())).filter(|(_, for_update)| overwrites || *for_update);
+        let read_at = read.map(|(at, _)| at).max(page.filter(|_| overwrites).map(|(_, at)| at));
         read_at.is_some_and(|&at| at < changed_at)
     }
 }
 
 impl Attempt<'_> {
     /// Follows each change to a key. It aborts the transaction if the change may rest on an outdated value.
-    pub(super) fn note_change(&mut self, key: &Bytes) -> Result<(), Stop> {
+    pub(super) fn note_change(&mut self, key: &Bytes, overwrites: bool) -> Result<(), Stop> {
         self.has_changed = true;
         let part = self.machine.part(self.txn);
-        if part.overlaps.is_stale(self.call, key) {
+        if part.overlaps.is_stale(self.call, key, overwrites) {
             let why = format!(
                 "one of its calls changed {:.100} between another's read and write of that key: \
                  make such calls one after the other",

@@ -27,7 +27,8 @@ fn a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it() {
     for read in ["get", "size", "scan"] {
         for write in ["put", "delete", "append", "add"] {
             let steps = format!("1{read} 2{read} 2{write} 1{write}");
-            assert_eq!(vote_after(&steps), Vote::Abort, "{steps}");
+            let is_vetoed = read == "get" || ["put", "delete"].contains(&write);
+            assert_eq!(vote_after(&steps) == Vote::Abort, is_vetoed, "{steps}");
         }
     }
 }
