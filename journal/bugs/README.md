@@ -809,15 +809,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | **open** |
 |  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | **open** |
 |  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | fixed |
-|  | [A store now vetoes parallel calls that read a key and then `add` or `append` to it, although they lose no update](add-after-a-read-is-vetoed.md) | **open** |
+|  | [A store now vetoes parallel calls that read a key and then `add` or `append` to it, although they lose no update](add-after-a-read-is-vetoed.md) | fixed |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | **open** |
 |  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | **open** |
-|  | [In Python, a sound transaction is vetoed for the error of another, unrelated transaction under the same `asyncio.gather`](failed-sibling-vetoes-a-transaction.md) | **open** |
-|  | [The gateway still commits without an unawaited call that was rejected, if the rejection comes before the request to commit](gateway-commits-past-an-uncounted-rejection.md) | **open** |
-|  | [The gateway aborts a transaction as `failure` for equal calls that are made one after the other, if other calls run beside them](gateway-takes-sequential-calls-for-a-repeat.md) | **open** |
-|  | [After a relay's process group gets SIGHUP, its delivery now keeps running, and lands after later events](hung-up-relay-leaves-its-delivery-running.md) | **open** |
-|  | [A Python transaction still commits without a rejected call of an unawaited task, if that task uses `wait_for`, a `TaskGroup` or `as_completed`](nested-task-hides-a-rejection.md) | **open** |
-|  | [During a rolling upgrade, an owner of the earlier release gets another result than the first for an idempotent request, or is told that it was rejected](older-owner-misreads-a-saved-result.md) | **open** |
+|  | [In Python, a sound transaction is vetoed for the error of another, unrelated transaction under the same `asyncio.gather`](failed-sibling-vetoes-a-transaction.md) | fixed |
+|  | [The gateway still commits without an unawaited call that was rejected, if the rejection comes before the request to commit](gateway-commits-past-an-uncounted-rejection.md) | fixed |
+|  | [The gateway aborts a transaction as `failure` for equal calls that are made one after the other, if other calls run beside them](gateway-takes-sequential-calls-for-a-repeat.md) | fixed |
+|  | [After a relay's process group gets SIGHUP, its delivery now keeps running, and lands after later events](hung-up-relay-leaves-its-delivery-running.md) | fixed |
+|  | [A Python transaction still commits without a rejected call of an unawaited task, if that task uses `wait_for`, a `TaskGroup` or `as_completed`](nested-task-hides-a-rejection.md) | fixed |
+|  | [During a rolling upgrade, an owner of the earlier release gets another result than the first for an idempotent request, or is told that it was rejected](older-owner-misreads-a-saved-result.md) | fixed |
 |  | [Parallel calls of one transaction can each read a key that the other then writes, and both commit](parallel-calls-skew-two-keys.md) | **open** |
 |  | [With `carry` and no digest, an owner can commit with the response of a run that a VM rollback has undone](plain-carry-misses-a-rollback.md) | **open** |
 |  | [The guide's `Meter` never checkpoints under a steady load](sample-never-checkpoints.md) | fixed |
@@ -840,6 +840,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | **open** |
 |  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
+|  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | **open** |
+|  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
