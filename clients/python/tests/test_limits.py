@@ -81,13 +81,27 @@ async def test_a_token_that_finds_no_room_hangs_nobody(cluster: Cluster) -> None
                 await tx.call(1, "gateway", "")
 
 
-def test_a_rejection_that_cannot_be_confirmed_is_not_passed_on(cluster: Cluster) -> None:
+@pytest.mark.anyio
+async def test_a_rejection_that_cannot_be_confirmed_is_not_passed_on(cluster: Cluster) -> None:
     def reject(_: object) -> None:
         raise Rejected("on grounds that may be stale")
 
-    cluster.set_limits(1, "connection.requests = 0")
-    with Host(cluster.socket(1), patience=0) as host, pytest.raises(Overload):
-        host.transact(reject)
+    arrived, released = asyncio.Event(), asyncio.Event()
+
+    async def hang(_access: store.Access, _request: bytes) -> bytes:
+        arrived.set()
+        await released.wait()
+        return b""
+
+    cluster.set_limits(1, "connection.requests = 1")
+    async with storing(cluster, 0, "hung", hang):
+        with Host(cluster.socket(1), timeout=100, patience=0) as host:
+            other = asyncio.create_task(asyncio.to_thread(once, host, 0, "hung", ""))
+            await arrived.wait()
+            with pytest.raises(Overload):
+                await asyncio.to_thread(host.transact, reject)
+            released.set()
+            await other
 
 
 def test_an_idle_transaction_cannot_hold_a_store_at_its_log_limit(cluster: Cluster) -> None:

@@ -87,7 +87,7 @@ async fn costs_of_stores(options: fn(Durability) -> Options) -> [Cost; 4] {
 }
 
 #[tokio::test]
-async fn servers_that_do_not_vote_cost_no_force() {
+async fn servers_that_do_not_vote_cost_a_force_only_if_they_must_hear_the_outcome() {
     let (fleet, mut costs) = (busy_fleet().await, Vec::new());
     for style in [Style::Stateless, Style::Immediate, Style::Standard, Style::Delayed] {
         let name = style.as_str_name();
@@ -96,7 +96,8 @@ async fn servers_that_do_not_vote_cost_no_force() {
     }
     // The root logs the call and the end. The other logs its return, and the end if the server must hear that.
     // An immediate server hears with a Prepare, which the root logs too, as the other does its answer.
-    let told = [(2, 0), (2, 0)];
+    // The root forces an outcome that the other host may have to ask for.
+    let told = [(2, 1), (2, 0)];
     assert_eq!(costs, [[(2, 0), (1, 0)], [(3, 0), (2, 0)], told, told]);
 }
 

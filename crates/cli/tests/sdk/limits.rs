@@ -1,7 +1,7 @@
 //! What meets a limit of its host is refused or aborted, and everything works again afterwards.
 
 use std::{
-    future::ready,
+    future::{pending, ready},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -13,6 +13,7 @@ use amalgam::{
 use amalgam_lab::faults::Fault;
 use amalgam_tower::{Carry, JoinLayer};
 use axum::http::{Request, Response, StatusCode};
+use tokio::sync::Notify;
 use tower::{BoxError, Layer, ServiceExt, service_fn};
 
 use crate::fleet::{Fleet, amalgam, eventually, obey};
@@ -38,11 +39,28 @@ async fn an_owner_can_commit_after_its_token_was_refused() {
     assert_eq!(txn.commit().await, Ok(()));
 }
 
+static ARRIVED: Notify = Notify::const_new();
+
+/// A call to it notifies `ARRIVED`, and uses up one request of its caller for good.
+async fn add_hung_store(fleet: &Fleet) {
+    async fn hang(_: Access, _: Bytes) -> Result<Bytes> {
+        ARRIVED.notify_one();
+        pending().await
+    }
+
+    tokio::spawn(store::serve(fleet.cluster.socket(0), "hung", Durability::Volatile, hang));
+    fleet.wait_for_server(0, "hung").await;
+}
+
 #[tokio::test]
 async fn a_rejection_that_cannot_be_confirmed_is_not_passed_on() {
     let fleet = Fleet::start(&[]).await;
-    set_limits(&fleet, "connection.requests = 0").await;
+    add_hung_store(&fleet).await;
+    set_limits(&fleet, "connection.requests = 1").await;
     let host = fleet.hosts[1].with_patience(Duration::ZERO);
+    let other = host.with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
+    tokio::spawn(async move { other.call(0, "hung", "").await });
+    ARRIVED.notified().await;
     let ended = host.transact(|_| ready(Err::<(), _>(Error::rejected("it may be stale")))).await;
     assert_eq!(ended.unwrap_err().reason(), Some(Reason::Overload));
 }
@@ -74,9 +92,18 @@ async fn a_good_token_that_finds_no_room_gets_503_and_not_403() {
     let (socket, behind) = (fleet.cluster.socket(1), door.clone());
     tokio::spawn(async move { behind.serve(socket).await });
     eventually(async || door.is_open()).await;
-    let service = service_fn(async |_| Ok::<_, BoxError>(Response::new(String::new())));
+    let service = service_fn(async |request: Request<String>| {
+        if request.body() == "hang" {
+            request.extensions().get::<Caller>().unwrap().call(0, "hung", "").await?;
+        }
+        Ok::<_, BoxError>(Response::new(String::new()))
+    });
     let service = JoinLayer::new(&door).layer(service);
-    set_limits(&fleet, "connection.requests = 0").await;
+    add_hung_store(&fleet).await;
+    let other = fleet.hosts[0].with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
+    tokio::spawn(Carry::new(service.clone(), &other).oneshot(Request::new("hang".to_owned())));
+    ARRIVED.notified().await;
+    set_limits(&fleet, "connection.requests = 1").await;
     let txn = fleet.hosts[0].begin().await.unwrap();
     let response = Carry::new(service, &txn).oneshot(Request::new(String::new())).await.unwrap();
     assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
