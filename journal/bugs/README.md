@@ -842,6 +842,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | **open** |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | **open** |
+|  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | **open** |
+|  | [The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows](functions-session-setting-is-dropped.md) | **open** |
+|  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write](parallel-calls-lose-an-unlocked-functions-update.md) | **open** |
+|  | [While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed](show-gives-first-rosters-as-current.md) | **open** |
+|  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | **open** |
+|  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -1,0 +1,15 @@
+# If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start.
+
+Found by an independent check. Open.
+
+**Kind:** wrong answer.
+
+**Promise:** A restored service refuses a database that was not recovered to the cut's restore point, such as the one that the old cluster still uses.
+
+**Steps:** Stop the service, and take a cut, which is kept although the command exits with 1. Stop the primary, and promote its standby. Restore the cut as a new cluster, and start its service with the live address, before the live service is back. It serves, and overwrites a live row. The live service then refuses its database as ahead of its log.
+
+**Repeats:** 2 of 2 runs on PostgreSQL 15, and 1 of 1 on 18, at 833244e9.
+
+**Control:** with no failover the drill is refused. It is also refused after a failover if the service was up at the cut.
+
+**Cause:** Such a cut leaves no bookmark, and `Timelines::check` in `timelines.rs` takes any later timeline for a recovered copy, although a promotion makes one too. A cut with no restore point has nothing to recover to, so a fix could ask for `--moved` whenever the cut had none.
