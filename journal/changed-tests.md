@@ -323,3 +323,47 @@ The first of them, `a_slow_and_uneven_network_holds_nobody_back`, later failed i
 ## Tests that two fixes outdated
 - A limit of 0 is [now refused](bugs/limit-of-zero-stops-the-host.md), and three tests had used `connection.requests = 0`. They are `a_good_token_that_finds_no_room_gets_503_and_not_403`, and `a_rejection_that_cannot_be_confirmed_is_not_passed_on` in Rust and in Python. Each now has a limit of 1, which a hung call uses up. Their assertions are the same.
 - `servers_that_do_not_vote_cost_no_force` demanded [a bug](bugs/one-phase-server-hears-aborted-for-a-commit.md). It is renamed, and now demands exactly one force for a `Standard` or `Delayed` server on another host. Its other counts are the same.
+
+## An independent check of the changes since `f5844a5e`
+It read the changes to existing tests, judges and audit rules in `dev/`, `crates/core/tests`, the replay tests, the SDK's tests of costs, `scripts/test` and `.config`, at `e50dfd9a`. It judged them by reading.
+No seed was removed or replaced, and no workload was thinned. **Three times were eased, one assertion was reversed, and one judge has a new excuse.** The table above names only the last.
+
+### Eased
+| check | change | as strict? |
+| --- | --- | --- |
+| `all_that_does_not_need_the_dead_host_commits_within_four_seconds_of_a_blackouts_end` | 3 s became 4 s | **No.** A fault test's limit was raised to fit a fix: six replicas now [wait 1 s for the last one](bugs/three-bad-disks-across-reboots.md), in place of 150 ms. The limit grew by 150 ms more than the wait. It is still within the promised 5 s |
+| `six_replicas_open_after_a_power_loss_with_any_host_down_and_any_two_bad_disks` | 500 ms became 1,500 ms | **No,** for the same reason and by the same margin. What it demands of the data is unchanged |
+| `restore_without`, in the stories of comparisons | It lets 2 s pass in place of 1 s | **Not for time,** for the same reason. No assertion changed |
+| `a_slow_server_or_a_far_one_holds_nobody_back` | It demanded that a long queue at a server holds owners back, and now demands that it does not. The other stories of slow calls now have the callee say that it lacks processors | **Reversed,** with [the behaviour](bugs/slow-service-holds-back-all-owners.md). These stories no longer demand any relief for an overloaded server |
+| The lab's `StrandedLock` | It judges waits of nested calls, which it skipped. A waiter's own locks no longer excuse it | Stricter, with one new allowance: the 5 s grow by the sum of a handler's sleeps, also of parallel ones and of those that never ran, since the first lock never came. That is looser only for a call that sleeps and has no nested call |
+
+### As strict, or stricter
+| check | verdict |
+| --- | --- |
+| The tests of `StrandedLock` | Stricter. The three stories that got a holder are cases that must pass. Each case that had to fail still must, and new ones pin the limit to a millisecond |
+| The two tests of a false word | The half with members that were off is unchanged. The half that demanded the loss is now an expected failure with its own message, and still checks the earlier commit |
+| A busy ward across the ends of segments | Stricter: the same 128 cases and limits, and now bounds that fail in other words than the expected ones |
+| Cycles in a rush | The same eight seeds, loads and 3 s. The new passing test asks for only 5 cycles of 20, so it guards against a collapse and does not show the promise |
+| The power loss at full load, and late proofs | New, in the simulator. The replay test gained only a comment, and the SDK's tests of costs are unchanged. The new test of the power loss counts an unknown outcome as in time |
+| Guardians on two branches, cleaning between crashes, a pool's holders, the fuzzer of waits | Only rearranged, or adapted to a new type with the same limit |
+| The fuzzers' cluster | A new test. One hit in 600 seeds passes it |
+| The simulator's seeds | Five were added to those that once failed. The new bit for vetoes leaves the others' draws as they were |
+| `scripts/test` and nextest's settings | As strict. Only the new tests of races get four threads. `NOT RUN` lines come from the main run of the packages `amalgam-cli` and `amalgam-daemon`, which have all seven Rust tests that say `skipped:`. Skips in Python and Java are not listed |
+| Audit: the blackout with the defaults | Stricter: it accepted any words from three rules |
+| Audit: `deadlines_are_kept` | Stricter: any fault used to excuse missing votes |
+| Audit: residents' commits, backups, late proofs, "unproved" | New demands. An unproved promise fails no run |
+| Audit: handlers' mixes, reused ids, a reader's two answers | As strict for a run, since the same conditions excuse them, and stricter for the promises. Their unit tests now also demand that each is reported |
+| Audit: restarts, six replicas, failover | Each earlier scenario stays, beside the new ones. The restart without the coordinator log is now `a_restart_in_plain_two_phase_commit_waits_for_nobody`, and its former name is an expected failure |
+| Audit: `outcome` with a dead birth host | It expects `aborted_or_read_only` in place of `aborted`, which follows the command's new word |
+| Audit: the gateway's client | It counts the new error `unchanged` as a failure, numbers its requests, and confirms after a checkpoint that left no heir. No rule changed, but no audited client now sends requests without numbers |
+
+### What the eased checks stand for, on real processes
+- **The blackout:** with 12 hosts, six replicas and no load, every living host committed 1.6 to 2.1 s after its start, in three power losses that left one or two hosts down.
+- **The slow server:** a Python store was offered three times what it can serve, for 12 s. It committed 1,119 of about 3,600, against 172 with the daemon and SDK of `f5844a5e`, and was back to normal within 2 s. That is one run of each.
+
+The blackout's limit of 3 s was put back after that check. The other two now allow exactly the 850 ms that the wait grew.
+
+Other independent checks read the changed tests of Java, PostgreSQL, the SDKs and the operator's commands. They found three weaker:
+- `conforms`, in the proxy's tests, had gained a commit that hid a bug. Its workload is back.
+- Java's test of old rows no longer covered an earlier run's. A second test now does.
+- `run_script`, in the shell's tests, always passes `--host 0`, and so no longer covers `--socket` alone.
