@@ -848,6 +848,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed](show-gives-first-rosters-as-current.md) | **open** |
 |  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | **open** |
 |  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | **open** |
+|  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
