@@ -1,15 +1,13 @@
 # A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** hang or crash.
+**How it showed.** Spring calls `getParameterMetaData` to learn a null's type, and that waited for a locked table. Both members aborted as `timeout` after 10 s.
 
-**Promise:** A cycle through a pool for PostgreSQL is broken within 3 s, as `deadlock`. This wait is not among those that the manual excepts.
+**Cause.** The pool looked for a wait only during the calls that it knew to run SQL.
 
-**Steps:** At READ COMMITTED, one transaction locks a table and then calls a store. Another has that store's key, and runs `jdbc.update("INSERT INTO notes VALUES (?)", null)`. Spring calls `getParameterMetaData` to learn the null's type, and that waits for the table. Both abort as `timeout` after 10 s.
+**Fix.** It looks during every call on a connection, statement or result. Describing a statement also counts as running one, so it starts the branch. [A wait in a large object](java-wait-in-a-large-object-is-not-seen.md) is still missed.
 
-**Repeats:** 3 of 3 runs at e50dfd9a, on PostgreSQL 15. It also shows at f5844a5e.
+**Cost.** Two more volatile writes for each call, not measured.
 
-**Control:** the argument is not null. One aborts as `deadlock` in 0.5 s, and the other commits.
-
-**Cause:** by reading, `Facade.effectOf` does not count `PreparedStatement.getParameterMetaData` or `getMetaData` as a `STATEMENT`, so the lease is not busy and its wait is not looked for.
+**Tests.** `cycleThroughDescribedStatementIsBroken`, `cycleThroughGetterThatFetchesCursorIsBroken`.

@@ -1,15 +1,13 @@
 # SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** other.
+**How it showed.** PostgreSQL said "must be called before any query". Conversely, `SET SESSION CHARACTERISTICS` lowered the running transaction's level. Neither happened at f5844a5e.
 
-**Promise:** A transaction may choose its level until its first statement, and programs that worked go on working.
+**Cause.** A branch now begins with the pool's own queries, and any setter started it. The pool took only the level from the first statement, by too wide a pattern.
 
-**Steps:** (a) A `JdbcTemplate` with `setQueryTimeout(5)` runs `SET TRANSACTION ISOLATION LEVEL READ COMMITTED` first. (b) A plain statement runs `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE` first. Both get "must be called before any query". The manual warns of earlier setters only for `setTransactionIsolation`. Conversely, in one run `SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED` lowered the running transaction's level, which it did not at f5844a5e.
+**Fix.** A setter starts the branch only if it may write a large object, or change where the receipt goes. The level comes from `SET TRANSACTION`, `SET transaction_isolation`, `BEGIN` or `START TRANSACTION`, anywhere in the first call's SQL. `DEFERRABLE` is taken out of those, since after a query PostgreSQL refuses it even if it changes nothing. [A level in a later call](java-set-transaction-fails-after-another-set.md) still fails.
 
-**Repeats:** 2 of 2 runs at e50dfd9a, on PostgreSQL 15. It passes at f5844a5e.
+**Cost.** `DEFERRABLE` has no effect. The turn already keeps the pools' writers out, but a writer outside the pools can still make such a report abort as `conflict`.
 
-**Control:** no timeout and no DEFERRABLE. That passes.
-
-**Cause:** any setter starts the branch, and so runs the pool's own queries. `PostgresSession.levelAskedBy` carries over only the level, and its pattern also matches SET SESSION CHARACTERISTICS.
+**Tests.** `firstStatementChoosesTheLevelAfterSetters`, `transactionMayAskToBeDeferrable`, `defaultForLaterTransactionsDoesNotLowerThisOne`.

@@ -3,6 +3,7 @@ import static org.junit.Assert.assertThrows;
 
 import amalgam.Amalgam;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 import org.junit.Test;
 
 /** Cycles whose waits are not those of a plain statement for another branch's row. */
@@ -94,6 +96,56 @@ public class HiddenCycleTest extends PostgresFixture {
     outside("ALTER TABLE " + cell + " ADD UNIQUE (n)");
     var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
     assertEquals(BROKEN, cycle(() -> insert(weak), () -> store("add")));
+  }
+
+  @Test
+  public void cycleThroughDescribedStatementIsBroken() throws Exception {
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    var query = "SELECT n FROM " + cell + " WHERE n = ?";
+    Callable<?> lock = () -> Biller.sql(weak, "LOCK " + cell);
+    assertBroken(lock, () -> weak.getConnection().prepareStatement(query).getParameterMetaData());
+    assertBroken(lock, () -> weak.getConnection().prepareStatement(query).getMetaData());
+  }
+
+  @Test
+  public void cycleThroughGetterThatFetchesCursorIsBroken() throws Exception {
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    insert(weak);
+    var lock = "SELECT n FROM " + cell + " FOR UPDATE";
+    Callable<?> fetch =
+        () -> {
+          Biller.sql(weak, "DECLARE locked CURSOR FOR " + lock);
+          return firstRow(weak, "SELECT 'locked'::refcursor").getObject(1);
+        };
+    assertBroken(() -> Biller.sql(weak, lock), fetch);
+  }
+
+  /** Open: journal/bugs/java-wait-in-a-large-object-is-not-seen.md. */
+  @Test
+  public void expectedToFailCycleThroughLargeObjectIsBroken() throws Exception {
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    outside("SELECT lo_from_bytea(777, 'old')");
+    Callable<?> write = () -> firstRow(weak, "SELECT 777::oid").getBlob(1).setBytes(1, new byte[3]);
+    assertStillLasts(cycle(write, () -> store("add")));
+  }
+
+  private static ResultSet firstRow(DataSource source, String query) throws SQLException {
+    var rows = source.getConnection().createStatement().executeQuery(query);
+    rows.next();
+    return rows;
+  }
+
+  private void assertBroken(Callable<?> lock, Callable<?> wait) throws Exception {
+    manager.begin();
+    lock.call();
+    final var other = once(10, () -> store("add") + wait.call());
+    Rig.eventually(() -> !outside("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+    try {
+      store("add");
+    } finally {
+      manager.rollback();
+    }
+    assertEquals("DEADLOCK", result(other));
   }
 
   @Test

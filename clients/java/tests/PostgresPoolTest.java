@@ -160,4 +160,61 @@ public class PostgresPoolTest extends PostgresFixture {
     manager.commit();
     assertEquals(List.of("7"), outside("SELECT length(lo_get(scan)) FROM " + cell));
   }
+
+  /** The level of a transaction that begins with some setters, and then these statements. */
+  private String levelAfter(String... statements) throws SQLException {
+    return amalgam.transact(
+        txn -> {
+          var connection = books.getConnection();
+          connection.setClientInfo("ApplicationName", "report");
+          var statement = connection.createStatement();
+          statement.setQueryTimeout(30);
+          statement.setFetchSize(10);
+          for (var sql : statements) {
+            statement.execute(sql);
+          }
+          return Biller.sql(books, "SHOW transaction_isolation").get(0);
+        });
+  }
+
+  @Test
+  public void firstStatementChoosesTheLevelAfterSetters() throws Exception {
+    for (var level : List.of("read uncommitted", "read committed", "repeatable read")) {
+      assertEquals(level, levelAfter("SET TRANSACTION ISOLATION LEVEL " + level));
+      assertEquals(level, levelAfter("/* committed */ SET transaction_isolation='" + level + "'"));
+      var both = "SET LOCAL lock_timeout = '9s'; SET TRANSACTION READ ONLY, ISOLATION LEVEL ";
+      assertEquals(level, levelAfter(both + level));
+    }
+  }
+
+  @Test
+  public void defaultForLaterTransactionsDoesNotLowerThisOne() throws Exception {
+    var later = "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED";
+    Amalgam.Work<List<String>, SQLException> work =
+        txn -> {
+          Biller.sql(books, later);
+          return Biller.sql(books, "SHOW transaction_isolation");
+        };
+    assertEquals(List.of("serializable"), amalgam.transact(work));
+  }
+
+  @Test
+  public void transactionMayAskToBeDeferrable() throws Exception {
+    var report = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, /* wait */ DEFERRABLE";
+    assertEquals("[]0", amalgam.transact(txn -> Biller.sql(books, report) + count(books)));
+    Amalgam.Work<?, SQLException> write = txn -> Biller.sql(books, report) + order(books);
+    var refusal = assertThrows(SQLException.class, () -> amalgam.transact(write));
+    assertEquals("25006", refusal.getSQLState());
+    var weak = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
+    var key = "ALTER TABLE " + cell + " ADD UNIQUE (n) DEFERRABLE";
+    assertEquals("read committed", levelAfter(weak, "SET TRANSACTION NOT DEFERRABLE; " + key));
+  }
+
+  /** Open: journal/bugs/java-set-transaction-fails-after-another-set.md. */
+  @Test
+  public void expectedToFailLevelCanBeChosenAfterAnotherSet() {
+    var weak = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
+    var error = assertThrows(SQLException.class, () -> levelAfter("SET lock_timeout = 0", weak));
+    assertSays("must be called before any query", error);
+  }
 }

@@ -188,6 +188,29 @@ public class ReceiptTest extends Fixture {
     }
   }
 
+  /** Open: journal/bugs/java-cluster-restored-just-behind-its-database.md. */
+  @Test
+  public void expectedToFailDatabaseOneCommitAheadOfRestoredClusterIsRefused() throws Exception {
+    var database = newDatabase(cell);
+    var books = amalgam.dataSource(cell, database);
+    amalgam.transact(txn -> bill(books) + store("add"));
+    awaitFirstStep(database);
+    try (var copy = Amalgam.connect(Rig.restoredCluster("behind"))) {
+      amalgam.transact(txn -> bill(books) + store("add"));
+      Rig.awaitNothingPrepared();
+      amalgam.close();
+      var restored = reopen(copy, database);
+      var refusal = assertThrows(SQLException.class, restored::getConnection);
+      Biller.sql(database, refusal.getMessage().split("run there: ")[1]);
+      var bills = "SELECT COUNT(*) FROM bills";
+      Amalgam.Work<String, SQLException> read =
+          txn -> Biller.sql(restored, bills) + " " + txn.call(1, "inventory", "count " + cell);
+      assertEquals("the pool should refuse its database", "[2] 1", copy.transact(read));
+    } finally {
+      Rig.stopOtherClusters();
+    }
+  }
+
   /** A checkpoint of an earlier release leaves such a log. */
   @Test
   public void logWithoutCounterTakesThatOfItsDatabase() throws Exception {

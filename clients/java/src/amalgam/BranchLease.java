@@ -85,6 +85,11 @@ final class BranchLease extends Lease {
     }
   }
 
+  @Override
+  String adapt(String sql) {
+    return session().adaptToBranch(sql, isolation);
+  }
+
   boolean isBusy() {
     return statements.get() > 0;
   }
@@ -197,7 +202,8 @@ final class BranchLease extends Lease {
     try {
       limitSilence();
       if (effect != Effect.STATEMENT) {
-        Object result = effect == Effect.MOVE ? gate.execute(call) : call.call();
+        // Even a getter may wait for a lock, as when it fetches a cursor's rows.
+        Object result = gate.execute(call);
         // A driver may take a result that was cut off for complete.
         if (gate.isShut()) {
           throw transaction.explainInterrupt();

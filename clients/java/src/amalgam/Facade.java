@@ -9,9 +9,11 @@ import java.sql.Blob;
 import java.sql.Clob;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.Set;
 
 /** Stands for one of the driver's objects, and sends the program's calls through its lease. */
@@ -25,6 +27,9 @@ class Facade implements InvocationHandler {
       Set.of(
           "next", "isLast", "isAfterLast", "last", "afterLast", "absolute", "relative",
           "setFetchSize");
+  /** A connection's setters that change nothing about the start of a branch. */
+  private static final Set<String> HARMLESS =
+      Set.of("setClientInfo", "setHoldability", "setNetworkTimeout", "setTypeMap");
 
   final Lease lease;
   final Object proxy;
@@ -108,6 +113,10 @@ class Facade implements InvocationHandler {
     } else if (name.endsWith("Batch")) {
       batch.setLength(0);
     }
+    if (given != null
+        && (name.startsWith("execute") || name.startsWith("prepare") || name.equals("addBatch"))) {
+      arguments[0] = lease.adapt(given);
+    }
     return lease.call(effect, run, () -> wrap(send(method, arguments), method, given));
   }
 
@@ -123,11 +132,21 @@ class Facade implements InvocationHandler {
     boolean readsCatalog =
         target instanceof DatabaseMetaData && method.getReturnType() == ResultSet.class;
     boolean runs = name.startsWith("execute") || STATEMENTS.contains(name) || readsCatalog;
-    // Even a parameter's setter may write, if it makes a large object.
-    boolean isSetup = name.startsWith("set");
+    // The database locks a statement's tables to describe it.
+    runs |= target instanceof PreparedStatement && name.endsWith("MetaData");
+    boolean isSetup = name.startsWith("set") && !(lease.pool.seesSessions && isHarmless(method));
     // An unknown driver may tie a statement to the transaction in which it was made.
     isSetup |= Statement.class.isAssignableFrom(method.getReturnType()) && !lease.pool.seesSessions;
     return runs ? Effect.STATEMENT : isSetup ? Effect.SETUP : Effect.NONE;
+  }
+
+  /** A parameter's setter that takes a stream or an object may write a large object. */
+  private boolean isHarmless(Method setter) {
+    if (target instanceof Statement) {
+      return Arrays.stream(setter.getParameterTypes())
+          .allMatch(type -> type.isPrimitive() || type == String.class);
+    }
+    return HARMLESS.contains(setter.getName());
   }
 
   /** Closing a streamed result may read the rest of it. */

@@ -42,6 +42,11 @@ abstract class Lease {
   /** Makes one of the program's calls. The SQL is empty unless the call runs some. */
   abstract Object call(Effect effect, String sql, Callable<Object> call) throws Exception;
 
+  /** What the driver gets in place of the program's SQL. */
+  String adapt(String sql) {
+    return sql;
+  }
+
   Session session() {
     return session;
   }

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -42,9 +43,21 @@ final class PostgresSession extends Session {
           "(?i)(?:^|;)\\s*+"
               + "(commit|end|abort|close\\s++all|rollback(?!\\s++(?:\\w++\\s++)?to\\b))\\b");
 
-  private static final Pattern LEVEL =
+  /** A statement that sets the modes of the running transaction. */
+  private static final Pattern MODES =
       Pattern.compile(
-          "(?i)\\s*+(?:set|begin|start)\\b[\\w\\s,]*?\\bisolation\\s+level\\s+(ser|rep|read)");
+          "(?i)(?:^|;)\\s*+(?:begin(?!\\s++atomic)|start\\s++transaction"
+              + "|set\\s++(?:(?:local|session)\\s++)?transaction(_isolation)?)\\b[^;]*+");
+
+  private static final Pattern LEVEL =
+      Pattern.compile("(?i)\\b(?:serializable|repeatable|(?:un)?committed)\\b");
+  private static final Map<Integer, String> LEVELS =
+      Map.of(
+          Connection.TRANSACTION_SERIALIZABLE, "SERIALIZABLE",
+          Connection.TRANSACTION_REPEATABLE_READ, "REPEATABLE READ",
+          Connection.TRANSACTION_READ_COMMITTED, "READ COMMITTED",
+          Connection.TRANSACTION_READ_UNCOMMITTED, "READ UNCOMMITTED");
+  private static final Pattern DEFERRABLE = Pattern.compile("(?i)\\b(?:not\\s++)?deferrable\\b");
   private static final Pattern ROUTINE_BODY =
       Pattern.compile("(?is)\\bbegin\\s++atomic\\b.*?;\\s*+end\\b");
 
@@ -123,19 +136,50 @@ final class PostgresSession extends Session {
   /** After our own first query, PostgreSQL lets that statement name only the level that it has. */
   @Override
   int levelAskedBy(String sql, int otherwise) {
-    var level = LEVEL.matcher(bare(sql));
-    if (!level.lookingAt()) {
-      return otherwise;
-    } else if (level.group(1).equalsIgnoreCase("ser")) {
-      return Connection.TRANSACTION_SERIALIZABLE;
+    String bare = bare(sql);
+    int asked = otherwise;
+    for (var modes = MODES.matcher(bare); modes.find(); ) {
+      // The value of transaction_isolation may be in quotes.
+      var level = LEVEL.matcher(modes.group(1) == null ? bare : sql);
+      if (level.region(Math.max(modes.start(), modes.end(1)), modes.end()).find()) {
+        asked = levelNamed(level.group().toUpperCase(Locale.ROOT));
+      }
     }
-    return level.group(1).equalsIgnoreCase("rep")
-        ? Connection.TRANSACTION_REPEATABLE_READ
-        : Connection.TRANSACTION_READ_COMMITTED;
+    return asked;
   }
 
+  private static int levelNamed(String word) {
+    return LEVELS.keySet().stream()
+        .filter(level -> List.of(LEVELS.get(level).split(" ")).contains(word))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /**
+   * After a query PostgreSQL refuses DEFERRABLE, so the branch's level is named in its place. That
+   * mode only waits for writers to end, as the branch has done for its turn.
+   */
+  @Override
+  String adaptToBranch(String sql, int isolation) {
+    if (!DEFERRABLE.matcher(sql).find()) {
+      return sql;
+    }
+    String bare = bare(sql);
+    String level = "ISOLATION LEVEL " + LEVELS.get(levelAskedBy(sql, isolation));
+    StringBuilder adapted = new StringBuilder();
+    int copied = 0;
+    for (var modes = MODES.matcher(bare); modes.find(); ) {
+      for (var mode = DEFERRABLE.matcher(bare).region(modes.start(), modes.end()); mode.find(); ) {
+        adapted.append(sql, copied, mode.start()).append(level);
+        copied = mode.end();
+      }
+    }
+    return adapted.append(sql, copied, sql.length()).toString();
+  }
+
+  /** Blanks out comments and quotes, and leaves all else in its place. */
   private static String bare(String sql) {
-    return COMMENT_OR_QUOTE.matcher(sql).replaceAll(" ");
+    return COMMENT_OR_QUOTE.matcher(sql).replaceAll(it -> " ".repeat(it.end() - it.start()));
   }
 
   /** A pattern for a comment, with others nested in it. */

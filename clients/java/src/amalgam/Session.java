@@ -188,6 +188,11 @@ class Session implements AutoCloseable {
     return otherwise;
   }
 
+  /** The program's SQL, in a form that may follow our own in a branch of this level. */
+  String adaptToBranch(String sql, int isolation) {
+    return sql;
+  }
+
   void insertReceipt(String sql, Object... values) throws SQLException {
     rows(sql, values);
   }
