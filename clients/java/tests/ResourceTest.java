@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.HeuristicMixedException;
 import javax.transaction.RollbackException;
 import javax.transaction.SystemException;
@@ -25,6 +26,7 @@ public class ResourceTest extends Fixture {
   private final Set<Xid> prepared = ConcurrentHashMap.newKeySet();
   private volatile Hooks trouble = verb -> {};
   private volatile Xid stuck;
+  private final AtomicInteger listings = new AtomicInteger();
   private final XAResource xa = mock();
   private int vote = XAResource.XA_OK;
   private boolean keepsItsWord = true;
@@ -33,6 +35,7 @@ public class ResourceTest extends Fixture {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
           var verb = method.getName();
+          listings.addAndGet(verb.equals("recover") ? 1 : 0);
           if (verb.equals("recover") || verb.equals("isSameRM")) {
             return verb.equals("recover") ? prepared.toArray(Xid[]::new) : proxy == arguments[0];
           }
@@ -156,7 +159,17 @@ public class ResourceTest extends Fixture {
     }
     assertTrue(records() > 600);
     stuck = null;
-    Rig.eventually(() -> commitOnMock() && records() < 50);
+    Rig.eventually(prepared::isEmpty);
+    // One sweep notices that, and has ended when the next begins.
+    int before = listings.get();
+    Rig.eventually(() -> listings.get() >= before + 2);
+    // The next checkpoint is due at twice the votes that the last one kept, and 500 more.
+    for (int votes = 600; records() >= 50; ) {
+      assertTrue("the log still has its finished votes", votes < 2000);
+      for (int i = 0; i < 10; i++, votes++) {
+        assertTrue(commitOnMock());
+      }
+    }
   }
 
   private boolean commitOnMock() throws Exception {
