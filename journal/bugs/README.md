@@ -827,11 +827,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`fleet rotate` retires the old authority without sparing a host that is down, and so locks that host out](rotate-locks-out-a-host-that-is-down.md) | fixed |
 |  | [An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger](computed-setting-name-vetoes-commits.md) | fixed |
 |  | [In a transaction of two calls, a deferred trigger sees an empty string for a setting that nobody has ever set, and stores a wrong value](deferred-trigger-sees-an-unset-setting-as-empty.md) | fixed |
-|  | [A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument](described-statement-hides-a-cycle.md) | **open** |
+|  | [A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument](described-statement-hides-a-cycle.md) | fixed |
 |  | [A setting that a function makes for one transaction lasts for the proxy's whole session if that function also has a RESET of it, so the next transaction sees another tenant's rows](functions-local-setting-outlives-its-commit.md) | fixed |
 |  | [A function that inserts a row and uses that row's own currval is vetoed, if its transaction has drawn from that sequence before](functions-own-currval-is-vetoed.md) | fixed |
 |  | [After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema](functions-reset-drops-a-logins-setting.md) | fixed |
-|  | [SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE](set-transaction-fails-as-a-first-statement.md) | **open** |
+|  | [SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE](set-transaction-fails-as-a-first-statement.md) | fixed |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | **open** |
 |  | [A change to the fleet that has reached only silent hosts can take effect after a later one that conflicts with it](change-on-a-silent-host-returns.md) | **open** |
 |  | [A dropped removal still takes effect through one host that was cut off, and a named service vanishes with its data](cut-off-host-lets-a-dropped-removal-in.md) | **open** |
@@ -849,6 +849,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | **open** |
 |  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | **open** |
 |  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | **open** |
+|  | [A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there](java-cluster-restored-just-behind-its-database.md) | **open** |
+|  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | **open** |
+|  | [In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot](java-set-transaction-fails-after-another-set.md) | **open** |
+|  | [The Java test of dropped votes fails on a loaded machine](java-vote-test-ran-out-of-time.md) | fixed |
+|  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
