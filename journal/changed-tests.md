@@ -367,3 +367,29 @@ Other independent checks read the changed tests of Java, PostgreSQL, the SDKs an
 - `conforms`, in the proxy's tests, had gained a commit that hid a bug. Its workload is back.
 - Java's test of old rows no longer covered an earlier run's. A second test now does.
 - `run_script`, in the shell's tests, always passes `--host 0`, and so no longer covers `--socket` alone.
+
+## A second reading, at `833244e9`
+By a reader who wrote none of these changes. The tests were read against `f5844a5e`, and not run. The removal's steps were played on real daemons, without the forgery.
+
+| test | as strict? | why |
+| --- | --- | --- |
+| `nor_does_one_that_new_connections_reach_again` | In what it asserts, yes. In what it plays, no | It waited for a new session at the former primary. One at the standby now does too, so it no longer proves that the former primary was tried. The old wait pinned what the check of timelines now forbids, so the change is justified. The old connection still comes back late, and `a_former_primary_that_starts_again_gets_no_commit_and_stops_none` covers the refusal |
+| `no_client_gets_the_settings_of_another` | Yes | It demanded that a client lose its own block's `SET`, which PostgreSQL keeps. A third client now makes it, and `other` must still not get it, which is what the name says |
+| `six_replicas_open_after_a_power_loss…` | For data, yes. For time, no | 500 ms became 1,350, which is just the 850 by which the wait grew. The system is slower here, as the recorded cost of a fix for lost data. The cases and the check of all 100 records are the same |
+| `restore_without`, for two stories | For outcomes, yes. For time, no | 1,000 ms became 1,850, by the same 850. A wait of two seconds still fails it |
+| `a_host_that_missed_the_removal_of_two_of_its_guardians…` (unchanged) | **No: its assertion can no longer see the fault** | It still sends the forgery, but judges by `fleet show`. That ignores the rosters of a host that lacks decrees, and no longer gives host 6 those that only the directory has. At `f5844a5e`, `show` gave host 6 its `cluster.changes` and printed its rosters. Now it gives none, and prints epoch 0 for every group, whatever host 6 believes. The test should get the seal to host 6, and demand the true epoch. `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas` still covers the spreading. The account under "Tests" in `bugs/several-removed-keys.md` is out of date |
+| `a_slow_and_uneven_network_holds_nobody_back` | **No** | It passed, and is now an expected failure with no upper bound, so any delay passes, even work that never ends. Seed and bound are unchanged, the test is new since `f5844a5e`, and the bug is recorded as open. It was not bisected, so it may hide a regression |
+| `…within_three_seconds_of_a_blackouts_end` | Yes | It is again as at `f5844a5e` |
+| `a_deferred_trigger_runs_under_the_settings_of_its_own_commit` | Stricter | It also asserts that unset settings are null |
+| `the_old_key_makes_no_good_certificate_while_a_host_is_down` | Yes | Four lines moved into a function |
+| `a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it` (`c70f80fc`) | **No** | Four of its twelve cases, `size` or `scan` before `add` or `append`, now demand no veto. That follows a narrower rule, which the manual states. The veto is new since `f5844a5e`, and those writes overwrite nothing |
+
+### The arguments that no fix is possible
+None of the four shows that. Each names a cost, and a fix is to be kept even if it costs speed or availability. They should be listed as open with a fix left to try.
+
+| bug | verdict |
+| --- | --- |
+| `handler-on-a-stale-machine-sees-a-mix` | It rightly shows that the machine cannot tell by itself. But it names a fix, a proof before each handler, and declines it untried for a round trip. A snapshot can fall after that proof, so replies to a running handler would need one too |
+| `former-host-shows-a-handler-old-values` | The weakest. A proof that is asked for after the call has arrived would do, and only services with standbys would pay. The objection to a lease is sound |
+| `lost-lock-hides-an-earlier-commit` | It says itself that a confirmation before every reply would close it. That is the dearest of these fixes, but it was neither built nor measured |
+| `erased-force-beside-an-unreadable-mirror` | The strongest: part is fixed, and one disk truly cannot tell the two cases apart. But that shows only that safety costs availability when three hosts are in doubt at once. It does not rule out that a doubtful log asks its group before it votes, which costs little when the others are sound |

@@ -120,4 +120,12 @@ Five alternating runs of `amalgam bench --hosts 8 --rate 3000 --seconds 10 --see
 | services' CPU, µs a transaction | 441, 452, 445, 445, 411 | 489, 495, 473, 453, 432 |
 
 Latency did not change beyond the noise. All processes together take 1.4% more CPU, and the services 6%, probably since a store now notes which call read or wrote each key. The fixes were timed only together.
-The PostgreSQL adapter's added statements and the operator's commands were not timed. [Java's pool](java-pool.md) has its own figures.
+
+Three alternating runs of `cargo bench --bench postgres -- update` on the same kind of machine gave these keyed updates a second:
+
+| | `f5844a5e` | `26be99c6` |
+| --- | --- | --- |
+| the adapter | 1,839, 1,944, 1,980 | 1,882, 1,850, 1,742 |
+| the proxy | 1,716, 1,834, 1,775 | 1,839, 1,854, 1,748 |
+
+The adapter's median is 5% lower, which is within the noise. Statements that name no key take up to three more round trips, and were not timed. Nor were the operator's commands. [Java's pool](java-pool.md) has its own figures.
