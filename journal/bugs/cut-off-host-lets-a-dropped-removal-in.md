@@ -11,3 +11,5 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** without the cut, the removal does not take effect, and `quay` keeps its data.
 
 **Cause:** `claimed_slot` is checked by each host alone, and only for an order (`crates/daemon/src/steward/mod.rs`). `Fleet::deliver` goes on if any one host answers. Gossip then brings the decree to the hosts that refused it, since `Cluster::with` and `fold` (`config/decrees.rs`) still obey two decrees of one slot.
+
+**Test:** this is [a change that has reached only silent hosts](change-on-a-silent-host-returns.md), here by a paused command and a cut. `a_change_that_has_reached_only_a_silent_host_takes_no_effect_after_a_later_one` is expected to fail, and stands for both.

@@ -1,6 +1,6 @@
 # An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** hang or crash. Nothing is lost.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs, one with kills at fixed times. **Control:** without the kill, the cluster opens, and repeats exit with 0.
 
 **Cause, from reading:** the repeat reaches the hosts at the new addresses by the undelivered decree, and so disowns it, which puts the old addresses back. `prepare_to_sign` (`crates/daemon/src/operator/directory.rs`) then runs `exchange` and `ensure_answers` at the old addresses, and fails before it sets the decree aside.
+
+**The fix:** `readdress` holds the directory's lock while it tries the new addresses, and sets the old decree aside on the answers from there.
+
+**Test:** `a_readdress_that_has_reached_no_host_can_be_repeated`.

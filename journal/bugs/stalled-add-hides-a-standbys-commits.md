@@ -1,6 +1,6 @@
 # A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data (the records stay in the log, but no call reaches them), and wrong answer.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs. **Control:** paused at its first bid, the command drops its change, and `shelf@2` answers `two`.
 
 **Cause:** the name's reservation ends after `RESERVATION_TIME` (`crates/core/src/failover/mod.rs`), but the decree is still taken later. `handle_map` then keeps the server's records, but calls are routed by the map alone. `Fleet::deliver` can also wait up to 60 s for the directory's lock after `reserve_names`, which is twice the reservation (read, not run). The reservation should last until its slot is filled.
+
+**The fix:** the reservation has no time limit. It lasts while the map has the proposal and its slot is empty, and a host that restarts takes it up again from the map.
+
+**Cost:** after an interrupted `service add`, a server of that name does not open on the standby until the next agreed change, such as the same command or `fleet resume HOST`.
+
+**Test:** `a_proposed_standby_commits_nothing_of_its_own_until_the_change_is_dropped`.

@@ -16,6 +16,7 @@ pub struct Placement {
     changes: u64,
     protocol: u32,
     services: Arc<[Service]>,
+    proposed_standbys: Arc<[(HostId, String)]>,
     descent: Option<Descent>,
 }
 
@@ -91,6 +92,7 @@ impl Placement {
             changes: 0,
             protocol: amalgam_wire::PEER_VERSION,
             services: Arc::default(),
+            proposed_standbys: Arc::default(),
             descent: None,
         }
     }
@@ -181,6 +183,16 @@ impl Placement {
     /// Those services.
     pub fn services(&self) -> &[Service] {
         &self.services
+    }
+
+    /// The same, with the hosts and servers that an unfinished change may yet make standbys.
+    pub fn with_proposed_standbys(self, standbys: Vec<(HostId, String)>) -> Self {
+        Self { proposed_standbys: standbys.into(), ..self }
+    }
+
+    /// Those servers of one host.
+    pub fn proposed_standbys(&self, host: HostId) -> impl Iterator<Item = &str> {
+        self.proposed_standbys.iter().filter(move |it| it.0 == host).map(|it| &*it.1)
     }
 
     /// The service that callers know by this name.

@@ -46,11 +46,12 @@ impl Probe {
         }
     }
 
-    /// Whether a restore, a rescue or the last resort may have lost the transaction's decision.
+    /// Whether a restore, a rescue or the last resort may have lost the commit of a transaction that counts as aborted.
     pub fn may_have_lost(&mut self, txn: TxnId) -> Result<bool> {
-        let mut given_up = self.status()?.given_up_terms.into_iter();
-        Ok(txn.term < self.first_term
-            || given_up.any(|it| it.birth == txn.birth && (it.from..it.below).contains(&txn.term)))
+        match self.ask(AskOutcome { tag: 1, txn })? {
+            Notice::Known(known) => Ok(txn.term < self.first_term || known.may_be_lost()),
+            other => unexpected(other),
+        }
     }
 
     /// The daemon's host.

@@ -242,7 +242,7 @@ fn really_different_users_get_only_what_they_are_given() {
         command.env("AMALGAM_SOCKET", "host-0/socket");
         command
     };
-    let said = |uid, line| {
+    let said = |uid, line: &str| {
         let output = command(uid, line).output().unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
@@ -262,6 +262,9 @@ fn really_different_users_get_only_what_they_are_given() {
         Ok(())
     });
     assert_says(said(watcher, status), "open");
+    let never_begun = amalgam_wire::TxnId { birth: 0, term: 0, sequence: 1 };
+    let outcome = format!("./amalgam outcome {never_begun} --socket host-0/socket");
+    assert_says(said(member_of_the_group, &outcome), "aborted");
     assert_says(said(admin, "./amalgam reload"), "Reloaded");
 
     drop(billing);

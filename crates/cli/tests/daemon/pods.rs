@@ -229,6 +229,26 @@ fn a_fleet_whose_ip_addresses_have_all_changed_goes_on_after_readdress() {
 }
 
 #[test]
+fn a_readdress_that_has_reached_no_host_can_be_repeated() {
+    in_a_site(|site| {
+        site.found(4, "--machines 10.9.0.1,10.9.0.2,10.9.0.3,10.9.0.4");
+        site.must(r#"sed -i '1i listen = "0.0.0.0:7400"' volume-*/host/amalgam.toml"#);
+        // The second time, only the operator's directory has the first decree.
+        for _ in 0..2 {
+            (0..4).for_each(|host| site.evict(host));
+            site.must("rm -f volume-*/host/cluster.changes");
+            (0..4).for_each(|host| site.schedule(host));
+            site.publish_names();
+            for pod in site.pods.values() {
+                eventually(|| Probe::connect(&pod.socket(), LIMIT)?.status());
+            }
+            fleet(&site.operator(), "readdress 10.9.0.1=m0 10.9.0.2=m1 10.9.0.3=m2 10.9.0.4=m3");
+        }
+        site.deposit(2);
+    });
+}
+
+#[test]
 fn a_volume_moves_to_a_new_pod_beside_a_dead_host_and_needs_no_operator() {
     in_a_site(|site| {
         site.found(6, "--machines m0,m1,m2,m3,m4,m5 --no-lookup");

@@ -9,7 +9,7 @@ use std::{
 
 use amalgam_daemon::Cluster;
 use amalgam_lab::faults::Fault;
-use amalgam_wire::fleet::{Bid, DecreeFrame, Restate, State};
+use amalgam_wire::fleet::{Bid, DecreeFrame, NameService, Restate, State};
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -260,6 +260,39 @@ fn no_command_completes_a_removal_that_another_has_left_unfinished() {
         assert_eq!(fleet(directory, "resume 2")["hosts"][4]["state"], "active");
     });
     assert_eq!(cluster.balance(4), 1);
+}
+
+#[test]
+fn a_proposed_standby_commits_nothing_of_its_own_until_the_change_is_dropped() {
+    let cluster = Fixture::plain(4);
+    // What `service add` leaves if it stalls just before its decree.
+    let naming = NameService {
+        name: "money".into(),
+        server: "berths".into(),
+        first: 1,
+        candidates: vec![1, 2],
+        ..NameService::default()
+    };
+    let proposal = DecreeFrame { decree: Some(naming.into()), slot: Some(0) }.encode_to_vec();
+    let proposal = Some(proposal.into());
+    let bid = Bid { host: u32::MAX, ballot: 1, admit: None, slot: Some(0), proposal };
+    crate::authorities::give_all_hosts(&cluster, bid.into());
+
+    thread::scope(|scope| {
+        let own = scope.spawn(|| {
+            let _store = start_store(&cluster, 2, "berths");
+            ask(&cluster, 2, "berths", "tea=2");
+            ask(&cluster, 2, "berths", "tea")
+        });
+        for host in [0, 1, 3] {
+            let _store = start_store(&cluster, host, "berths");
+            ask(&cluster, host, "berths", "tea=1");
+            cluster.deposit(2, &[2, host]);
+        }
+        assert!(!own.is_finished(), "the name is not reserved");
+        fleet(cluster.directory(), "resume 2");
+        assert_eq!(own.join().unwrap(), "2");
+    });
 }
 
 #[test]

@@ -19,21 +19,13 @@ mod policy;
 mod routes;
 mod transfer;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
 
 use amalgam_wire::{HostId, fleet::ServiceState, peer::Message};
 
 use self::{answer::Answers, claim::Candidate};
 pub(crate) use self::{routes::Routes, transfer::Transfers};
-use crate::{
-    Service, State, Time,
-    context::Context,
-    servers::{Duty, ServerId},
-    txn::Manager,
-};
-
-/// How long a name waits for the decree that makes it a standby's.
-const RESERVATION_TIME: Duration = Duration::from_secs(30);
+use crate::{Service, State, Time, context::Context, servers::Duty, txn::Manager};
 
 /// A host's term, and how often it has yielded the service.
 pub(crate) type Epoch = (u64, u64);
@@ -66,8 +58,8 @@ pub(crate) struct Failover {
     /// By the name of the server.
     candidates: BTreeMap<String, Candidate>,
     answers: Answers,
-    /// The servers that are about to become standbys, and until when they take no calls for that.
-    reserved: BTreeMap<ServerId, Time>,
+    /// The servers that are about to become standbys. They take no calls until that change is made or dropped.
+    reserved: BTreeSet<String>,
 }
 
 impl Failover {
@@ -79,35 +71,44 @@ impl Failover {
             self.enlist(cx, server);
         }
         self.handle_map(cx);
+        // These may have been reserved before a restart.
+        for server in cx.config.placement.clone().proposed_standbys(cx.config.host) {
+            let stream = cx.replicas.own_ledger().stream(server);
+            if stream.is_none_or(|it| it.tail == it.next) && !may_have_state(cx, server) {
+                self.reserve(cx, server);
+            }
+        }
     }
 
     /// The map may name new services. The host must have opened.
     pub fn handle_map(&mut self, cx: &mut Context) {
         self.candidates.values_mut().for_each(Candidate::handle_map);
         for service in cx.config.placement.clone().services() {
-            // The decree may have come after its reservation had ended.
-            let is_in_use = service.first != cx.config.host
-                && cx
-                    .servers
-                    .named(&service.server)
-                    .is_some_and(|it| cx.servers[it].may_have_state());
+            // A command of the previous release reserves nothing.
+            let is_in_use = service.first != cx.config.host && may_have_state(cx, &service.server);
             if service_of(cx, &service.server).is_some() && !is_in_use {
                 self.enlist(cx, service.server.clone());
             }
         }
+        let (map, host) = (&cx.config.placement, cx.config.host);
+        let is_dropped = |server: &String| map.proposed_standbys(host).all(|it| it != server);
+        for server in self.reserved.extract_if(.., is_dropped) {
+            let id = cx.servers.intern(&server);
+            cx.servers.set_duty(id, Duty::Plain);
+        }
     }
 
     /// Keeps a server that has no data from getting any, while the decree is on its way.
-    pub fn reserve(&mut self, cx: &mut Context, now: Time, server: &str) {
+    pub fn reserve(&mut self, cx: &mut Context, server: &str) {
         if !self.candidates.contains_key(server) {
             let id = cx.servers.intern(server);
             cx.servers.set_duty(id, Duty::Standby);
-            self.reserved.insert(id, now + RESERVATION_TIME);
+            self.reserved.insert(server.into());
         }
     }
 
     fn enlist(&mut self, cx: &mut Context, server: String) {
-        self.reserved.remove(&cx.servers.intern(&server));
+        self.reserved.remove(&server);
         self.candidates.entry(server).or_insert_with_key(|server| Candidate::new(cx, server));
     }
 
@@ -180,9 +181,6 @@ impl Failover {
     }
 
     pub fn flush(&mut self, cx: &mut Context, txns: &mut Manager) {
-        for (id, _) in self.reserved.extract_if(.., |_, until| *until <= cx.now) {
-            cx.servers.set_duty(id, Duty::Plain);
-        }
         for candidate in self.candidates.values_mut() {
             candidate.flush(cx, txns);
         }
@@ -190,12 +188,12 @@ impl Failover {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        self.candidates
-            .values()
-            .filter_map(Candidate::wake_at)
-            .chain(self.reserved.values().copied())
-            .min()
+        self.candidates.values().filter_map(Candidate::wake_at).min()
     }
+}
+
+fn may_have_state(cx: &Context, server: &str) -> bool {
+    cx.servers.named(server).is_some_and(|it| cx.servers[it].may_have_state())
 }
 
 fn is_member(cx: &Context, host: HostId) -> bool {

@@ -8,14 +8,14 @@ use amalgam_wire::{
 
 use super::Host;
 use crate::{
-    SessionId, Time,
+    SessionId,
     replica::Standing,
     servers::{Duty, Server},
 };
 
 impl Host {
     /// Fails unless this host could be the first host of a service with this server, or else a standby.
-    pub fn check_candidate(&mut self, now: Time, check: &CheckCandidate) -> Result<(), String> {
+    pub fn check_candidate(&mut self, check: &CheckCandidate) -> Result<(), String> {
         let name = &check.server;
         let server = self.cx.servers.named(name).map(|it| &self.cx.servers[it]);
         let is_outside =
@@ -33,7 +33,13 @@ impl Host {
         }
         self.check_name_is_free(name)?;
         if check.reserves() {
-            self.failover.reserve(&mut self.cx, now, name);
+            let config = &self.cx.config;
+            if config.placement.proposed_standbys(config.host).all(|it| it != name) {
+                return Err(
+                    "it has not heard of this change, or another command has dropped it".into()
+                );
+            }
+            self.failover.reserve(&mut self.cx, name);
         }
         Ok(())
     }

@@ -273,7 +273,12 @@ impl Inquiries {
         match asker {
             Asker::Peer(host) => self.verdicts.entry(host).or_default().push(verdict),
             Asker::Session(session, tag) => {
-                cx.notify(session, Known { tag, outcome: verdict.outcome })
+                let TxnId { birth, term, .. } = verdict.txn;
+                let is_given_up = verdict.outcome() == Outcome::Aborted
+                    && (cx.replicas.given_up_terms().iter())
+                        .any(|it| it.birth == birth && (it.from..it.below).contains(&term));
+                let may_be_lost = is_given_up.then_some(true);
+                cx.notify(session, Known { tag, outcome: verdict.outcome, may_be_lost })
             }
         }
     }

@@ -162,6 +162,7 @@ impl Cluster {
             .with_descent(self.descent)
             .with_changes(self.changes())
             .with_services(self.services())
+            .with_proposed_standbys(self.proposed_standbys())
     }
 
     fn ids(&self) -> FxHashMap<&str, HostId> {

@@ -199,6 +199,22 @@ impl Cluster {
             .map_or(0, |it| it.saturating_add(1))
     }
 
+    /// The hosts and servers that the proposals for that slot would make standbys.
+    pub(super) fn proposed_standbys(&self) -> Vec<(u32, String)> {
+        let (slot, mut standbys) = (self.next_slot(), Vec::new());
+        for decree in self.decrees() {
+            if let Decree::Bid(bid) = decree
+                && bid.slot == Some(slot)
+                && let Ok(frame) = DecreeFrame::decode(bid.proposal())
+                && let Some(Decree::NameService(naming)) = frame.decree
+            {
+                let hosts = naming.candidates.iter().filter(|&&it| it != naming.first);
+                standbys.extend(hosts.map(|&it| (it, naming.server.clone())));
+            }
+        }
+        standbys
+    }
+
     /// The map with these decrees too, if any of them is new. One that is forged spoils them all.
     pub(crate) fn with(&self, decrees: Decrees, first_authority: &Der) -> Result<Option<Self>> {
         if decrees.signed.is_empty() {

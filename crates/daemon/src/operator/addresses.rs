@@ -16,6 +16,7 @@ impl Fleet {
     /// and some host must answer afterwards, so that a slip of the pen cannot cut the fleet off.
     pub fn readdress(&mut self, moves: &[(HostId, Address)]) -> Result<()> {
         moves.iter().try_for_each(|(host, _)| self.ensure_present(*host))?;
+        let lock = self.lock_directory()?;
         let present = self.cluster.hosts.clone();
         for (host, address) in moves {
             self.cluster.hosts[*host as usize].address = address.clone();
@@ -24,6 +25,9 @@ impl Fleet {
         self.cluster.hosts = present;
         // They may tell of an earlier such change, which this one must outrank.
         self.absorb(tried?)?;
+        // Signing would ask the hosts once more for this, at their old addresses.
+        self.set_disowned_aside(&lock)?;
+        drop(lock);
         let hosts = moves.iter().map(|it| NewAddress { host: it.0, address: it.1.to_string() });
         self.decree(Readdress { hosts: hosts.collect(), clock: self.next_number() })
     }

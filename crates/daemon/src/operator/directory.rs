@@ -82,7 +82,7 @@ impl Fleet {
     }
 
     /// Fails if a new decree would rest on unconfirmed ones. It sets those aside that were dropped.
-    pub(super) fn prepare_to_sign(&mut self, _: &Lock) -> Result<()> {
+    pub(super) fn prepare_to_sign(&mut self, lock: &Lock) -> Result<()> {
         ensure!(
             self.unconfirmed.is_empty(),
             "{}, and too few hosts answer to tell why. If the hosts were restored from earlier copies, \
@@ -94,6 +94,13 @@ impl Fleet {
             // Another command may have been just about to deliver them.
             self.exchange()?;
             self.ensure_answers()?;
+        }
+        self.set_disowned_aside(lock)
+    }
+
+    /// The hosts must have answered since the lock was taken.
+    pub(super) fn set_disowned_aside(&mut self, _: &Lock) -> Result<()> {
+        if !self.disowned.is_empty() {
             let file = changes_file(&self.layout.cluster_file());
             fs::copy(&file, file.with_added_extension("ignored"))?;
             self.cluster.save(&self.layout.cluster_file())?;

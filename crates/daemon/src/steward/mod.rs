@@ -275,9 +275,7 @@ impl Steward {
         let (host, now) = (&mut *parts.host, parts.turn.now);
         match action {
             None | Some(Action::ListLinks(_) | Action::Excuse(_) | Action::Backup(_)) => {}
-            Some(Action::CheckCandidate(it)) => {
-                host.check_candidate(now, &it).map_err(Error::msg)?
-            }
+            Some(Action::CheckCandidate(it)) => host.check_candidate(&it).map_err(Error::msg)?,
             Some(Action::TakeService(it)) => {
                 host.take_service(now, &it.name).map_err(Error::msg)?
             }
