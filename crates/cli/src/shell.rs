@@ -52,6 +52,15 @@ struct Shell {
     lost: Option<Error>,
 }
 
+#[derive(Debug)]
+struct NotACommand;
+
+impl std::fmt::Display for NotACommand {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("that is not a command; try help")
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<ExitCode> {
     let socket = SocketPath::new(&args.find_socket()?)?;
@@ -108,8 +117,9 @@ impl Shell {
             match result {
                 Err(error) if by_hand => {
                     writeln!(stdout(), "{error:#}")?;
+                    let may_mean_begin = decode(&bytes).is_err() || error.is::<NotACommand>();
                     // Those lines were written before anybody saw this error.
-                    if has_typed_ahead() && self.open.take().is_some() {
+                    if has_typed_ahead() && (self.open.take().is_some() || may_mean_begin) {
                         self.lost =
                             Some(Error::veto("a line failed, and later ones were already typed"));
                     }
@@ -137,7 +147,7 @@ impl Shell {
                         let host = first.parse().context("a host is a number")?;
                         self.call(Some(host), service, after_words(3, line)).await?
                     }
-                    (false, []) => bail!("that is not a command; try help"),
+                    (false, []) => bail!(NotACommand),
                 };
                 let shown = if reply.is_empty() { b"ok" } else { &reply[..] };
                 return Ok(stdout().write_all(&[shown, b"\n"].concat())?);
@@ -161,7 +171,7 @@ impl Shell {
             }
             ["services"] => self.host.status().await?.servers.join(" "),
             ["help"] => HELP.into(),
-            _ => bail!("that is not a command; try help"),
+            _ => bail!(NotACommand),
         };
         Ok(writeln!(stdout(), "{answer}")?)
     }

@@ -86,8 +86,18 @@ async fn the_shell_runs_a_script_up_to_its_first_failure() {
 
 async fn run_script(fleet: &Fleet, script: impl AsRef<[u8]>) -> Output {
     fs::write(fleet.path("script"), script).unwrap();
-    let mut shell = amalgam(&["shell", "--host", "0", "--socket"]);
+    let mut shell = amalgam(&["shell", "--socket"]);
     shell.arg(fleet.cluster.socket(0)).arg(fleet.path("script")).output().await.unwrap()
+}
+
+#[tokio::test]
+async fn the_shell_takes_a_host_beside_a_socket_only_if_it_is_that_sockets() {
+    let fleet = Fleet::start(&[]).await;
+    for (host, is_taken) in [("1", true), ("0", false)] {
+        let mut shell = amalgam(&["shell", "/dev/null", "--host", host, "--socket"]);
+        let output = shell.arg(fleet.cluster.socket(1)).output().await.unwrap();
+        assert_eq!(output.status.success(), is_taken, "{output:?}");
+    }
 }
 
 #[tokio::test]
@@ -133,6 +143,10 @@ async fn lines_that_were_pasted_for_a_transaction_do_not_commit_without_one_that
         "begin\ncall 1 cells put a 1 reject",
         "begin\ncall 1 inventory take tea 1",
         "take-over nothing",
+        "BEGIN",
+        "begin;",
+        "begin work",
+        "begin\u{2028}",
     ] {
         let terminal = nix::pty::openpty(None, None).unwrap();
         let mut keyboard = fs::File::from(terminal.master);
