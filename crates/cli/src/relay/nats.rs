@@ -5,19 +5,20 @@
 
 use std::{
     cell::{Cell, RefCell},
+    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
 use amalgam::{Bytes, store::Event};
 use anyhow::{Context, Result, bail, ensure};
 use async_nats::{
-    Client, ConnectError, ConnectErrorKind, ConnectOptions, HeaderMap, ServerAddr, ServerInfo,
-    connection::State, header::NATS_MESSAGE_ID,
+    Client, ConnectError, ConnectErrorKind, ConnectOptions, HeaderMap, ServerAddr, ServerError,
+    ServerInfo, connection::State, header::NATS_MESSAGE_ID,
 };
 use data_encoding::BASE64;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
 pub struct Nats {
     server: ServerAddr,
@@ -27,6 +28,19 @@ pub struct Nats {
     /// The server's id when it was last asked for. Each start gives it a new one.
     run: RefCell<String>,
     heard_at: Cell<Option<Instant>>,
+    has_rights: Cell<bool>,
+    /// NATS does not answer a request that it forbids. It only reports an error on the connection.
+    forbidden: Arc<Notify>,
+}
+
+/// The subject of a request that NATS has forbidden.
+#[derive(Debug)]
+struct Forbidden(String);
+
+impl std::fmt::Display for Forbidden {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "the relay's NATS user may not publish to {}; allow that", self.0)
+    }
 }
 
 /// Where and when JetStream has taken an event.
@@ -59,6 +73,8 @@ impl Nats {
             client: OnceCell::new(),
             run: RefCell::default(),
             heard_at: Cell::default(),
+            has_rights: Cell::default(),
+            forbidden: Arc::default(),
         };
         nats.options().map(|_| nats)
     }
@@ -71,6 +87,15 @@ impl Nats {
             (Some(token), None) => ConnectOptions::with_token(decoded(token)?),
             _ => ConnectOptions::new(),
         };
+        let forbidden = self.forbidden.clone();
+        let options = options.event_callback(move |event| {
+            if let async_nats::Event::ServerError(ServerError::Other(text)) = event
+                && text.contains("Violation for Publish to \"$JS.API.STREAM.")
+            {
+                forbidden.notify_waiters();
+            }
+            async {}
+        });
         // The relay keeps the time.
         Ok(options.request_timeout(None))
     }
@@ -105,8 +130,19 @@ impl Nats {
         else {
             bail!("{}: {reply}", failure());
         };
+        self.check_rights(stream).await?;
         let receipt = Receipt { run, stream: stream.into(), seq, unix_s: unix_s() };
         Ok((!self.sync_time.is_zero()).then_some(serde_json::to_vec(&receipt)?.into()))
+    }
+
+    /// Tries the requests of `has_kept` once. Rights are per stream, and only an acknowledgement names that.
+    async fn check_rights(&self, stream: &str) -> Result<()> {
+        if !self.sync_time.is_zero() && !self.has_rights.get() {
+            self.ask(&format!("INFO.{stream}"), json!({})).await?;
+            self.ask(&format!("MSG.GET.{stream}"), json!({ "seq": i64::MAX })).await?;
+            self.has_rights.set(true);
+        }
+        Ok(())
     }
 
     pub fn is_due(&self, event: &Event) -> bool {
@@ -146,20 +182,25 @@ impl Nats {
     /// The only error that is returned as a reply is "not found".
     async fn ask(&self, question: &str, request: Value) -> Result<Value> {
         let subject = format!("$JS.API.STREAM.{question}");
-        let reply = self.client().await?.request(subject.clone(), request.to_string().into()).await;
+        let client = self.client().await?;
+        let reply = tokio::select! {
+            () = self.forbidden.notified() => bail!(Forbidden(subject)),
+            reply = client.request(subject.clone(), request.to_string().into()) => reply,
+        };
         let reply: Value = serde_json::from_slice(&reply.context(subject.clone())?.payload)?;
         ensure!(reply["error"].is_null() || reply["error"]["code"] == 404, "{subject}: {reply}");
         Ok(reply)
     }
 }
 
-/// Whether NATS has refused the URL's password or token.
+/// Whether NATS has refused the URL's password or token, or a request that the relay needs.
 pub fn is_denial(error: &anyhow::Error) -> bool {
     use ConnectErrorKind::{Authentication, AuthorizationViolation};
-    matches!(
-        error.downcast_ref().map(ConnectError::kind),
-        Some(Authentication | AuthorizationViolation)
-    )
+    error.is::<Forbidden>()
+        || matches!(
+            error.downcast_ref().map(ConnectError::kind),
+            Some(Authentication | AuthorizationViolation)
+        )
 }
 
 fn decoded(text: &str) -> Result<String> {

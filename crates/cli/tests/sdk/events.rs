@@ -87,11 +87,15 @@ async fn a_relay_that_is_killed_repeats_whole_events_with_the_same_ids() {
 
 /// Starts NATS, on a free port if `port` is -1, and returns the port.
 async fn nats(fleet: &Fleet, port: &str) -> (Child, String) {
+    nats_with(fleet, port, &["--user", "relay", "--pass", "p@ss"]).await
+}
+
+async fn nats_with(fleet: &Fleet, port: &str, args: &[&str]) -> (Child, String) {
     let mut command = Command::new("nats-server");
     // Debian has it where only root looks.
     command.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap()));
     command.args(["-js", "-sd", ".", "--ports_file_dir", ".", "-a", "127.0.0.1", "-p", port]);
-    command.args(["--user", "relay", "--pass", "p@ss"]).current_dir(fleet.path(""));
+    command.args(args).current_dir(fleet.path(""));
     let server =
         command.stderr(Stdio::null()).kill_on_drop(true).spawn().expect("nats-server is installed");
     let file = fleet.path(&format!("nats-server_{}.ports", server.id().unwrap()));
@@ -286,4 +290,26 @@ async fn a_relay_that_is_hung_up_on_leaves_no_process_behind() {
     fleet.call(1, "news", "orders a").await;
     let slow = ["--drain", "--", "sh", "-c", "kill -HUP $PPID; sleep 20; echo late"];
     assert_eq!(relay(&fleet, &slow).output().await.unwrap().stdout, b"");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_that_may_not_ask_about_its_stream_exits_at_its_first_event() {
+    let fleet = start().await;
+    let user = |name, deny| json!({"user": name, "password": "p", "permissions": {"publish": {"deny": [deny]}}});
+    let rights = [("a", "$JS.API.STREAM.INFO.S"), ("b", "$JS.API.STREAM.MSG.GET.S")];
+    let mut users = rights.map(|(name, right)| user(name, right)).to_vec();
+    users.push(json!({"user": "relay", "password": "p@ss"}));
+    let config = json!({"authorization": {"users": users}});
+    fs::write(fleet.path("nats.conf"), format!("{config:#}")).unwrap();
+    let (_server, port) = nats_with(&fleet, "-1", &["-c", "nats.conf"]).await;
+    let stream = json!({"name": "S", "subjects": ["orders"]});
+    ask_nats(&format!("127.0.0.1:{port}"), "CREATE.S", stream).await;
+    fleet.call(1, "news", "orders a").await;
+    for (name, right) in rights {
+        let args = ["--nats", &format!("nats://{name}:p@127.0.0.1:{port}")];
+        let said = drain(&fleet, &args).await.unwrap_err();
+        assert!(said.contains(&format!("may not publish to {right}")), "{said}");
+        assert!(!relay(&fleet, &args).output().await.unwrap().status.success());
+    }
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "a");
 }
