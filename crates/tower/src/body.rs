@@ -9,7 +9,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use amalgam::{Abort, Bytes, Caller, Reason};
+use amalgam::{Abort, Bytes, Caller, Error, Reason};
 use data_encoding::BASE64;
 use http::{HeaderMap, Response, header::CONTENT_TYPE};
 use http_body::{Body, Frame, SizeHint};
@@ -24,23 +24,40 @@ pub struct CarriedBody<B> {
     body: Either<Pin<Box<B>>, WholeBody>,
     /// Until its status has been read.
     txn: Option<Caller>,
+    /// Why it was not received. Such a response is never passed on.
+    refusal: Option<String>,
 }
 
 impl<B: Body<Data = Bytes, Error: Into<BoxError>>> CarriedBody<B> {
     /// For a response that is no handler's.
     pub(crate) fn pass(body: B) -> Self {
-        Self { body: Either::Left(Box::pin(body)), txn: None }
+        Self { body: Either::Left(Box::pin(body)), txn: None, refusal: None }
     }
 
     /// Receives a handler's response. It fails if that breaks off.
-    pub(crate) async fn receive(response: Response<B>) -> Result<Response<Self>, BoxError> {
+    pub(crate) async fn receive(
+        response: Response<B>,
+        bytes_max: usize,
+    ) -> Result<Response<Self>, BoxError> {
         let (head, body) = response.into_parts();
-        let body = WholeBody::read(body, usize::MAX).await?;
-        Ok(Response::from_parts(head, Self { body: Either::Right(body), txn: None }))
+        // What a handler sends in one piece has no limit. It arrives in many, but states its length.
+        let bytes_max = body.size_hint().exact().map_or(bytes_max, |_| usize::MAX);
+        let (body, refusal) = match WholeBody::read(body, bytes_max).await {
+            Ok(body) => (body, None),
+            Err(error) => match error.downcast_ref() {
+                Some(Error::Refused(why)) => (WholeBody::default(), Some(why.clone())),
+                _ => return Err(error),
+            },
+        };
+        Ok(Response::from_parts(head, Self { body: Either::Right(body), txn: None, refusal }))
     }
 
-    /// Fails unless the status that follows the head of a handler's gRPC response is OK.
+    /// Fails if a handler's response is over the limit, or if the gRPC status after its head is not OK.
     pub(crate) fn judge(response: &Response<Self>) -> Result<(), Abort> {
+        if let Some(why) = &response.body().refusal {
+            let detail = format!("{why}, in a response; see Carry::with_stream_bytes_max");
+            return Err(Abort::new(Reason::Vetoed, detail));
+        }
         let Either::Right(body) = &response.body().body else { return Ok(()) };
         match body.trailers().and_then(grpc_status) {
             _ if !awaits_status(response.headers()) => Ok(()),

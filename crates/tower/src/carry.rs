@@ -34,7 +34,7 @@ impl<S> Carry<S> {
         Self { client, txn: txn.clone(), stream_bytes_max: STREAM_BYTES_MAX }
     }
 
-    /// Changes the limit on a streamed request. A longer one is refused, and not sent.
+    /// Changes the limit on a streamed body. A longer request is refused, and a longer response vetoes.
     pub fn with_stream_bytes_max(self, stream_bytes_max: usize) -> Self {
         Self { stream_bytes_max, ..self }
     }
@@ -60,7 +60,7 @@ where
         // The one that was polled is the one that is ready.
         let spare = self.clone();
         let Self { mut client, txn, stream_bytes_max } = std::mem::replace(self, spare);
-        let send = |token: String, mut request: Request<B>, txn: Caller| async move {
+        let send = move |token: String, mut request: Request<B>, txn: Caller| async move {
             let mut token = HeaderValue::try_from(token)?;
             token.set_sensitive(true);
             request.headers_mut().insert(TOKEN_HEADER, token.clone());
@@ -71,7 +71,7 @@ where
             if response.headers().get(RECEIPT_HEADER) != Some(&token) {
                 return Ok(response.map(CarriedBody::pass));
             }
-            let response = CarriedBody::receive(response).await?;
+            let response = CarriedBody::receive(response, stream_bytes_max).await?;
             // While the token is out, so that no commit can come first.
             if let Err(abort) = CarriedBody::judge(&response) {
                 txn.doom(abort);

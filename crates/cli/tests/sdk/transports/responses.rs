@@ -136,6 +136,25 @@ async fn a_body_that_is_lost_aborts_even_if_the_error_is_swallowed() {
     assert_eq!(balance(&fleet, 1, "acme").await, 0);
 }
 
+#[tokio::test]
+async fn a_response_of_unknown_length_is_vetoed_past_the_callers_limit() {
+    let fleet = Fleet::start(&[]).await;
+    let accounts = Site::accounts(&fleet, 1).await;
+    fn mebibytes(count: usize) -> Body {
+        let pieces = vec![Bytes::from(vec![0; 1 << 20]); count];
+        Body::from_stream(stream::iter(pieces.into_iter().map(Ok::<_, BoxError>)))
+    }
+    let cases: [(fn() -> Body, _); 2] =
+        [(|| mebibytes(17), Err(Some(Reason::Vetoed))), (|| mebibytes(16), Ok(()))];
+    for (body, outcome) in cases {
+        let txn = fleet.hosts[0].begin().await.unwrap();
+        let received = deposit(&txn, accounts.at("acme"), "text/plain", body).await;
+        assert_eq!(received.map(drop).map_err(|it| failure(it).reason()), outcome);
+        assert_eq!(txn.commit().await.map_err(|it| it.reason()), outcome);
+    }
+    assert_eq!(balance(&fleet, 1, "acme").await, 1);
+}
+
 /// Gives a deposit up after the head of its response.
 async fn give_up_a_deposit(txn: &Caller, url: String) {
     static HAS_HEAD: Notify = Notify::const_new();
