@@ -16,15 +16,16 @@ pub(super) struct Overlaps {
     changes: u64,
     /// Which call has last changed each key, and when.
     changed: FxHashMap<Bytes, (u64, u64)>,
-    /// When each call has last read each key, and whether for update.
-    read: FxHashMap<(u64, Bytes), (u64, bool)>,
+    /// When each call has last read each key, and when for update.
+    read: FxHashMap<(u64, Bytes), (u64, Option<u64>)>,
     /// The same for the pages of its scans.
     scanned: FxHashMap<u64, Vec<(KeyRange, u64)>>,
 }
 
 impl Overlaps {
     pub fn note_read(&mut self, call: u64, key: &Bytes, is_for_update: bool) {
-        self.read.insert((call, key.clone()), (self.changes, is_for_update));
+        let read = self.read.entry((call, key.clone())).or_default();
+        *read = (self.changes, is_for_update.then_some(self.changes).or(read.1));
     }
 
     pub fn note_scan(&mut self, call: u64, range: KeyRange) {
@@ -37,9 +38,11 @@ impl Overlaps {
         };
         let mut pages = self.scanned.get(&call).into_iter().flatten();
         let page = pages.rfind(|(range, _)| range.start <= key && range.ends_after(key));
-        let read =
-            self.read.get(&(call, key.clone())).filter(|(_, for_update)| overwrites || *for_update);
-        let read_at = read.map(|(at, _)| at).max(page.filter(|_| overwrites).map(|(_, at)| at));
+        let read = self.read.get(&(call, key.clone()));
+        let read_at = match overwrites {
+            true => read.map(|(at, _)| at).max(page.map(|(_, at)| at)),
+            false => read.and_then(|(_, for_update_at)| for_update_at.as_ref()),
+        };
         read_at.is_some_and(|&at| at < changed_at)
     }
 }

@@ -45,3 +45,21 @@ fn calls_that_lose_no_update_may_overlap() {
         assert_eq!(vote_after(steps), Vote::Recoverable, "{steps}");
     }
 }
+
+#[test]
+fn a_plain_read_does_not_hide_a_read_for_update() {
+    for write in ["append", "add"] {
+        for steps in
+            [format!("1get 1size 2{write} 1{write}"), format!("1get 2{write} 1size 1{write}")]
+        {
+            assert_eq!(vote_after(&steps), Vote::Abort, "{steps}");
+        }
+        assert_eq!(vote_after(&format!("1get 2{write} 1get 1{write}")), Vote::Recoverable);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an update is lost")]
+fn asking_for_a_size_does_not_count_as_reading_the_value_again() {
+    assert_eq!(vote_after("1get 2put 1size 1put"), Vote::Abort, "an update is lost");
+}
