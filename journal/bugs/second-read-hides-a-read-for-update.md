@@ -1,13 +1,13 @@
-# A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit
+# A plain read after `get_for_update` lets parallel calls both append to an outdated value
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** wrong answer. It comes with the fix that stopped vetoing an `add` after a plain read.
+**How it showed.** Two calls of one transaction sold the same seat, if each also asked for the list's size.
 
-**Promise:** if one call changes a key between another's read and write of that key, the transaction is vetoed. For `add` and `append`, a `get_for_update` counts as that read.
+**Cause.** The store kept only a call's latest read of a key.
 
-**Steps:** two parallel calls of one transaction each check with `get_for_update` that seat 7A is not on a list, ask for the list's `size`, wait, and `append` the seat. Both answer "sold", the transaction commits, and the list is `7A7A`.
+**Fix.** It also keeps the time of the latest read for update, and judges `add` and `append` by that.
 
-**Repeated:** 3 of 3 runs. **Control:** without the `size`, the transaction is vetoed.
+**Cost.** Eight more bytes for each key read. A call whose read for update is outdated must repeat it; a plain read will not do.
 
-**Cause:** `Overlaps::note_read` (`crates/sdk/src/store/machine/overlaps.rs`) replaces the call's entry for the key, so a later shared read clears `is_for_update`. It should keep a flag that is set.
+**Test.** `a_plain_read_does_not_hide_a_read_for_update`.
