@@ -13,3 +13,5 @@ Found by an independent check. Open.
 **Control:** with no failover the drill is refused. It is also refused after a failover if the service was up at the cut.
 
 **Cause:** Such a cut leaves no bookmark, and `Timelines::check` in `timelines.rs` takes any later timeline for a recovered copy, although a promotion makes one too. A cut with no restore point has nothing to recover to, so a fix could ask for `--moved` whenever the cut had none.
+
+**Test:** `a_restore_drill_cannot_take_over_a_database_that_was_promoted_since_the_cut` is expected to fail. No fix has been tried.

@@ -1,6 +1,6 @@
 # The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,9 @@ Found by an independent check. Open.
 **Control:** the function has no RESET. That passes.
 
 **Cause:** `lasting_in` in `proxy/set_config.rs` leaves out each name that the code may also reset or set locally, and all names if one is computed. Nothing is refused, and the manual does not name these exceptions. A fix could treat a value that is back at its default as the client's RESET, and refuse a statement that has changed a setting whose scope is not known.
+
+**Fix:** Names that code may reset are read back too. A value that has changed to its default counts as the client's `RESET`, and so goes back to its value at login. Code that may also make the setting locally is [still open](setting-of-unknown-scope-is-dropped.md).
+
+**Cost:** Up to four more round trips for code that has a `RESET`. Not measured.
+
+**Test:** `a_function_may_set_or_reset_a_setting_of_the_session`.

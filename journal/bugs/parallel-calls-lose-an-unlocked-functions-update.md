@@ -1,6 +1,6 @@
 # With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,9 @@ Found by an independent check. Open.
 **Control:** it writes with a plain `UPDATE`, also unlocked, and the transaction is vetoed. That passes.
 
 **Cause:** An unlocked statement counts as a change only if its own text shows one, so `Calls::note` in `calls.rs` is told of no write. While calls overlap, one that may run stored code could count as a change, or be judged by the transaction's counts of written rows.
+
+**Fix:** While calls overlap, an unlocked statement whose text shows no write is judged by PostgreSQL's counts of written rows, table by table, as a locked one is. What was seen with locked reads is [still open](parallel-calls-lose-an-unnoticed-update.md).
+
+**Cost:** Two more queries for such a statement, only while calls overlap. Not measured. As with locked reads, code that writes different rows of one table can be vetoed.
+
+**Test:** `calls_that_overlap_lose_no_update_that_unlocked_code_makes`.

@@ -1,6 +1,6 @@
 # A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,9 @@ Found by an independent check. Open.
 **Control:** the second function is not called. That passes.
 
 **Cause:** `run_code` in `proxy/read_back.rs` compares the value after the statement with the session's own, and not with the value before the statement. So it takes an earlier statement's local value for this one's lasting value. A fix could read the names before too, and keep only those that this statement has changed, as `configure` does.
+
+**Fix:** Once a transaction has run code, the proxy reads the settings before each statement too, and keeps only those that the statement has changed. So a lasting setting that repeats the local value [is dropped](setting-of-unknown-scope-is-dropped.md).
+
+**Cost:** After a statement that names no key, each later one of that transaction with a name before a bracket takes one more round trip if it names a key, and one more if its function has a setting. Not measured.
+
+**Test:** `a_set_that_never_runs_makes_no_local_setting_last`.

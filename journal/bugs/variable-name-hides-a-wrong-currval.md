@@ -1,6 +1,6 @@
 # A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** the variable is named `parent_id`, and the statement is vetoed. That passes.
 
 **Cause:** `USES` in `numbers.rs` skips a function if `(insert|nextval).*;` matches anywhere before its first `currval`, even in a name or a comment, or for another table. That line trades a needless veto for a wrong value that commits. The safe fix is to take it out, and reopen the bug of the veto.
+
+**Fix:** Only the whole words `INSERT INTO` or `nextval`, outside comments, exempt a function. The exemption stays, since without it an ordinary function that uses its own row's number is vetoed. An insert into another table is [still open](other-insert-hides-a-wrong-currval.md).
+
+**Test:** `a_name_or_a_comment_hides_no_wrong_currval`.

@@ -7,7 +7,28 @@ use std::collections::HashMap;
 
 use amalgam::{Caller, Reason};
 
-use crate::{connection::Trouble, keys::Keys, reach::Reach};
+use crate::{
+    connection::{Connection, Trouble},
+    keys::Keys,
+    reach::Reach,
+};
+
+const WRITES: &str = "
+    SELECT coalesce(pg_partition_root(oid)::oid, oid), sum(changed)::bigint, sum(inserted)::bigint
+    FROM (SELECT oid, pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) AS changed,
+                 pg_stat_get_xact_tuples_inserted(oid) AS inserted
+          FROM pg_class WHERE oid >= 16384 AND relkind = 'r') AS counts
+    WHERE changed + inserted > 0 GROUP BY 1";
+
+/// PostgreSQL's counts of the rows that a session has changed and inserted, by table.
+pub struct Writes(HashMap<u32, (i64, i64)>);
+
+impl Writes {
+    pub async fn count(connection: &Connection) -> Result<Self, Trouble> {
+        let rows = connection.query(WRITES, &[]).await?;
+        Ok(Self(rows.iter().map(|row| (row.get(0), (row.get(1), row.get(2)))).collect()))
+    }
+}
 
 /// The rows that one statement may have touched.
 #[derive(Default)]
@@ -30,6 +51,19 @@ struct Call {
 }
 
 impl Touched {
+    /// Adds the tables that were written between two counts.
+    pub fn add_writes(&mut self, before: &Writes, after: &Writes) {
+        for (&table, &(changed, inserted)) in &after.0 {
+            let former = before.0.get(&table).copied().unwrap_or_default();
+            if changed != former.0 {
+                self.changed.add(table, None);
+            }
+            if inserted != former.1 {
+                self.inserted.add(table, None);
+            }
+        }
+    }
+
     /// In this table, it was only the rows with these keys.
     pub fn narrow(&mut self, table: u32, keys: &Keys) {
         for reach in [&mut self.read, &mut self.changed, &mut self.inserted] {
@@ -48,6 +82,11 @@ impl Calls {
     /// Whether any other is under way.
     pub fn overlap(&self) -> bool {
         self.0.len() > 1
+    }
+
+    /// Whether a write may matter to another call, or undo what one has written that has ended since.
+    pub fn may_conflict(&self) -> bool {
+        self.overlap() || self.0.values().any(|it| !it.overtaken.is_empty())
     }
 
     pub fn is_running(&self, number: u64) -> bool {

@@ -15,6 +15,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::{
     adapter::Adapter,
+    calls::Writes,
     catalog::Table,
     claims::{Claim, Claimant},
     connection::{Connection, Trouble},
@@ -239,6 +240,13 @@ impl Locking<'_> {
         };
         let done = match keyed {
             Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed, run).await?,
+            // Its code may write, although its text does not show that.
+            keyed if lock(&self.part.calls).may_conflict() && !query.has_write() => {
+                let before = Writes::count(self.connection).await?;
+                let mut done = self.naming_row(query, keyed, run).await?;
+                done.touched.add_writes(&before, &Writes::count(self.connection).await?);
+                done
+            }
             keyed => self.naming_row(query, keyed, run).await?,
         };
         if query.mentions("application_name") {

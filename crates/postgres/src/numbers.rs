@@ -11,11 +11,12 @@ use crate::{connection::Trouble, lock, locking::Locking, query::Query};
 
 const LAST: &str = "last";
 /// Which of the two this text calls, or a function that it names and that draws no number first. Parsed code has numbers for them.
-const USES: &str = "
+const USES: &str = r"
     SELECT bool_or(text ~* 'lastval|:funcid 2559 '), bool_or(text ~* 'currval|:funcid 1575 ')
     FROM (SELECT $1::text UNION ALL SELECT concat(prosrc, prosqlbody) FROM pg_proc
           WHERE oid >= 16384 AND concat(prosrc, prosqlbody) ~* 'lastval|currval|:funcid (2559|1575) '
-            AND regexp_replace(prosrc, '(lastval|currval).*', '', 'i') !~* '(insert|nextval).*;'
+            AND regexp_replace(regexp_replace(prosrc, '(lastval|currval).*', '', 'i'),
+                               '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g') !~* '\m(insert\s+into|nextval)\M.*;'
             AND strpos((SELECT lower($1)), lower(proname)) > 0) AS code (text)";
 /// Either fails if it has no value yet.
 const READ: &str = "

@@ -120,6 +120,20 @@ async fn a_restore_drill_cannot_take_over_the_database_of_a_service_that_is_down
     assert_a_drill_is_refused(&fleet).await;
 }
 
+// Known issue: journal/bugs/drill-takes-a-promoted-live-database.md
+#[tokio::test]
+#[should_panic(expected = "the drill has used the live database: Ok")]
+async fn a_restore_drill_cannot_take_over_a_database_that_was_promoted_since_the_cut() {
+    let mut fleet = Fleet::start(2).await;
+    order(&fleet.hosts[0]).await;
+    fleet.settle().await;
+    fleet.stop_service(1).await;
+    amalgam(&fleet, "backup --dir . --to vault").await;
+    tamper(&fleet, "cp -p $0/PG_VERSION $0/standby.signal").await;
+    fleet.session(1, "postgres").await.batch_execute("SELECT pg_promote()").await.unwrap();
+    assert_a_drill_is_refused(&fleet).await;
+}
+
 async fn assert_a_drill_is_refused(fleet: &Fleet) {
     amalgam(fleet, "restore vault --dir new").await;
     let spec = Spec::new(BINARY, fleet.cluster.directory().join("new"), 0);

@@ -6,8 +6,8 @@ use super::{
     client::Client,
     commands::unsupported,
     session::{Binding, Session, Statement},
-    set_config::{self, SetConfig},
-    variables::FIXED,
+    set_config::{self, Lasting, SetConfig},
+    variables::Variables,
 };
 use crate::{
     catalog,
@@ -26,21 +26,56 @@ impl Session {
         binding: &Binding,
         client: &mut Client,
     ) -> Result<Answer, Report> {
-        let done = self.run(statement, binding, client).await?;
-        if !done.may_hide_code {
-            return Ok(done.answer);
+        let mut earlier = None;
+        if self.variables.has_run_code {
+            let lasting = Box::pin(self.lasting(&statement.text, client)).await?;
+            let values = Box::pin(self.read_settings(&lasting.names(), client)).await?;
+            earlier = Some((lasting, values));
         }
-        let sources = Box::pin(self.sources(&statement.text, client)).await?;
-        let mut names = set_config::lasting_in(&sources.join("\n;")).unwrap_or_default();
-        names.retain(|it| !FIXED.contains(&&**it));
-        for (name, value) in names.iter().zip(Box::pin(self.read_settings(&names, client)).await?) {
-            if value.as_deref().unwrap_or_default()
-                != self.variables.value(&self.proxy, name, true).await?
+        let done = self.run(statement, binding, client).await?;
+        if done.may_hide_code {
+            self.variables.has_run_code = true;
+            let (lasting, before) = match earlier {
+                Some(earlier) => earlier,
+                None => (Box::pin(self.lasting(&statement.text, client)).await?, Vec::new()),
+            };
+            Box::pin(self.keep_changed(&lasting, &before, client)).await?;
+        }
+        Ok(done.answer)
+    }
+
+    /// Keeps those that differ from `before`, or from the client's own values if that is empty.
+    async fn keep_changed(
+        &mut self,
+        lasting: &Lasting,
+        before: &[Option<String>],
+        client: &mut Client,
+    ) -> Result<(), Report> {
+        let names = lasting.names();
+        let after = self.read_settings(&names, client).await?;
+        for (place, (name, value)) in names.iter().zip(after).enumerate() {
+            let former = match before.get(place) {
+                Some(former) => former.clone().unwrap_or_default(),
+                None => self.variables.value(&self.proxy, name, true).await?,
+            };
+            let text = value.as_deref().unwrap_or_default();
+            if text == former {
+                continue;
+            }
+            if lasting.reset.contains(name)
+                && text == Variables::default_value(&self.proxy, name).await?
             {
+                self.variables.set(&self.proxy, name, None, false).await?;
+            } else if lasting.set.contains(name) {
                 self.keep(name, value, false).await?;
             }
         }
-        Ok(done.answer)
+        Ok(())
+    }
+
+    async fn lasting(&mut self, text: &str, client: &mut Client) -> Result<Lasting, Report> {
+        let sources = self.sources(text, client).await?;
+        Ok(set_config::lasting_in(&sources.join("\n;")).unwrap_or_default())
     }
 
     /// Of the block in this statement, or of the functions that it names and that may set something.
@@ -101,6 +136,7 @@ impl Session {
             false => self.read_settings(&names, client).await?,
         };
         let answer = self.run(statement, binding, client).await?.answer;
+        self.variables.has_run_code = true;
         let after = self.read_settings(&names, client).await?;
         for (place, ((name, call), value)) in names.iter().zip(calls).zip(after).enumerate() {
             let is_local = call.is_local(values);

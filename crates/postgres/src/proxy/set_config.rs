@@ -1,6 +1,11 @@
 //! Finds a statement's calls of `set_config`, so that the proxy can treat each like a `SET`.
 
-use super::commands::{operand, setting, unsupported};
+use std::collections::BTreeSet;
+
+use super::{
+    commands::{operand, setting, unsupported},
+    variables::FIXED,
+};
 use crate::{
     lexer::{Kind, Lexeme, lex},
     raw::Parameter,
@@ -64,11 +69,25 @@ impl SetConfig {
     }
 }
 
-/// The settings that a function's source may make for the whole session, as far as it spells their names out.
-/// Not those that it also resets or makes for the transaction, whose values may be of either kind.
-pub fn lasting_in(source: &str) -> Option<Vec<String>> {
+/// The names of the settings that code may set, and reset, for the whole session.
+#[derive(Default)]
+pub struct Lasting {
+    pub set: Vec<String>,
+    pub reset: Vec<String>,
+}
+
+impl Lasting {
+    pub fn names(&self) -> Vec<String> {
+        let names = self.set.iter().chain(&self.reset).filter(|it| !FIXED.contains(&it.as_str()));
+        Vec::from_iter(BTreeSet::from_iter(names.cloned()))
+    }
+}
+
+/// Those of a function's source, as far as it spells their names out.
+/// Not those that it also makes for the transaction, whose values may be of either kind.
+pub fn lasting_in(source: &str) -> Option<Lasting> {
     let lexemes = Vec::from_iter(lex(";").chain(lex(source)));
-    let (mut lasting, mut local) = (Vec::new(), Vec::new());
+    let (mut lasting, mut reset, mut local) = (Vec::new(), Vec::new(), Vec::new());
     for call in SetConfig::all_in(&lexemes).ok()? {
         let Some(Operand::Constant(name)) = &call.name else { return None };
         let is_lasting = matches!(call.is_local, Operand::Constant(_)) && !call.is_local(&[]);
@@ -83,12 +102,19 @@ pub fn lasting_in(source: &str) -> Option<Vec<String>> {
             let has_scope =
                 is_any(first, &["session", "local"]) && !rest.first().is_some_and(|it| it.is("."));
             let (name, is_default) = setting(if has_scope { rest } else { &statement[1..] });
-            let is_local = is_default || verb.is("reset") || has_scope && first.is("local");
-            if is_local { &mut local } else { &mut lasting }.push(name);
+            if has_scope && first.is("local") {
+                local.push(name);
+            } else if is_default || verb.is("reset") {
+                reset.push(name);
+            } else {
+                lasting.push(name);
+            }
         }
     }
-    lasting.retain(|it| !it.is_empty() && !local.contains(it));
-    Some(lasting)
+    for names in [&mut lasting, &mut reset] {
+        names.retain(|it| !it.is_empty() && !local.contains(it));
+    }
+    Some(Lasting { set: lasting, reset })
 }
 
 /// Splits what follows a call's opening bracket.

@@ -58,6 +58,8 @@ pub struct Variables {
     /// The isolation level that the database or the login role has chosen.
     isolation: String,
     pub renewed: Renewed,
+    /// This transaction has run code, which may have made local settings that only PostgreSQL knows.
+    pub has_run_code: bool,
 }
 
 #[derive(Clone, Default)]
@@ -103,6 +105,7 @@ impl Variables {
             told: BTreeMap::new(),
             isolation,
             renewed: Renewed::default(),
+            has_run_code: false,
         })
     }
 
@@ -182,9 +185,13 @@ impl Variables {
 
     /// What a setting is in this transaction, or else after its commit. It is empty if it is unknown.
     pub async fn value(&self, proxy: &Proxy, name: &str, is_local: bool) -> Result<String, Report> {
-        let get = format!("pg_catalog.current_setting({}, true)", literal(name));
         let values = if is_local { &self.current } else { &self.session };
-        Ok(values.clone().look(proxy, "", &[&get]).await?.concat())
+        values.clone().value(proxy, name).await
+    }
+
+    /// What code's `RESET` leaves in a pooled session, which knows nothing of the client's login.
+    pub async fn default_value(proxy: &Proxy, name: &str) -> Result<String, Report> {
+        Values::default().value(proxy, name).await
     }
 
     pub fn reset_all(&mut self) {
@@ -204,6 +211,7 @@ impl Variables {
 
     pub fn end_transaction(&mut self, is_committed: bool) {
         self.renewed = Renewed::default();
+        self.has_run_code = false;
         let lasting = if is_committed { &self.session } else { &self.committed };
         if [&self.committed, &self.session, &self.current]
             .iter()
@@ -235,6 +243,11 @@ fn current_setting(name: &str) -> String {
 }
 
 impl Values {
+    async fn value(mut self, proxy: &Proxy, name: &str) -> Result<String, Report> {
+        let get = format!("pg_catalog.current_setting({}, true)", literal(name));
+        Ok(self.look(proxy, "", &[&get]).await?.concat())
+    }
+
     fn put(&mut self, name: &str, value: Option<String>) -> Result<(), Report> {
         let Some(value) = value else {
             self.settings.0.remove(name);

@@ -293,3 +293,71 @@ async fn a_function_may_use_the_number_that_it_has_drawn() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn a_set_that_never_runs_makes_no_local_setting_last() {
+    assert_alike(
+        "CREATE FUNCTION ensure() RETURNS void LANGUAGE plpgsql AS $$BEGIN IF current_setting('app.a') = '' THEN SET app.a = guest; END IF; END$$
+         SET app.a = ''
+         SELECT act('app.a', 'ada'); SELECT ensure()
+         SHOW app.a
+         SELECT act('app.a', ''); SELECT ensure()
+         SHOW app.a",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_function_may_set_or_reset_a_setting_of_the_session() {
+    assert_alike(
+        "CREATE FUNCTION become(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN IF $1 IS NULL THEN RESET app.a; ELSE PERFORM set_config('app.a', $1, false); END IF; END$$
+         SET app.a = ada
+         SELECT become('bob')
+         SHOW app.a
+         SELECT become(NULL)
+         SELECT concat(current_setting('app.a', true))
+         SET ROLE guest
+         DO 'BEGIN RESET ROLE; END'
+         SELECT current_user",
+    )
+    .await;
+}
+
+// Known issue: journal/bugs/setting-of-unknown-scope-is-dropped.md
+#[tokio::test]
+#[should_panic(expected = r#"[("SHOW app.a", ["ada", "bob"])]"#)]
+async fn a_setting_lasts_although_its_code_could_also_make_it_locally() {
+    assert_alike(
+        "SET app.a = ada
+         DO 'BEGIN IF false THEN SET LOCAL app.a = eve; ELSE SET app.a = bob; END IF; END'
+         SHOW app.a",
+    )
+    .await;
+}
+
+/// Draws a number, and then calls a function that runs `first` and reads it.
+async fn assert_currval_is_right_or_vetoed(first: &str) {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = format!(
+        "CREATE TABLE tasks (id serial, parent bigint); CREATE TABLE audit (n int);
+         CREATE FUNCTION step() RETURNS bigint LANGUAGE plpgsql AS $$DECLARE inserted_id bigint; BEGIN
+             {first}; inserted_id = currval('tasks_id_seq');
+             INSERT INTO tasks (parent) SELECT inserted_id FROM cells LIMIT 1; RETURN inserted_id; END$$"
+    );
+    fleet.alter(&schema).await;
+    let parent =
+        ask(&proxy.connect().await, "INSERT INTO tasks (parent) VALUES (0); SELECT step()").await;
+    assert!(matches!(&*parent, "1" | "error 0A000"), "its parent is {parent}");
+}
+
+#[tokio::test]
+async fn a_name_or_a_comment_hides_no_wrong_currval() {
+    assert_currval_is_right_or_vetoed("-- INSERT INTO tasks\n /* nextval() */ NULL").await;
+}
+
+// Known issue: journal/bugs/other-insert-hides-a-wrong-currval.md
+#[tokio::test]
+#[should_panic(expected = "its parent is 2")]
+async fn an_insert_into_another_table_hides_no_wrong_currval() {
+    assert_currval_is_right_or_vetoed("INSERT INTO audit VALUES (1)").await;
+}

@@ -190,6 +190,29 @@ async fn calls_that_overlap_lose_no_update() {
 }
 
 #[tokio::test]
+async fn calls_that_overlap_lose_no_update_that_unlocked_code_makes() {
+    let (fleet, proxy) = Proxy::start().await;
+    let set = "UPDATE cells SET n = 1 WHERE id = 0";
+    let schema = format!(
+        "CREATE FUNCTION put() RETURNS void LANGUAGE sql AS '{set}'; CREATE TABLE notes AS SELECT 0 AS n;
+         CREATE FUNCTION note() RETURNS void LANGUAGE sql AS 'UPDATE notes SET n = 1'"
+    );
+    fleet.alter(&schema).await;
+    let connect = async || proxy.connect_with("options=--amalgam.reads=unlocked").await.unwrap();
+    let clients = [connect().await, connect().await];
+    for (between, last, answer) in [
+        ("SELECT put()", "SELECT put()", REFUSED),
+        (&format!("DO 'BEGIN {set}; END'"), set, REFUSED),
+        (set, &format!("EXPLAIN ANALYZE {set}"), REFUSED),
+        ("SELECT note()", "SELECT put()", ""),
+        ("SELECT put()", "SELECT abs(1)", "1"),
+    ] {
+        let texts = [&get(0), between, last];
+        assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, answer, "{texts:?}");
+    }
+}
+
+#[tokio::test]
 async fn lastval_and_currval_give_no_number_of_a_trial_or_of_another_call() {
     let (fleet, proxy) = Proxy::start().await;
     let schema = "CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE audit (id serial);
@@ -248,4 +271,15 @@ async fn a_response_of_another_run_is_noticed_without_a_digest() {
     let txn = fleet.begin().await;
     let is_noticed = txn.carry(request, |_, _| true).await.is_err() || txn.commit().await.is_err();
     assert!(is_noticed, "it committed with a response that this run did not give");
+}
+
+// Known issue: journal/bugs/parallel-calls-lose-an-unnoticed-update.md
+#[tokio::test]
+#[should_panic(expected = "it overwrote the other call's update")]
+async fn a_call_that_reads_only_another_column_again_loses_no_update() {
+    let (fleet, proxy) = Proxy::start().await;
+    let clients = [proxy.connect().await, proxy.connect().await];
+    let last = "SELECT id FROM cells WHERE id = 0; UPDATE cells SET n = 1 WHERE id = 0";
+    let answer = overlap(&*fleet.begin().await, &clients, [&get(0), &bump(0), last]).await;
+    assert_eq!(answer, REFUSED, "it overwrote the other call's update");
 }
