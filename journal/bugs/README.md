@@ -838,22 +838,29 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An old authority's key stays good while a host is down, if daemons of 0.2.0 run or that host's certificate is unknown](old-authority-outlasts-an-upgrade.md) | **open** |
 |  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | **open** |
 |  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
-|  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | **open** |
+|  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
 |  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
-|  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | **open** |
-|  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | **open** |
+|  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
+|  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
 |  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | **open** |
-|  | [The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows](functions-session-setting-is-dropped.md) | **open** |
-|  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write](parallel-calls-lose-an-unlocked-functions-update.md) | **open** |
+|  | [The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows](functions-session-setting-is-dropped.md) | fixed |
+|  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed](show-gives-first-rosters-as-current.md) | **open** |
-|  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | **open** |
-|  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | **open** |
-|  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | **open** |
+|  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | fixed |
+|  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | fixed |
+|  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | fixed |
 |  | [A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there](java-cluster-restored-just-behind-its-database.md) | **open** |
 |  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | **open** |
 |  | [In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot](java-set-transaction-fails-after-another-set.md) | **open** |
 |  | [The Java test of dropped votes fails on a loaded machine](java-vote-test-ran-out-of-time.md) | fixed |
 |  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | **open** |
+|  | [`Carry` holds a streamed response of any size in memory](carry-reads-without-a-limit.md) | fixed |
+|  | [A paste that starts with a mistyped `begin` runs each call alone](mistyped-begin-commits-half-a-paste.md) | fixed |
+|  | [A PostgreSQL function that inserts into one table and then reads another's currval can get the number of an undone statement, and commit it](other-insert-hides-a-wrong-currval.md) | **open** |
+|  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object](parallel-calls-lose-an-unnoticed-update.md) | **open** |
+|  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
+|  | [The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value](setting-of-unknown-scope-is-dropped.md) | **open** |
+|  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
