@@ -320,6 +320,9 @@ The two new tests of slow networks in `dev/sim/tests/load.rs` were first written
 
 The first of them, `a_slow_and_uneven_network_holds_nobody_back`, later failed its 500 ms too. It is now an expected failure of [an open bug](bugs/uneven-network-holds-back-owners.md), with the same seed and bound.
 
+## Java's test of finished votes
+`logKeepsVoteOnlyUntilItsBranchIsCommitted` [ran out of time](bugs/java-vote-test-ran-out-of-time.md) beside a load. It now has a bound in votes, in place of seconds. A second reader found it as strict: it demands the same 50 records, by the first checkpoint that is due.
+
 ## Tests that two fixes outdated
 - A limit of 0 is [now refused](bugs/limit-of-zero-stops-the-host.md), and three tests had used `connection.requests = 0`. They are `a_good_token_that_finds_no_room_gets_503_and_not_403`, and `a_rejection_that_cannot_be_confirmed_is_not_passed_on` in Rust and in Python. Each now has a limit of 1, which a hung call uses up. Their assertions are the same.
 - `servers_that_do_not_vote_cost_no_force` demanded [a bug](bugs/one-phase-server-hears-aborted-for-a-commit.md). It is renamed, and now demands exactly one force for a `Standard` or `Delayed` server on another host. Its other counts are the same.
