@@ -387,6 +387,9 @@ By a reader who wrote none of these changes. The tests were read against `f5844a
 | `the_old_key_makes_no_good_certificate_while_a_host_is_down` | Yes | Four lines moved into a function |
 | `a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it` (`c70f80fc`) | **No** | Four of its twelve cases, `size` or `scan` before `add` or `append`, now demand no veto. That follows a narrower rule, which the manual states. The veto is new since `f5844a5e`, and those writes overwrite nothing |
 
+### Mended after that reading
+`a_host_that_missed_the_removal_of_two_of_its_guardians…` plays the same faults and the same forgery as before. It then passes the directory's decrees to host 6 as gossip, and waits until the host has stored them all, so that `fleet show` takes its rosters. As at `f5844a5e`, host 6 gets the seals with no restart and no true host in reach, and no group may show epoch 9. The test now also demands that host 6 answers, and that log 0 has its true epoch and members. With `forget_refuted` made to forget nothing, it fails with "it has believed the removed keys". No second reader has checked this change yet.
+
 ### The arguments that no fix is possible
 None of the four shows that. Each names a cost, and a fix is to be kept even if it costs speed or availability. They should be listed as open with a fix left to try.
 

@@ -23,7 +23,8 @@ A new kind of decree, which earlier builds cannot read, of about 100 bytes for e
 A host that the operator did not reach is not heard in its groups until gossip brings it the seal, about half a second later. Rosters and the replicas' messages gained an optional field each.
 
 ## Tests
-`a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` passes since the host has the seal before it answers the operator. `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas`, and the stories in `seals`. The first reproducer passes.
+`a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their_keys` sends the forgery, then passes the seals on to the host, which is still alone, and demands the true roster from it. It must pass them on itself, since `fleet show` gives nobody a decree that only the directory has, and ignores the rosters of a host that lacks one.
+Also `what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas`, and the stories in `seals`. The first reproducer passes.
 
 ## An independent check
 A story of a move that races with a seal had [a true roster refuted](true-roster-refuted-by-a-seal.md), which is fixed. Clusters that two earlier builds had made, with a removal, a rotation, a reopening and moves, were upgraded on real processes.

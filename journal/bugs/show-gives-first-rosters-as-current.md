@@ -1,6 +1,6 @@
 # While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -12,4 +12,10 @@ Found by an independent check. Open.
 
 **Control:** one up-to-date host stays running. That passes.
 
-**Cause:** `absorb` in `operator/mod.rs` ignores the rosters of a host that lacks decrees, and the command no longer gives it those that only the directory has. With no roster heard, the report falls back on epoch 0. It could use the rosters of the directory's last seal, or say that they are not known.
+**Cause:** `absorb` in `operator/mod.rs` ignores the rosters of a host that lacks decrees, and the command no longer gives it those that only the directory has. With no roster heard, the report falls back on epoch 0.
+
+**Fix:** While the directory has decrees that no answering host has, the report takes the rosters of its seals and reopenings, where those are later than any that it has heard. No decree rests on them. A move since the last seal is known only to the hosts that saw it, so it shows only once one of those answers, as at f5844a5e.
+
+**Cost:** None for hosts. Only the report changes.
+
+**Test:** `the_sealed_rosters_are_shown_while_only_a_host_that_missed_a_removal_answers`.

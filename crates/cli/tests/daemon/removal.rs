@@ -18,6 +18,7 @@ use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
+use serde_json::Value;
 
 use crate::{
     fixture::*,
@@ -310,9 +311,8 @@ fn a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their
     let cluster = Fixture::plain(7);
     let guardians = members(&fleet(cluster.directory(), "show --wait"), 6)[1..3].to_vec();
     let asleep = cluster.apply(Fault::Kill, &[6]).unwrap();
-    for host in &guardians {
-        fleet(cluster.directory(), &format!("remove {host} --yes"));
-    }
+    fleet(cluster.directory(), &format!("remove {} --yes", guardians[0]));
+    let truth = fleet(cluster.directory(), &format!("remove {} --yes", guardians[1]));
     let others = Vec::from_iter((0..6).filter(|host| !guardians.contains(host)));
     let _away = cluster.apply(Fault::Kill, &others).unwrap();
     cluster.heal(asleep).unwrap();
@@ -326,8 +326,48 @@ fn a_host_that_missed_the_removal_of_two_of_its_guardians_does_not_believe_their
         thread::sleep(Duration::from_millis(200));
         lines.iter_mut().for_each(|line| _ = line.write_all(&no_news).and(line.flush()));
     }
-    let (_, shown) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);
-    assert!(!shown.contains(r#""epoch": 9"#), "it has believed the removed keys");
+
+    // `show` ignores the rosters of a host that lacks the seals. Anybody may pass those on.
+    let file = cluster.layout().cluster_file();
+    let changes = fs::read(file.with_extension("changes")).unwrap();
+    let after_checksum = &changes.strip_prefix(b"amalgam changes 1\n").unwrap()[4..];
+    let decrees: Decrees = prost::Message::decode(after_checksum).unwrap();
+    let (count, mut news) = (decrees.signed.len() as u64, bytes::BytesMut::new());
+    Message::from(Gossip { news: Some(decrees.into()) }).write(&mut news).unwrap();
+    lines.iter_mut().for_each(|line| _ = line.write_all(&news).and(line.flush()));
+    eventually(|| {
+        let map = Cluster::load(&cluster.layout().host(6).join("cluster.toml"))?;
+        anyhow::ensure!(map.changes() == count, "host 6 lacks the seals");
+        Ok(())
+    });
+    let shown = shown_once_host_6_answers(&cluster);
+    let groups = shown["groups"].as_array().unwrap();
+    assert!(groups.iter().all(|it| it["epoch"] != 9), "it has believed the removed keys");
+    assert_eq!(groups[0]["epoch"], truth["groups"][0]["epoch"]);
+    assert_eq!(members(&shown, 0), members(&truth, 0));
+}
+
+/// The report of `fleet show`, whatever problems it lists.
+fn shown_once_host_6_answers(cluster: &Fixture) -> Value {
+    eventually(|| {
+        let (_, said) = amalgam(cluster.directory(), &["fleet", "show", "--json", "--dir", "."]);
+        let report = serde_json::Deserializer::from_str(&said).into_iter::<Value>().next();
+        let report = report.transpose()?.unwrap_or_default();
+        anyhow::ensure!(report["hosts"][6]["answers"] == true, "{said}");
+        Ok(report)
+    })
+}
+
+#[test]
+fn the_sealed_rosters_are_shown_while_only_a_host_that_missed_a_removal_answers() {
+    let cluster = Fixture::plain(7);
+    let guardian = members(&fleet(cluster.directory(), "show --wait"), 6)[1];
+    let asleep = cluster.apply(Fault::Kill, &[6]).unwrap();
+    let truth = fleet(cluster.directory(), &format!("remove {guardian} --yes"));
+    let others = Vec::from_iter((0..6).filter(|&host| host != guardian));
+    let _away = cluster.apply(Fault::Kill, &others).unwrap();
+    cluster.heal(asleep).unwrap();
+    assert_eq!(members(&shown_once_host_6_answers(&cluster), 6), members(&truth, 6));
 }
 
 /// Host 6 starts alone, and two guardians that were removed meanwhile forge a roster of this group.

@@ -6,6 +6,7 @@ use amalgam_core::replica::{quorum, reopening::Reopening};
 use amalgam_wire::{
     HostId,
     fleet::{Replica, State},
+    replica::Roster,
 };
 use serde::Serialize;
 
@@ -94,7 +95,7 @@ impl GroupView {
 impl Fleet {
     /// From the last answers.
     pub fn survey(&self) -> Survey {
-        let groups = self.groups();
+        let groups = self.groups_by(&self.rosters_to_show());
         let hosts: Vec<_> =
             (0..self.cluster.hosts.len() as HostId).map(|it| self.view(it, &groups)).collect();
         let mut problems = Vec::new();
@@ -192,8 +193,26 @@ impl Fleet {
         replies.flat_map(|(host, reply)| reply.answer.replicas.iter().map(move |it| (host, it)))
     }
 
+    /// While the directory is ahead of all hosts that answer, the rosters in its map are the best that is known.
+    /// They are unconfirmed, so they are only reported, and no decree rests on them.
+    fn rosters_to_show(&self) -> BTreeMap<HostId, Roster> {
+        let mut rosters = self.rosters.clone();
+        if !self.unconfirmed.is_empty() {
+            for signed in self.cluster.placement().rosters() {
+                if signed.epoch > rosters.get(&signed.group).map_or(0, |it| it.epoch) {
+                    rosters.insert(signed.group, signed.clone());
+                }
+            }
+        }
+        rosters
+    }
+
     /// The latest epoch that anybody knows counts, be it a member or not.
     pub(super) fn groups(&self) -> Vec<GroupView> {
+        self.groups_by(&self.rosters)
+    }
+
+    fn groups_by(&self, rosters: &BTreeMap<HostId, Roster>) -> Vec<GroupView> {
         let mut reports = BTreeMap::<_, Vec<_>>::new();
         self.replicas()
             .for_each(|(host, it)| reports.entry(it.group).or_default().push((host, it)));
@@ -201,7 +220,7 @@ impl Fleet {
         let view = |ward| {
             let reports = reports.get(&ward).map_or(&[][..], Vec::as_slice);
             let is_removed = self.cluster.hosts[ward as usize].state == State::Removed;
-            let (epoch, members) = match (self.rosters.get(&ward), reports.first()) {
+            let (epoch, members) = match (rosters.get(&ward), reports.first()) {
                 (Some(latest), _) if latest.members.is_empty() => return None,
                 (Some(latest), _) => (latest.epoch, latest.members.clone()),
                 (None, None) if is_removed => return None,
