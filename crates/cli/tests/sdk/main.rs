@@ -4,6 +4,7 @@ mod commands;
 mod coordinator_log;
 mod costs;
 mod crashes;
+mod doors;
 mod events;
 mod example;
 mod fleet;

@@ -5,11 +5,12 @@ use std::{
     path::Path,
     sync::{Arc, Mutex},
     task::Poll,
+    time::Duration,
 };
 
 use amalgam_wire::{
     Abort, Reason,
-    local::{Notice, Redeem},
+    local::{AskFirstHost, Notice, Redeem},
 };
 use bytes::Bytes;
 use futures::{
@@ -85,7 +86,13 @@ impl<T> Door<T> {
         let _leaving = Leaving { visitors: &visitors, tag };
         visitors.link.send(Redeem { tag, token: token.to_owned() });
         match admitted.await? {
-            Notice::Invoke(_) => finished.await.unwrap_or_else(|_| Err(cut_short())),
+            Notice::Invoke(_) => {
+                let result = finished.await.map_err(|_| cut_short())?;
+                if matches!(result, Err(Error::Aborted(_))) {
+                    wait_until_heard(&visitors.link).await;
+                }
+                result
+            }
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),
         }
@@ -170,6 +177,13 @@ impl<T> Drop for Leaving<'_, T> {
     fn drop(&mut self) {
         lock(&self.visitors.waiting).remove(&self.tag);
     }
+}
+
+/// Lets the daemon learn an abort's reason before a response without a receipt can make it assume a failure.
+/// It takes requests in order, and answers this one by itself. After the time limit, it has failed indeed.
+async fn wait_until_heard(link: &Link) {
+    let answer = link.ask(|tag| AskFirstHost { tag, ..Default::default() });
+    _ = tokio::time::timeout(Duration::from_secs(3), answer).await;
 }
 
 fn cut_short() -> Error {

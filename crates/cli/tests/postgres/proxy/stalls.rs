@@ -39,7 +39,8 @@ async fn a_pool_can_reset_and_test_a_connection_while_joined_transactions_have_a
     );
     assert_eq!(ask(&client, "SELECT 1").await, "1");
     let hasty = joined(&*fleet.begin().await, &client, "SET lock_timeout = 50; SELECT 1").await;
-    assert!(hasty.unwrap_err().to_string().contains("55P03"));
+    let error = hasty.unwrap_err().to_string();
+    assert!(error.contains("55P03"), "{error}");
     for holder in holders {
         holder.commit().await.unwrap();
     }
