@@ -280,7 +280,7 @@ An independent check read the changes to existing tests and judges, also those t
 | The lab's `StrandedLock` | A reply counts as held for a nested call if it comes up to 200 ms before that call's, in place of 1 ms | **Looser, after a failure,** with reason: the nested reply may need one more proof, and the promises allow round trips of 200 ms. The failures needed 12 ms. A true stranded wait that ends in that window is now missed. One of [the three reports](one-force-on-vms.md) could not be checked again |
 
 ## Checks that were restored, since `f5844a5e`
-An independent check listed the tests that had been loosened or could not fail. These are the replacements. **Nobody but their author has checked them yet.**
+An independent check listed the tests that had been loosened or could not fail. These are the replacements. [Another check](#an-independent-check-of-the-changes-since-f5844a5e) has read them.
 
 | check | what it demands now | what it still lets pass |
 | --- | --- | --- |
@@ -369,7 +369,7 @@ The blackout's limit of 3 s was put back after that check. The other two now all
 Other independent checks read the changed tests of Java, PostgreSQL, the SDKs and the operator's commands. They found three weaker:
 - `conforms`, in the proxy's tests, had gained a commit that hid a bug. Its workload is back.
 - Java's test of old rows no longer covered an earlier run's. A second test now does.
-- `run_script`, in the shell's tests, always passes `--host 0`, and so no longer covers `--socket` alone.
+- `run_script`, in the shell's tests, had come to pass `--host 0` always. It covers `--socket` alone again.
 
 ## A second reading, at `833244e9`
 By a reader who wrote none of these changes. The tests were read against `f5844a5e`, and not run. The removal's steps were played on real daemons, without the forgery.
@@ -399,3 +399,5 @@ None of the four shows that. Each names a cost, and a fix is to be kept even if 
 | `former-host-shows-a-handler-old-values` | The weakest. A proof that is asked for after the call has arrived would do, and only services with standbys would pay. The objection to a lease is sound |
 | `lost-lock-hides-an-earlier-commit` | It says itself that a confirmation before every reply would close it. That is the dearest of these fixes, but it was neither built nor measured |
 | `erased-force-beside-an-unreadable-mirror` | The strongest: part is fixed, and one disk truly cannot tell the two cases apart. But that shows only that safety costs availability when three hosts are in doubt at once. It does not rule out that a doubtful log asks its group before it votes, which costs little when the others are sound |
+
+A second reader has since found the test of two removed keys stricter than at `f5844a5e`: it plays the same faults, and also demands the true roster.

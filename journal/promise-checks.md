@@ -9,6 +9,24 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## After the first fixes of f5844a5e's bugs
+**Outside reproducers, at 26be99c6,** with a debug build, four at a time beside the whole test suite: 213 of 216 no longer show their bug. Some of those now get a refusal or a better message, and still do not work. Their controls ran only on earlier builds.
+- [Two added hosts](bugs/unstarted-hosts-keep-the-cluster-closed.md) and [an empty log in an upgrade](bugs/empty-log-is-upgraded-alone.md) still show.
+- [A slow service](bugs/slow-service-holds-back-all-owners.md) still held owners back on that crowded machine: 73 transactions never began. On eight cores of its own it did not, in two runs.
+- Of 14 older reproducers, 13 pass. The other needs a binary of 7223469, and was not run.
+
+**Eight independent checks attacked the fixes,** for 10 to 25 minutes each, and found 46 more bugs. The fixes had caused many of them. Each has its file.
+The proxy's rules for what a function does to settings and sequences failed three checks in a row. They guess from the function's source, and each mended guess missed another form.
+A check of the core found nothing in 17,500 commits under faults, some beside daemons of f5844a5e, and 780 new seeds.
+
+Nobody has attacked the fixes since c70f80fc, nor the last ones to Java's pool. The daemon's limits, `crates/tower`, the files in `deploy` and the log's unreadable mirror were only read. The audit was not run whole, and the test suite did not run on two cores.
+
+Leads that nobody followed:
+- Ids now start at a random number, but `has_yet_to_issue` looks only 2^32 ahead. After a restore in place, work under a lost id may keep its locks until the term ends.
+- `service move --accept-data-loss` signs its decree before it checks `--to`.
+- Daemons of f5844a5e do not know a change's slot, so during an upgrade [a dropped removal](bugs/cut-off-host-lets-a-dropped-removal-in.md) may need no cut link.
+- A Rust handler's `LISTEN` may outlive its transaction.
+
 ## At f5844a5e
 Three independent checks ran on real processes, each on three cores of a crowded machine. They found 24 new bugs, which have [their files](bugs/README.md).
 

@@ -845,7 +845,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | **open** |
 |  | [The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows](functions-session-setting-is-dropped.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
-|  | [While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed](show-gives-first-rosters-as-current.md) | **open** |
+|  | [While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed](show-gives-first-rosters-as-current.md) | fixed |
 |  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | fixed |
 |  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | fixed |
 |  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | fixed |
@@ -861,6 +861,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
 |  | [The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value](setting-of-unknown-scope-is-dropped.md) | **open** |
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | **open** |
+|  | [A statement's error through the PostgreSQL proxy could reach its owner as `failure`](response-overtakes-its-veto.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
