@@ -401,3 +401,7 @@ None of the four shows that. Each names a cost, and a fix is to be kept even if 
 | `erased-force-beside-an-unreadable-mirror` | The strongest: part is fixed, and one disk truly cannot tell the two cases apart. But that shows only that safety costs availability when three hosts are in doubt at once. It does not rule out that a doubtful log asks its group before it votes, which costs little when the others are sound |
 
 A second reader has since found the test of two removed keys stricter than at `f5844a5e`: it plays the same faults, and also demands the true roster.
+
+## The expected failure for a cycle through a Blob
+Both members of `expectedToFailCycleThroughLargeObjectIsBroken` had a timeout of 10 s. In one full run the Blob's waiter timed out first, and got the driver's I/O error, which is another sign of [the same open bug](bugs/java-wait-in-a-large-object-is-not-seen.md).
+**Changed after that failure:** the Blob's waiter has 60 s, so the other always times out first. The cycle must still be broken within the same 10 s.

@@ -80,11 +80,17 @@ public abstract class Fixture {
 
   /** Two transactions take these steps in opposite orders. Gives their endings, sorted. */
   String cycle(Callable<?> one, Callable<?> other) throws Exception {
+    return cycle(one, other, 10);
+  }
+
+  /** The same, with this timeout for the transaction that begins with the other step. */
+  String cycle(Callable<?> one, Callable<?> other, int otherSeconds) throws Exception {
     var between = new CyclicBarrier(2);
     var endings = new ArrayList<Future<String>>();
     for (var steps : List.of(List.of(one, other), List.of(other, one))) {
       Callable<?> wait = () -> between.await(30, TimeUnit.SECONDS);
-      endings.add(once(10, () -> List.of(steps.get(0).call(), wait.call(), steps.get(1).call())));
+      Callable<?> work = () -> List.of(steps.get(0).call(), wait.call(), steps.get(1).call());
+      endings.add(once(endings.isEmpty() ? 10 : otherSeconds, work));
     }
     String[] words = {result(endings.get(0)), result(endings.get(1))};
     Arrays.sort(words);

@@ -126,7 +126,8 @@ public class HiddenCycleTest extends PostgresFixture {
     var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
     outside("SELECT lo_from_bytea(777, 'old')");
     Callable<?> write = () -> firstRow(weak, "SELECT 777::oid").getBlob(1).setBytes(1, new byte[3]);
-    assertStillLasts(cycle(write, () -> store("add")));
+    // The store's waiter must time out first, since a Blob does not tell why it was aborted.
+    assertStillLasts(cycle(write, () -> store("add"), 60));
   }
 
   private static ResultSet firstRow(DataSource source, String query) throws SQLException {
