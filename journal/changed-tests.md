@@ -405,3 +405,4 @@ A second reader has since found the test of two removed keys stricter than at `f
 ## The expected failure for a cycle through a Blob
 Both members of `expectedToFailCycleThroughLargeObjectIsBroken` had a timeout of 10 s. In one full run the Blob's waiter timed out first, and got the driver's I/O error, which is another sign of [the same open bug](bugs/java-wait-in-a-large-object-is-not-seen.md).
 **Changed after that failure:** the Blob's waiter has 60 s, so the other always times out first. The cycle must still be broken within the same 10 s.
+A second reader found it as strict, and so [the tests that two fixes outdated](#tests-that-two-fixes-outdated). No test now shows the I/O error.

@@ -9,7 +9,10 @@ The owner's error lacked the statement's SQLSTATE. That run did not print the er
 `Door::enter` returned while the abort was still on its way to the daemon. The response had no receipt, and the owner's report of that could get there first. The first reason stands.
 
 ## The fix
-After work that aborts, `enter` waits for one answer from its daemon, for at most 3 s. The proxy, the gateway and the Rust middleware share that code. Python's door has its own, which was not examined.
+After work that returns an abort, `enter` waits for one answer from its daemon, for at most 3 s. The proxy, the gateway and the Rust middleware share that code. Python's door has its own, which was not examined.
+
+## What is left
+A second reader found two gaps, which have no test yet. On several threads, `enter` can ask before the abort is queued. And it does not wait after other results that become a veto, such as a rejection after a write. Both need the result to be handed over only once the reply is queued.
 
 ## What it costs
 One local round trip for each request that aborts.
