@@ -77,7 +77,7 @@ async fn outcome(resource: &Resource, votes: &Votes, txn: TxnId) -> Result<Outco
         return Ok(Outcome::Committed);
     }
     // A commit that we took for finished is prepared again if a standby that lagged has taken over.
-    let outcome = resource.host.outcome(txn).await?;
+    let outcome = resource.host.verdict(txn).await?;
     if matches!(outcome, Outcome::Aborted | Outcome::Forgotten) {
         votes.force_header().await?;
     }

@@ -7,7 +7,7 @@ use amalgam::{
     server::{Server, Visit},
     store::{Access, Durability},
 };
-use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
 use crate::sessions::{Role, Session, Sessions};
 
@@ -93,11 +93,16 @@ impl Service {
     /// Redeems a token, for a session like that of a call.
     pub async fn join(self: Arc<Self>, token: String) -> Result<Arc<Session>> {
         let (admit, admitted) = oneshot::channel();
-        let service = self.clone();
+        let (service, (visiting, visit)) = (self.clone(), watch::channel(()));
         let work = move |txn, store| async move {
-            service.delegate(txn, store, true, |session| async { _ = admit.send(session) }).await
+            let deliver = |session: Arc<Session>| async {
+                _ = session.visit.set(visit);
+                _ = admit.send(session);
+            };
+            service.delegate(txn, store, deliver).await
         };
         let entered = tokio::spawn(async move {
+            let _visiting = visiting;
             match &self.entrance {
                 Entrance::Nameless(door) => door.enter(&token, |txn| work(txn, None)).await,
                 Entrance::Stateless(door) => {
@@ -115,10 +120,8 @@ impl Service {
     }
 
     async fn handle(&self, txn: Caller, store: Option<Access>, request: Bytes) -> Result<Bytes> {
-        self.delegate(txn, store, false, |session| async {
-            _ = self.calls.send((session, request)).await
-        })
-        .await
+        self.delegate(txn, store, |session| async { _ = self.calls.send((session, request)).await })
+            .await
     }
 
     /// Opens a session, has `deliver` bring it to a client, and waits for that client's reply.
@@ -126,12 +129,11 @@ impl Service {
         &self,
         txn: Caller,
         store: Option<Access>,
-        has_joined: bool,
         deliver: impl FnOnce(Arc<Session>) -> F,
     ) -> Result<Bytes> {
         let (reply, mut replied) = oneshot::channel();
         let idle = self.sessions.default_idle;
-        let session = self.sessions.open(Role::Handler { reply, has_joined }, txn, store, idle)?;
+        let session = self.sessions.open(Role::Handler { reply }, txn, store, idle)?;
         let _closing = Closing(&self.sessions, &session);
         let reply = tokio::select! {
             () = deliver(session.clone()) => replied.await,

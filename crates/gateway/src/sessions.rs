@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -27,11 +27,7 @@ const HANDLER_PREFIX: &str = "call";
 /// What a client must end its part with.
 pub enum Role {
     Owner(Transaction),
-    Handler {
-        reply: oneshot::Sender<Result<Bytes>>,
-        /// It came in with a token, so its response goes back by the client's own transport.
-        has_joined: bool,
-    },
+    Handler { reply: oneshot::Sender<Result<Bytes>> },
 }
 
 /// One client's part in one transaction.
@@ -40,6 +36,9 @@ pub struct Session {
     pub caller: Caller,
     pub store: Option<Access>,
     pub idle: Duration,
+    /// If it came in with a token, so that its response goes back by the client's own transport. The channel
+    /// closes when that response may leave.
+    pub visit: OnceLock<watch::Receiver<()>>,
     activity: watch::Sender<Activity>,
     tokens: Mutex<HashMap<String, IssuedToken>>,
     history: Mutex<History>,
@@ -90,8 +89,9 @@ impl Sessions {
             Role::Owner(_) => format!("{}_{}", caller.id(), HEXLOWER.encode(&secret)),
             Role::Handler { .. } => format!("{HANDLER_PREFIX}_{}", HEXLOWER.encode(&secret)),
         };
-        let (activity, tokens, history) = Default::default();
-        let session = Arc::new(Session { handle, caller, store, idle, activity, tokens, history });
+        let (visit, activity, tokens, history) = Default::default();
+        let session =
+            Arc::new(Session { handle, caller, store, idle, visit, activity, tokens, history });
         let mut open = lock(&self.open);
         if open.len() >= SESSIONS_MAX {
             let why = format!("the gateway has {SESSIONS_MAX} open handles");
@@ -133,7 +133,7 @@ impl Sessions {
         let mut aborts = lock(&self.aborts);
         match self.close(&session.handle) {
             Some(Role::Owner(txn)) => txn.abort(),
-            Some(Role::Handler { reply, .. }) => _ = reply.send(Err(abort.clone().into())),
+            Some(Role::Handler { reply }) => _ = reply.send(Err(abort.clone().into())),
             None => return false,
         }
         remember(&mut aborts, (session.handle.clone(), abort), ABORTS_KEPT);
@@ -230,6 +230,13 @@ impl Session {
     pub fn expect_request(self: Arc<Self>) -> UnderWay {
         self.activity.send_modify(|it| it.requests += 1);
         UnderWay(self)
+    }
+
+    /// A response must not overtake the abort that its handler has ended with.
+    pub async fn await_end_of_visit(&self) {
+        if let Some(visit) = self.visit.get().filter(|_| self.activity.borrow().is_over) {
+            _ = visit.clone().changed().await;
+        }
     }
 
     pub fn requests(&self) -> usize {

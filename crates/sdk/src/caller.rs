@@ -34,6 +34,9 @@ pub struct Caller {
     age: u64,
     /// The call that this server is handling.
     pub(crate) within: Option<u64>,
+    parent: Option<u64>,
+    /// What was left of the transaction's time when that call came.
+    pub(crate) timeout_ms: Option<u32>,
     late: bool,
     pub(crate) marks: Marks,
     keeps_locks: bool,
@@ -98,6 +101,8 @@ impl Caller {
             txn,
             age,
             within: None,
+            parent: None,
+            timeout_ms: None,
             late: false,
             marks: Marks::empty(),
             keeps_locks: false,
@@ -116,7 +121,16 @@ impl Caller {
         let (within, late) = (Some(invoke.call), invoke.late);
         let (marks, traceparent) =
             (invoke.marks.into(), invoke.traceparent.as_deref().map(Into::into));
-        Self { within, late, marks, traceparent, ..Self::new(link, invoke.txn, invoke.age) }
+        let Invoke { parent, timeout_ms, .. } = *invoke;
+        Self {
+            within,
+            parent,
+            timeout_ms,
+            late,
+            marks,
+            traceparent,
+            ..Self::new(link, invoke.txn, invoke.age)
+        }
     }
 
     /// A voter waits for no lock, so its age does not matter.
@@ -133,6 +147,16 @@ impl Caller {
     /// The transaction.
     pub fn id(&self) -> TxnId {
         self.txn
+    }
+
+    /// For a handler: the number of its call, which no other call of the transaction has on this host.
+    pub fn call_number(&self) -> Option<u64> {
+        self.within
+    }
+
+    /// For a handler: the innermost call to the same server from within which its own was made, over any hops.
+    pub fn parent_call(&self) -> Option<u64> {
+        self.parent
     }
 
     /// When its first try began, in microseconds. The youngest in a deadlock is the victim.

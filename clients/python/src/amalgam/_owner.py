@@ -189,7 +189,7 @@ class AsyncHost:
         """Waits for the outcome of a transaction of any host, through restarts of the daemon.
 
         True if it committed, false if it aborted or changed nothing. Raises `OutcomeUnknown` if
-        patience runs out, or the outcome is forgotten.
+        patience runs out, the outcome is forgotten, or a restore may have lost the commit.
         """
         running_loop()
         txn = TxnId.parse(txn) if isinstance(txn, str) else txn
@@ -197,8 +197,7 @@ class AsyncHost:
             async with asyncio.timeout(self.patience):
                 for pause in pauses():
                     with suppress(Disconnected):
-                        asked = (await self._link()).ask(local.AskOutcome(txn=id_to_wire(txn)))
-                        match (await answer(asked)).outcome:
+                        match await self._outcome(txn):
                             case txn_pb2.OUTCOME_COMMITTED:
                                 return True
                             case txn_pb2.OUTCOME_ABORTED:
@@ -218,6 +217,16 @@ class AsyncHost:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _outcome(self, txn: TxnId) -> txn_pb2.Outcome:
+        link = await self._link()
+        known: local.Known = await answer(link.ask(local.AskOutcome(txn=id_to_wire(txn))))
+        first_term = max(link.welcome.restored_in, link.welcome.rescued_in)
+        if known.outcome == txn_pb2.OUTCOME_ABORTED and (
+            known.may_be_lost or txn.term < first_term
+        ):
+            return txn_pb2.OUTCOME_FORGOTTEN
+        return known.outcome
 
     async def _make_room(self, once: Once, error: Exception) -> None:
         """A full store refuses a new result, and with it the deletes that would have made room."""

@@ -1,39 +1,35 @@
 //! An owner hears the true reason of an abort behind a door.
 
-use std::{future::ready, path::PathBuf, time::Duration};
-
-use amalgam::{Caller, Door, Error, Reason};
-use tokio::{
-    io::{self, AsyncReadExt, AsyncWriteExt},
-    net::{UnixListener, UnixStream},
+use amalgam::{
+    Abort, Door, Error, Reason, Result,
+    store::{Access, Durability},
 };
 
-use crate::fleet::{Fleet, eventually};
+use crate::{
+    fleet::{Fleet, LIMIT, eventually, obey},
+    slow_socket::slow_way_to,
+};
 
-/// Passes one connection on to the daemon, and delays what goes there.
-async fn delay_requests(listener: UnixListener, daemon: PathBuf) -> io::Result<()> {
-    let (mut requests, mut to_server) = listener.accept().await?.0.into_split();
-    let (mut notices, mut to_daemon) = UnixStream::connect(daemon).await?.into_split();
-    tokio::spawn(async move { io::copy(&mut notices, &mut to_server).await });
-    let mut bytes = Vec::with_capacity(4096);
-    while requests.read_buf(&mut bytes).await? > 0 {
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        to_daemon.write_all(&bytes).await?;
-        bytes.clear();
+async fn end_in_a_veto(txn: Access, way: &str) -> Result<()> {
+    txn.put("k", "1").await?;
+    match way {
+        "rejection" => Err(Error::rejected("no")),
+        "doom" => Ok(_ = txn.doom(Abort::new(Reason::Vetoed, "no"))),
+        "panic" => panic!("as it was told to"),
+        _ => Err(Error::veto("no")),
     }
-    Ok(())
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_response_without_a_receipt_does_not_overtake_its_veto() {
-    let (fleet, door) = (Fleet::start(&[]).await, Door::<Caller>::new());
-    let slow = fleet.cluster.socket(1).with_file_name("slow");
-    tokio::spawn(delay_requests(UnixListener::bind(&slow).unwrap(), fleet.cluster.socket(1)));
-    let behind = door.clone();
-    tokio::spawn(async move { behind.serve(slow).await });
+    let (fleet, door) = (Fleet::start(&[]).await, Door::<Access>::new());
+    let (behind, slow) = (door.clone(), slow_way_to(fleet.cluster.socket(1)));
+    tokio::spawn(async move { behind.serve(slow, "kv", Durability::Recoverable, obey).await });
     eventually(async || door.is_open()).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    let veto = |_| ready(Err::<(), _>(Error::veto("no")));
-    let carried = txn.carry(async |token| door.enter(&token, veto).await, |_, _| false).await;
-    assert_eq!(carried.unwrap_err().reason(), Some(Reason::Vetoed));
+    for way in ["veto", "rejection", "doom", "panic"] {
+        let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+        let send = async |token: String| door.enter(&token, move |it| end_in_a_veto(it, way)).await;
+        let carried = txn.carry(send, |_, _| false).await;
+        assert_eq!(carried.unwrap_err().reason(), Some(Reason::Vetoed), "{way}");
+    }
 }

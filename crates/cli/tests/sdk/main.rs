@@ -23,6 +23,7 @@ mod raw_log;
 mod refusals;
 mod scans;
 mod services;
+mod slow_socket;
 mod styles;
 mod transports;
 mod trees;

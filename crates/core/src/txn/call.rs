@@ -9,7 +9,10 @@ use std::{
 use amalgam_wire::{Abort, CallResult, HostId, Secret, Stamp, local::Returned, peer::Return};
 use bytes::Bytes;
 
-use super::tokens::{dated, is_same};
+use super::{
+    lineage::Lineages,
+    tokens::{dated, is_same},
+};
 use crate::{Recipient, SessionId, Time, context::Context, servers::ServerId};
 
 #[derive(Clone, Copy)]
@@ -127,6 +130,7 @@ pub(super) struct Calls {
     /// How many each other host has to answer, in order of hosts. Every branch is asked for these again and again.
     hosts: Vec<(HostId, u32)>,
     bearer_results: BTreeMap<u64, CallResult>,
+    pub lineages: Lineages,
 }
 
 /// Something by which calls are looked up.
@@ -208,6 +212,7 @@ impl Calls {
             *calls -= u32::from(call.callee == Callee::Peer(*host));
             *calls > 0
         });
+        self.lineages.remove(sequence);
         self.by_sequence.remove(&sequence)
     }
 

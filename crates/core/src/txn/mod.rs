@@ -27,6 +27,7 @@ mod forget;
 mod held;
 mod inquiries;
 mod left;
+mod lineage;
 mod messages;
 mod owner;
 mod participants;

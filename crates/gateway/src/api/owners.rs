@@ -228,7 +228,7 @@ struct Known {
     outcome: Outcome,
 }
 
-/// `aborted` also stands for a transaction that changed nothing. `forgotten` ended too long ago to tell.
+/// `aborted` also stands for a transaction that changed nothing. `forgotten` may have committed: it ended too long ago to tell, or before a restore, a rescue or the last resort.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum Outcome {

@@ -15,7 +15,7 @@ use crate::{
     json::{Data, Json},
     problem::{Failure, Reason},
     services::Service,
-    sessions::{Role, owned_txn},
+    sessions::{Role, Session, owned_txn},
 };
 
 const WAIT_MS: u16 = 20_000;
@@ -133,24 +133,30 @@ async fn reply(handle: Handle, Json(answer): Json<Answer>) -> Response<Replied> 
     if owned_txn(&handle.text).is_some() {
         return Err(Error::Refused("only a handler may reply".into()).into());
     }
-    let (sessions, session) = (&handle.gateway.sessions, handle.session().await?);
+    let session = handle.session().await?;
+    let replied = end_call(&handle, &session, answer).await;
+    session.await_end_of_visit().await;
+    replied
+}
+
+async fn end_call(handle: &Handle, session: &Session, answer: Answer) -> Response<Replied> {
     let objection = session.history().objection(handle.answered);
     if let (Answer::Reply(_), Some(abort)) = (&answer, objection) {
-        return Err(handle.abort(&session, abort).into());
+        return Err(handle.abort(session, abort).into());
     }
     let result = match &answer {
         Answer::Abort { reason, message } => Err(Abort::new((*reason).into(), message).into()),
         _ if session.requests() > 1 => {
             let why = "a handler replied before its own requests were answered";
-            return Err(handle.abort(&session, Abort::new(amalgam::Reason::Vetoed, why)).into());
+            return Err(handle.abort(session, Abort::new(amalgam::Reason::Vetoed, why)).into());
         }
         Answer::Reply(reply) => Ok(reply.clone().decode()?),
         Answer::Reject(why) => Err(Error::rejected(why)),
     };
-    let Some(Role::Handler { reply, has_joined }) = sessions.close(&handle.text) else {
+    let Some(Role::Handler { reply }) = handle.gateway.sessions.close(&handle.text) else {
         return Err(handle.why_ended().await.into());
     };
-    let digest = has_joined.then(|| session.caller.digest_response(&answer));
+    let digest = session.visit.get().map(|_| session.caller.digest_response(&answer));
     _ = reply.send(result);
     Ok(Json(Replied { digest }))
 }

@@ -20,7 +20,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    VERSION, Vote,
+    TxnId, VERSION, Vote,
     frame::Framed,
     local::{Cancel, Hello, Notice, Refused, Request, Welcome},
 };
@@ -58,6 +58,8 @@ struct State {
     closed: bool,
     has_voted_volatile: bool,
     is_expelled: bool,
+    /// The term in which its cluster began, if that was restored or rescued.
+    first_term: u64,
 }
 
 struct Question {
@@ -138,7 +140,10 @@ impl Link {
         link.send(Hello { version: VERSION });
         let first = socket.run(|_, notices| notices.pop_front().map_or(Poll::Pending, Poll::Ready));
         match first.await? {
-            Notice::Welcome(welcome) => Ok((link, socket, welcome)),
+            Notice::Welcome(welcome) => {
+                link.state().first_term = welcome.restored_in().max(welcome.rescued_in());
+                Ok((link, socket, welcome))
+            }
             other => Err(unexpected(other)),
         }
     }
@@ -213,6 +218,11 @@ impl Link {
     /// Whether the daemon has closed the connection for a rule that was broken or a limit.
     pub fn is_expelled(&self) -> bool {
         self.state().is_expelled
+    }
+
+    /// Whether the transaction is from before its cluster's restore or rescue.
+    pub fn is_from_former_cluster(&self, txn: TxnId) -> bool {
+        txn.term < self.state().first_term
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

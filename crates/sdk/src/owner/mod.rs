@@ -258,14 +258,27 @@ impl Host {
         Deadline::after(timeout_ms).bound(take_over).await
     }
 
-    /// What is known now of a transaction that was born on any host.
+    /// What is known now of a transaction that was born on any host. It is [`Outcome::Forgotten`] also if
+    /// a restore, a rescue or the last resort may have lost its commit.
     pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
-        answered(self.ask_outcome(txn)).await
+        answered(self.ask_outcome(txn, Outcome::Forgotten)).await
     }
 
-    async fn ask_outcome(&self, txn: TxnId) -> Result<Outcome> {
-        match self.link().await?.ask(|tag| AskOutcome { tag, txn }).await? {
-            Notice::Known(known) => Ok(known.outcome()),
+    /// Like [`Self::outcome`], for a server that must finish its part as the others did. They treat a commit
+    /// that was lost as an abort.
+    pub async fn verdict(&self, txn: TxnId) -> Result<Outcome> {
+        answered(self.ask_outcome(txn, Outcome::Aborted)).await
+    }
+
+    async fn ask_outcome(&self, txn: TxnId, if_lost: Outcome) -> Result<Outcome> {
+        let link = self.link().await?;
+        match link.ask(|tag| AskOutcome { tag, txn }).await? {
+            Notice::Known(known) => Ok(match known.outcome() {
+                Outcome::Aborted if known.may_be_lost() || link.is_from_former_cluster(txn) => {
+                    if_lost
+                }
+                outcome => outcome,
+            }),
             other => Err(unexpected(other)),
         }
     }
@@ -277,7 +290,7 @@ impl Host {
         let decided = async {
             let mut backoff = Backoff::new();
             loop {
-                match self.ask_outcome(txn).await {
+                match self.ask_outcome(txn, Outcome::Forgotten).await {
                     Ok(Outcome::Committed) => return Some(true),
                     Ok(Outcome::Aborted) => return Some(false),
                     Ok(Outcome::Undecided) | Err(Error::Disconnected(_)) => backoff.pause().await,

@@ -5,7 +5,6 @@ use std::{
     path::Path,
     sync::{Arc, Mutex},
     task::Poll,
-    time::Duration,
 };
 
 use amalgam_wire::{
@@ -25,6 +24,7 @@ use crate::{
     Caller, Error, Result,
     caller::call_is_over,
     link::{Link, Socket, lock, unexpected},
+    owner::Deadline,
 };
 
 /// A way into a server for work that comes with a token instead of a call. Clones are cheap.
@@ -38,7 +38,11 @@ pub struct Door<T>(Arc<Mutex<Option<Visitors<T>>>>);
 pub(crate) struct Visitors<T> {
     link: Link,
     waiting: Arc<Mutex<FxHashMap<u64, Work<T>>>>,
+    witnesses: Arc<Mutex<FxHashMap<u64, Witness>>>,
 }
+
+/// Takes whether a visitor's reply has aborted the transaction.
+pub(crate) type Witness = oneshot::Sender<bool>;
 
 type Work<T> = Box<dyn FnOnce(T) -> BoxFuture<'static, Result<Bytes>> + Send>;
 
@@ -83,15 +87,17 @@ impl<T> Door<T> {
         };
         let (tag, admitted) = visitors.link.expect(None);
         lock(&visitors.waiting).insert(tag, Box::new(work));
+        let (witness, replied) = oneshot::channel();
+        lock(&visitors.witnesses).insert(tag, witness);
         let _leaving = Leaving { visitors: &visitors, tag };
         visitors.link.send(Redeem { tag, token: token.to_owned() });
         match admitted.await? {
-            Notice::Invoke(_) => {
-                let result = finished.await.map_err(|_| cut_short())?;
-                if matches!(result, Err(Error::Aborted(_))) {
-                    wait_until_heard(&visitors.link).await;
+            Notice::Invoke(invoke) => {
+                let deadline = Deadline::after(invoke.timeout_ms());
+                if replied.await == Ok(true) {
+                    wait_until_heard(&visitors.link, deadline).await;
                 }
-                result
+                finished.await.map_err(|_| cut_short())?
             }
             Notice::Finished(refusal) => Err(refusal.abort.unwrap_or_default().into()),
             other => Err(unexpected(other)),
@@ -122,7 +128,8 @@ impl<T> Door<T> {
 
     /// The server is ready on a new connection.
     pub(crate) fn open(&self, link: &Link) -> Visitors<T> {
-        let visitors = Visitors { link: link.clone(), waiting: Arc::default() };
+        let visitors =
+            Visitors { link: link.clone(), waiting: Arc::default(), witnesses: Arc::default() };
         *lock(&self.0) = Some(visitors.clone());
         visitors
     }
@@ -143,8 +150,8 @@ impl Door<Caller> {
                     let reply = || visitors.admit(invoke.tag(), txn.clone());
                     handlers.answer(
                         invoke.call,
-                        invoke.timeout_ms,
                         txn.clone(),
+                        visitors.witness(invoke.tag),
                         reply,
                         || (),
                         Afterword::default,
@@ -160,6 +167,11 @@ impl Door<Caller> {
 }
 
 impl<T> Visitors<T> {
+    /// Who awaits the reply to the Invoke that has this tag.
+    pub fn witness(&self, tag: Option<u64>) -> Option<Witness> {
+        tag.and_then(|tag| lock(&self.witnesses).remove(&tag))
+    }
+
     /// The handler for the Invoke that has this tag.
     pub fn admit(&self, tag: u64, given: T) -> BoxFuture<'static, Result<Bytes>> {
         let work = lock(&self.waiting).remove(&tag);
@@ -176,14 +188,15 @@ struct Leaving<'a, T> {
 impl<T> Drop for Leaving<'_, T> {
     fn drop(&mut self) {
         lock(&self.visitors.waiting).remove(&self.tag);
+        lock(&self.visitors.witnesses).remove(&self.tag);
     }
 }
 
 /// Lets the daemon learn an abort's reason before a response without a receipt can make it assume a failure.
-/// It takes requests in order, and answers this one by itself. After the time limit, it has failed indeed.
-async fn wait_until_heard(link: &Link) {
+/// It takes requests in order, and answers this one by itself.
+async fn wait_until_heard(link: &Link, deadline: Deadline) {
     let answer = link.ask(|tag| AskFirstHost { tag, ..Default::default() });
-    _ = tokio::time::timeout(Duration::from_secs(3), answer).await;
+    _ = deadline.bound(answer).await;
 }
 
 fn cut_short() -> Error {
@@ -204,6 +217,10 @@ impl<T> Clone for Door<T> {
 
 impl<T> Clone for Visitors<T> {
     fn clone(&self) -> Self {
-        Self { link: self.link.clone(), waiting: self.waiting.clone() }
+        Self {
+            link: self.link.clone(),
+            waiting: self.waiting.clone(),
+            witnesses: self.witnesses.clone(),
+        }
     }
 }

@@ -107,8 +107,8 @@ async fn run<S: Server>(
                     };
                     handlers.answer(
                         invoke.call,
-                        invoke.timeout_ms,
                         txn.clone(),
+                        visitors.witness(invoke.tag),
                         reply,
                         tidy,
                         offer,

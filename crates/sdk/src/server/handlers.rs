@@ -12,7 +12,7 @@ use std::{
 
 use amalgam_wire::{
     Abort, Answer, CallResult, Reason, TxnId, Vote,
-    local::{Ballot, Reply, Request},
+    local::{Ballot, Reply},
 };
 use bytes::Bytes;
 use futures::{
@@ -21,7 +21,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use super::{Offer, backlog::Backlog};
+use super::{Offer, backlog::Backlog, door::Witness};
 use crate::{Caller, Error, Result, caller::within_limit, link::Link};
 
 const PANICKED: &str = "a handler panicked";
@@ -60,11 +60,12 @@ impl<'a> Handlers<'a> {
     /// Runs `handler`, and replies to `call` with what it returns, and with the `afterword`.
     ///
     /// `tidy` runs as soon as the handler [is over](Caller::is_over), however that came about.
+    /// The `witness` is told once the reply is on its way.
     pub fn answer<F: Future<Output = Result<Bytes>> + Send + 'a>(
         &mut self,
         call: u64,
-        timeout_ms: Option<u32>,
         caller: Caller,
+        witness: Option<Witness>,
         handler: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
         afterword: impl FnOnce() -> Afterword + Send + 'a,
@@ -94,11 +95,17 @@ impl<'a> Handlers<'a> {
                 (Some(digest), Answer::Reply(_) | Answer::Rejected(_)) => Answer::Reply(digest),
                 (_, answer) => answer,
             };
+            let is_abort = matches!(answer, Answer::Aborted(_));
             let result = CallResult { answer: Some(answer), changed_nothing };
             let wants_last_call = wants_last_call.then_some(true);
-            Some(Reply { live_bytes, wants_last_call, ..Offer::reply(call, result, offer) }.into())
+            caller.link.send(Reply {
+                live_bytes,
+                wants_last_call,
+                ..Offer::reply(call, result, offer)
+            });
+            _ = witness.map(|it| it.send(is_abort));
         });
-        self.backlog.push(caller.id(), timeout_ms, (caller, task));
+        self.backlog.push(caller.id(), caller.timeout_ms, (caller, task));
     }
 
     /// Runs `voter`, and casts its vote. `tidy` is as for [`Self::answer`].
@@ -113,13 +120,14 @@ impl<'a> Handlers<'a> {
             || voter().map(Ok),
             tidy,
             |caller, vote| {
-                let vote = vote?.unwrap_or_else(|error| {
+                let Some(vote) = vote else { return };
+                let vote = vote.unwrap_or_else(|error| {
                     if let Error::Aborted(abort) = error {
                         caller.quit(abort);
                     }
                     Vote::Abort
                 });
-                Some(Ballot { txn: caller.id(), vote: vote.into() }.into())
+                caller.link.send(Ballot { txn: caller.id(), vote: vote.into() });
             },
         );
         self.running.push(task);
@@ -181,7 +189,7 @@ impl<'a> Handlers<'a> {
         caller: Caller,
         work: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
-        conclude: impl FnOnce(&Caller, Option<Result<T>>) -> Option<Request> + Send + 'a,
+        conclude: impl FnOnce(&Caller, Option<Result<T>>) + Send + 'a,
     ) -> Task<'a> {
         let key = (caller.id(), self.started);
         self.started += 1;
@@ -204,9 +212,7 @@ impl<'a> Handlers<'a> {
             let settled = caller.settle().await;
             let heard = |value| caller.ensure_all_heard().map(|()| value);
             let result = result.map(|result| settled.and(result).and_then(heard));
-            if let Some(request) = conclude(&caller, result) {
-                caller.link.send(request);
-            }
+            conclude(&caller, result);
             Some(key)
         })
     }

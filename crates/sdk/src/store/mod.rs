@@ -208,7 +208,8 @@ impl<'a> Driver<'a> {
         };
         let (closer, voter) = (access.clone(), access.clone());
         let (close, afterword) = (move || closer.close(), move || voter.afterword());
-        self.handlers.answer(invoke.call, invoke.timeout_ms, caller, reply, close, afterword);
+        let witness = self.visitors.as_ref().and_then(|it| it.witness(invoke.tag));
+        self.handlers.answer(invoke.call, caller, witness, reply, close, afterword);
     }
 }
 

@@ -41,6 +41,13 @@ impl Daemon {
     where
         F: Future<Output: Send> + Send + 'static,
     {
+        Self::start_with(Welcome::default(), client).await
+    }
+
+    pub async fn start_with<F>(welcome: Welcome, client: impl FnOnce(PathBuf) -> F) -> Self
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("socket");
         let listener = UnixListener::bind(&path).unwrap();
@@ -48,7 +55,7 @@ impl Daemon {
         let (stream, _) = listener.accept().await.unwrap();
         let mut daemon = Self { stream, incoming: BytesMut::new(), _directory: directory };
         hears!(daemon, Hello);
-        daemon.tell(Welcome::default()).await;
+        daemon.tell(welcome).await;
         daemon
     }
 

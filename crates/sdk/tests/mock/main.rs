@@ -3,4 +3,5 @@
 mod bursts;
 mod counters;
 mod daemon;
+mod outcomes;
 mod servers;

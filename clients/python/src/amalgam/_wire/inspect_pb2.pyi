@@ -91,7 +91,7 @@ class Question(_message.Message):
     def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ..., slow: _Optional[bool] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated", "slow")
+    __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated", "slow", "heirs")
     SUMMARY_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     FIGURES_FIELD_NUMBER: _ClassVar[int]
@@ -101,6 +101,7 @@ class Report(_message.Message):
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     TRUNCATED_FIELD_NUMBER: _ClassVar[int]
     SLOW_FIELD_NUMBER: _ClassVar[int]
+    HEIRS_FIELD_NUMBER: _ClassVar[int]
     summary: Summary
     replicas: _containers.RepeatedCompositeFieldContainer[Replica]
     figures: Figures
@@ -110,7 +111,8 @@ class Report(_message.Message):
     streams: _containers.RepeatedCompositeFieldContainer[Stream]
     truncated: bool
     slow: _containers.RepeatedCompositeFieldContainer[Slow]
-    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ...) -> None: ...
+    heirs: _containers.RepeatedCompositeFieldContainer[_txn_pb2.TxnId]
+    def __init__(self, summary: _Optional[_Union[Summary, _Mapping]] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., figures: _Optional[_Union[Figures, _Mapping]] = ..., branches: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., locks: _Optional[_Iterable[_Union[Lock, _Mapping]]] = ..., deadlocks: _Optional[_Iterable[_Union[Deadlock, _Mapping]]] = ..., streams: _Optional[_Iterable[_Union[Stream, _Mapping]]] = ..., truncated: _Optional[bool] = ..., slow: _Optional[_Iterable[_Union[Slow, _Mapping]]] = ..., heirs: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
 
 class Slow(_message.Message):
     __slots__ = ("txn", "ago_ms", "total_ms", "before_ms", "owner_ms", "calls_ms", "votes_ms", "end_ms", "called_hosts", "abort", "owner", "label")

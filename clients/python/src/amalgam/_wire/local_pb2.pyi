@@ -288,12 +288,14 @@ class Terminate(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ...) -> None: ...
 
 class Known(_message.Message):
-    __slots__ = ("tag", "outcome")
+    __slots__ = ("tag", "outcome", "may_be_lost")
     TAG_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    MAY_BE_LOST_FIELD_NUMBER: _ClassVar[int]
     tag: int
     outcome: _txn_pb2.Outcome
-    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ...) -> None: ...
+    may_be_lost: bool
+    def __init__(self, tag: _Optional[int] = ..., outcome: _Optional[_Union[_txn_pb2.Outcome, str]] = ..., may_be_lost: _Optional[bool] = ...) -> None: ...
 
 class Checkpoint(_message.Message):
     __slots__ = ("tag", "txn", "timeout_ms")
@@ -418,7 +420,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -430,6 +432,7 @@ class Invoke(_message.Message):
     MARKS_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    PARENT_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -441,7 +444,8 @@ class Invoke(_message.Message):
     marks: int
     is_last: bool
     traceparent: str
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    parent: int
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")
@@ -637,7 +641,7 @@ class AskStatus(_message.Message):
     def __init__(self, tag: _Optional[int] = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("tag", "open", "standing", "replicas", "servers", "transactions", "in_doubt", "counters", "caught_up", "awaited_groups")
+    __slots__ = ("tag", "open", "standing", "replicas", "servers", "transactions", "in_doubt", "counters", "caught_up", "awaited_groups", "given_up_terms")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -655,6 +659,7 @@ class Status(_message.Message):
     COUNTERS_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
     AWAITED_GROUPS_FIELD_NUMBER: _ClassVar[int]
+    GIVEN_UP_TERMS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     open: bool
     standing: str
@@ -665,7 +670,17 @@ class Status(_message.Message):
     counters: _containers.ScalarMap[str, int]
     caught_up: bool
     awaited_groups: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, tag: _Optional[int] = ..., open: _Optional[bool] = ..., standing: _Optional[str] = ..., replicas: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., caught_up: _Optional[bool] = ..., awaited_groups: _Optional[_Iterable[int]] = ...) -> None: ...
+    given_up_terms: _containers.RepeatedCompositeFieldContainer[GivenUpTerms]
+    def __init__(self, tag: _Optional[int] = ..., open: _Optional[bool] = ..., standing: _Optional[str] = ..., replicas: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[_Iterable[_Union[InDoubt, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., caught_up: _Optional[bool] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., given_up_terms: _Optional[_Iterable[_Union[GivenUpTerms, _Mapping]]] = ...) -> None: ...
+
+class GivenUpTerms(_message.Message):
+    __slots__ = ("birth", "below")
+    BIRTH_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    BELOW_FIELD_NUMBER: _ClassVar[int]
+    birth: int
+    below: int
+    def __init__(self, birth: _Optional[int] = ..., below: _Optional[int] = ..., **kwargs) -> None: ...
 
 class InDoubt(_message.Message):
     __slots__ = ("txn", "waited_ms", "why")

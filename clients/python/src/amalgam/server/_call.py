@@ -29,6 +29,9 @@ class Call(AsyncCaller):
         self.is_late = is_late
         #: What the daemon says of its place in a lock's queue.
         self._marks = marks
+        self._timeout_ms = timeout_ms
+        #: The innermost call to the same server from within which this one was made.
+        self._parent: int | None = None
         #: When it will have waited for half of the time that it came with.
         self._late_at = time.monotonic() + timeout_ms / 2000 if timeout_ms else math.inf
         #: The unfinished work of its threads, while those could change the server's state.

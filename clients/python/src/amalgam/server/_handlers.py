@@ -99,14 +99,18 @@ class Handlers(abc.ABC):
     def _may_reject(self, call: Call) -> bool:
         return True
 
-    def _start(self, call: Call, number: int, work: Work) -> asyncio.Task[None]:
+    def _start(
+        self, call: Call, number: int, work: Work, is_visitor: bool = False
+    ) -> asyncio.Task[None]:
         self._calls.setdefault(call.id, {})[call] = None
-        return self._spawn(self._reply(call, number, work))
+        return self._spawn(self._reply(call, number, work, is_visitor))
 
     def _admit(self, call: Call, invoke: local.Invoke) -> None:
         """Starts the work whose token has been checked."""
         work = self._visitors.get(invoke.tag)
-        task = self._start(call, invoke.call, work if callable(work) else _cut_short)
+        task = self._start(
+            call, invoke.call, work if callable(work) else _cut_short, is_visitor=True
+        )
         if work:
             self._visitors[invoke.tag] = task
 
@@ -116,6 +120,7 @@ class Handlers(abc.ABC):
             self._link, txn, invoke.age, invoke.call, invoke.late, invoke.marks, invoke.timeout_ms
         )
         call.traceparent = invoke.traceparent or None
+        call._parent = invoke.parent if invoke.HasField("parent") else None
         return call
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
@@ -188,11 +193,22 @@ class Handlers(abc.ABC):
             del self._calls[call.id]
         return Failure("it ended during the call") if call._has_ended else call._abort or outcome
 
-    async def _reply(self, call: Call, number: int, work: Work) -> None:
+    async def _reply(self, call: Call, number: int, work: Work, is_visitor: bool) -> None:
         async def handle() -> bytes:
             return within_limit(await work(call))
 
-        self._send_reply(call, number, await self._work(call, handle))
+        self._send_reply(call, number, outcome := await self._work(call, handle))
+        if is_visitor and isinstance(outcome, Aborted):
+            await self._wait_until_heard(call)
+
+    async def _wait_until_heard(self, call: Call) -> None:
+        """A response without a receipt would otherwise make the daemon assume a failure.
+
+        It takes requests in order, and answers this one by itself.
+        """
+        self._waits.flush()
+        asked = self._link.ask(local.AskFirstHost(host=0, service=""))
+        await asyncio.wait([asked], timeout=call._timeout_ms / 1000)
 
 
 def result_of(

@@ -67,6 +67,7 @@ impl Branch {
             return Err(already_ended());
         }
         self.is_late |= call.late;
+        self.calls.lineages.arriving.clone_from(&call.lineage);
         if !planted!("calls-rest-on-nothing") {
             call.rests_on.iter().for_each(|&it| self.rest_on(it));
         }
@@ -153,6 +154,7 @@ impl Branch {
             is_chained: self.chain.is_chained.then_some(true),
             trace: self.observed.trace(),
             user: Some(self.user).filter(|&it| it != 0),
+            lineage: self.calls.lineages.of(stamp.sequence).to_vec(),
         };
         let digest = self.accounts.make(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
@@ -260,6 +262,8 @@ impl Branch {
             payload: payload.unwrap_or_default(),
             caution: None,
             traceparent: self.traceparent(cx.config.host, call),
+            parent: (self.calls.lineages.ancestors(cx.config.host, call))
+                .find(|&it| self.calls.is_for(it, server)),
         };
         cx.servers.invoke(server, invoke, &mut cx.out);
     }
@@ -307,6 +311,7 @@ impl Branch {
         let is_callers =
             |it: &&CallChain| matches!(caller, Caller::Peer { host, .. } if host == it.host);
         let digest = self.accounts.taken.iter().find(is_callers).map_or(0, |it| it.digest);
+        self.calls.lineages.add(cx.config.host, stamp.sequence, caller);
         self.calls.push(Call {
             stamp,
             caller,

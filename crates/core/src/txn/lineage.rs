@@ -1,0 +1,48 @@
+//! Which calls are made from within which, so that a server can tell a nested call from a parallel one.
+
+use std::{collections::BTreeMap, iter::successors};
+
+use amalgam_wire::{HostId, peer::Ancestor};
+
+use super::call::Caller;
+
+#[derive(Default)]
+pub(super) struct Lineages {
+    /// For each outstanding call that has any, its innermost ancestor on each host.
+    by_call: BTreeMap<u64, Vec<Ancestor>>,
+    /// That of the call which another host is making just now.
+    pub arriving: Vec<Ancestor>,
+}
+
+impl Lineages {
+    pub fn add(&mut self, host: HostId, call: u64, caller: Caller) {
+        let lineage = match (caller, caller.within()) {
+            (Caller::Peer { .. }, _) => std::mem::take(&mut self.arriving),
+            (Caller::Token(token), _) => self.of(token.sequence).to_vec(),
+            (_, Some(call)) => {
+                let elsewhere = self.of(call).iter().filter(|it| it.host != host);
+                elsewhere.copied().chain([Ancestor { host, call }]).collect()
+            }
+            (_, None) => return,
+        };
+        if !lineage.is_empty() {
+            self.by_call.insert(call, lineage);
+        }
+    }
+
+    pub fn remove(&mut self, call: u64) {
+        self.by_call.remove(&call);
+    }
+
+    pub fn of(&self, call: u64) -> &[Ancestor] {
+        self.by_call.get(&call).map_or(&[], Vec::as_slice)
+    }
+
+    /// The call's ancestors on this host, innermost first. Their numbers fall, whatever a peer has said.
+    pub fn ancestors(&self, host: HostId, call: u64) -> impl Iterator<Item = u64> {
+        let parent = move |&call: &u64| {
+            self.of(call).iter().find(|it| it.host == host && it.call < call).map(|it| it.call)
+        };
+        successors(parent(&call), parent)
+    }
+}
