@@ -48,7 +48,7 @@ pub const VERSION: u32 = 1;
 
 /// The latest version of what daemons send each other and write to their logs, which no client sees.
 /// `CONTRIBUTING.md` says how a release raises it.
-pub const PEER_VERSION: u32 = 10;
+pub const PEER_VERSION: u32 = 11;
 
 /// The earliest version that this build can send and write.
 pub const PEER_VERSION_MIN: u32 = 10;

@@ -17,12 +17,22 @@ pub fn files(cluster: &Fixture, host: HostId) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
+/// Takes the version out of the map, which 0.2.0 and earlier builds did not put there. All hosts must be down.
+pub fn forget_protocol(cluster: &Fixture) {
+    let hosts = cluster.hosts().into_iter().map(|host| cluster.layout().host(host));
+    for map in hosts.chain([cluster.directory().into()]).map(|it| it.join("cluster.toml")) {
+        let line = format!("protocol = {}\n", amalgam_wire::PEER_VERSION);
+        fs::write(&map, fs::read_to_string(&map).unwrap().replace(&line, "")).unwrap();
+    }
+}
+
 /// Each host has one dollar, is down, and has a log of format 9.
 fn old_cluster() -> (Fixture, [Option<Applied>; 4]) {
     let cluster = Fixture::plain(4);
     cluster.deposit(0, &[0, 1, 2, 3]);
     fleet(cluster.directory(), "show --wait");
     let down = [0, 1, 2, 3].map(|host| cluster.apply(Fault::Kill, &[host]).ok());
+    forget_protocol(&cluster);
     for (path, mut bytes) in (0..4).flat_map(|host| files(&cluster, host)) {
         if bytes.starts_with(b"amalgam\n") {
             bytes[8] = 9;
@@ -101,6 +111,7 @@ fn a_daemon_refuses_a_fleet_that_a_later_release_has_made() {
         "The fleet uses protocol",
     );
     let _stopped = cluster.terminate(0).unwrap();
+    forget_protocol(&cluster);
     let (before, map) = (files(&cluster, 0), cluster.layout().host(0).join("cluster.toml"));
     fs::write(&map, format!("protocol = 99\n{}", fs::read_to_string(&map).unwrap())).unwrap();
     let (succeeded, said) = amalgam(cluster.directory(), &["daemon", "host-0/amalgam.toml"]);
