@@ -862,6 +862,22 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value](setting-of-unknown-scope-is-dropped.md) | **open** |
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | **open** |
 |  | [A statement's error through the PostgreSQL proxy could reach its owner as `failure`](response-overtakes-its-veto.md) | fixed |
+|  | [After `fleet accept-loss`, `amalgam outcome` calls an acknowledged commit aborted while another host still has its half](accepted-loss-calls-a-commit-aborted.md) | **open** |
+|  | [If the guardians of an added host lose their disks while it is down, `backup` exits with 0 and takes a cut without that host's data](backup-takes-a-stalled-log-for-an-unborn-one.md) | **open** |
+|  | [A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact](earlier-cut-with-a-zero-limit-cannot-be-restored.md) | **open** |
+|  | [A Python HTTP endpoint's work in `asyncio.to_thread` outlives its abort, and overwrites a later commit](endpoints-thread-writes-after-its-abort.md) | **open** |
+|  | [After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out](going-back-shuts-out-a-spared-host.md) | **open** |
+|  | [An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well](idle-cut-off-host-passes-for-ready.md) | **open** |
+|  | [A Java transaction at the default level sees half of a commit, and commits, if its PostgreSQL database is also behind the proxy](java-pool-beside-the-proxy-sees-a-mix.md) | **open** |
+|  | [After a promotion, a Java pool goes back to the former PostgreSQL primary when that restarts, and confirms a commit there](java-pool-returns-to-a-former-primary.md) | **open** |
+|  | [A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed](java-unlogged-table-loses-a-commit.md) | **open** |
+|  | [A Java pool votes although its PREPARE has reached no synchronous standby, so a failover loses the confirmed commit](java-vote-that-no-standby-has.md) | **open** |
+|  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table](parallel-triggers-update-is-lost.md) | **open** |
+|  | [Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date](parallel-upsert-by-a-date-loses-an-update.md) | **open** |
+|  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer, and the transaction commits](raising-client-passes-a-foreign-404.md) | **open** |
+|  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | **open** |
+|  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | **open** |
+|  | [With requests and `stream=True`, `tx.request` garbles a chunked response, so the owner reads an empty body or gets an error](streamed-chunked-response-is-misread.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
