@@ -1,13 +1,13 @@
 # A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there
 
-Known from reading the code, and reproduced by its test. Open.
+Known from reading the code, and reproduced by its test. Fixed.
 
-**How it shows.** After a backup, one more transaction adds a bill in MariaDB and an order in a store. The restored cluster takes over the database. A transaction then reads two bills and one order, and nothing reports the loss.
+**How it showed.** After a backup, one more transaction added a bill in MariaDB and an order in a store. The restored cluster took over the database. A transaction then read two bills and one order.
 
-**Cause.** About once a second, a pool exchanges its receipts for one step of a counter, first in the database and then in the log. A crash between the two leaves the database one step ahead, so the pool must allow that. It also counts receipts that the log does not know. A restore that loses no more than that looks the same.
+**Cause.** A pool exchanged its receipts for a step of a counter first in the database, and then in the log. A crash between the two left the database one step ahead, so the pool had to allow that. It also counted receipts that the log did not know.
 
-**Way around.** Restore the database to the time of the cut, or stop the Java programs before the last backup.
+**Fix.** The log now takes each step first, and names its commits. The database steps and deletes those receipts in one transaction. So it may be one step behind, if it has the receipts, but never ahead. A committed receipt that the log does not know is refused too. A restored log that has no counter is no longer offered the statement that takes a database over.
 
-**Left to try.** Log each step before the database takes it, and refuse a receipt whose transaction the log never had. No fix has been attempted.
+**Cost.** One database commit a second fewer. A cut from the second between the last commit and its step is refused, although nothing is missing. A jar of 1b8ef2bc does not read the new record, and refuses the database until the name is retired. That of f5844a5e skips it.
 
-**Test,** which is expected to fail: `expectedToFailDatabaseOneCommitAheadOfRestoredClusterIsRefused`.
+**Tests.** `databaseOneReceiptAheadOfRestoredClusterIsRefused`, `databaseOneStepAheadOfRestoredClusterIsRefused`, and as a control `restoredClusterTakesOverDatabaseThatMatchesIt`.

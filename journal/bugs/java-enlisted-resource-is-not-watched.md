@@ -1,13 +1,25 @@
-# An XA resource that a Java program enlists itself can lose a commit unnoticed
+# An XA resource that a Java program enlists itself can lose a commit without being refused
 
 Known from reading the code, and reproduced by its test. Open.
 
-**How it shows.** The owner's commit of the branch fails, and the branch then vanishes without having committed. Recovery takes it for committed, and logs no error. An operator's slip can do that, or [MariaDB itself](java-commit-lost-as-its-session-closes.md). A restore of the resource goes unnoticed too. The same holds in a pool for any database but MariaDB, MySQL and PostgreSQL.
+**How it shows.** The resource breaks XA's rule that it keeps what it has prepared or committed: an operator rolls a branch back, or restores it. The owner is told "committed", and the resource is used on. Nor are its waits seen, and a transaction that aborts may be shown a mix on its connection.
 
-Nor are such a resource's waits seen, and on an enlisted connection a transaction that aborts may be shown a mix.
+**Why no fix exists.** All that Amalgam has is an `XAResource`. It can start, end, prepare and finish branches, and list the prepared ones. It carries no data and no statement. In each pair of histories, every one of those calls gets the same answer:
 
-**Cause.** `XAResource` can list prepared branches, and nothing else. It cannot write a receipt, name a session, or say whether a branch still has its locks. A branch that has vanished looks just like one whose commit worked but whose answer was lost.
+| all is well | it is not |
+| --- | --- |
+| `commit` works, and its answer is lost: `XAER_RMFAIL`, then an empty list | The link breaks first, and an operator rolls the branch back: `XAER_RMFAIL`, then an empty list |
+| Ten commits, then nothing | Ten commits, then a restore to before them |
+| The owner computes for ten seconds | It waits that long for a row |
 
-**What was done.** If the resource answers the owner's commit with a code that means a rollback, and no longer lists the branch, `commit` throws `HeuristicMixedException`.
+To refuse the first column too would refuse every resource after any lost answer, or always. The program's statements do not pass through Amalgam at all, so it cannot hold back their results.
+
+**What was done.**
+- [Every pool now has receipts](java-other-database-loses-a-commit-unnoticed.md), so any database can be protected by using `dataSource`.
+- [Recovery no longer causes such a loss in MariaDB](java-enlisted-commit-lost-as-its-session-closes.md).
+- The first pair now logs a warning that names the transaction: `branchThatIsGoneWithoutConfirmingItsCommitIsLogged`.
+- If the resource admits the rollback, `commit` throws `HeuristicMixedException`.
+
+**What was rejected.** A branch that stays prepared, with a counter in its Xid, would show a restore. But a resource need not keep an empty branch, and in PostgreSQL it would stop vacuum.
 
 **Test,** which is expected to fail: `expectedToFailBranchThatVanishesBeforeItsCommitIsReported`.

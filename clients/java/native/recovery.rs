@@ -30,10 +30,10 @@ pub async fn settle(resource: &Resource, votes: &Votes) {
 }
 
 async fn settle_once(resource: &Resource, votes: &Votes) -> Result<()> {
-    let Some((counter, mut txns)) = resource.manager.count_receipts().await? else { return Ok(()) };
-    txns.retain(|&txn| !votes.is_in_doubt(txn));
-    if votes.settle(counter, &txns).await? && !txns.is_empty() {
-        resource.manager.delete_receipts(&txns).await?;
+    if let Some(found) = resource.manager.count_receipts().await?
+        && let Some(counter) = votes.plan_step(found).await?
+    {
+        resource.manager.take_step(counter).await?;
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use jni::{
     objects::{GlobalRef, JObject, JObjectArray, JString},
 };
 
-use crate::{votes::parse_count, waits::Wait};
+use crate::{votes::Step, waits::Wait};
 
 const TAKES_STRING: &str = "(Ljava/lang/String;)V";
 
@@ -56,14 +56,13 @@ impl Manager {
         self.tell("finishForgotten", global_id).await
     }
 
-    /// The counter in a pool's database, and the commits whose receipts its last step stands for.
-    pub async fn count_receipts(&self) -> Result<Option<(u64, Vec<TxnId>)>> {
-        Ok(parse_count(self.list("countReceipts").await?.iter().map(String::as_str)))
+    /// The counter in a pool's database, and the commits whose receipts its next step can stand for.
+    pub async fn count_receipts(&self) -> Result<Option<Step>> {
+        Ok(Step::parse(self.list("countReceipts").await?.iter().map(String::as_str)))
     }
 
-    pub async fn delete_receipts(&self, txns: &[TxnId]) -> Result<()> {
-        let txns: Vec<_> = txns.iter().map(TxnId::to_string).collect();
-        self.tell("deleteReceipts", txns.join(" ")).await
+    pub async fn take_step(&self, counter: u64) -> Result<()> {
+        self.tell("takeStep", counter.to_string()).await
     }
 
     pub fn interrupt(&self, txn: TxnId) {

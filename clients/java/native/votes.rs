@@ -3,8 +3,8 @@
 //! A vote stays in the log until its branches are committed. So a commit is finished however long the
 //! resource manager was away, even after the birth host has forgotten the outcome.
 //!
-//! A pool's branch leaves a receipt in its database. Its vote stays until a step of the database's counter
-//! stands for that receipt, and a record here says so. `Receipts.java` compares the two sides.
+//! A pool's branch leaves a receipt in its database. Its vote stays until a step of a counter stands for that
+//! receipt. The log takes each step before the database does. `Receipts.java` compares the two sides.
 
 use std::collections::HashMap;
 
@@ -16,6 +16,8 @@ const HEADER: &str = "xa/1 ";
 const VOTE: &str = "vote";
 const VOTE_WITH_RECEIPT: &str = "vote with receipt";
 /// The counter follows, and then the commits that its last step stands for.
+const STEP: &str = "step ";
+/// The same from an earlier release, whose database took each step first.
 const COUNT: &str = "count ";
 
 pub struct Votes {
@@ -23,8 +25,31 @@ pub struct Votes {
     /// Drawn once, and part of each Xid. It tells our branches from those of other hosts and clusters.
     identity: String,
     open: Mutex<HashMap<TxnId, Cast>>,
-    /// None in a new log, and after a checkpoint of an earlier release. The database's is then taken.
-    counter: Mutex<Option<u64>>,
+    /// None in a new log, and after a checkpoint of an earlier release. The database's counter is then taken.
+    step: Mutex<Option<Step>>,
+    /// The last of the [`COUNT`] records.
+    earlier_counter: u64,
+}
+
+/// A value of the counter, and the commits whose receipts were exchanged for it.
+pub struct Step {
+    pub counter: u64,
+    pub txns: Vec<TxnId>,
+}
+
+impl Step {
+    pub fn parse<'w>(mut words: impl Iterator<Item = &'w str>) -> Option<Self> {
+        let counter = words.next()?.parse().ok()?;
+        Some(Self { counter, txns: words.filter_map(|txn| txn.parse().ok()).collect() })
+    }
+
+    fn read(record: &[u8], kind: &str) -> Option<Self> {
+        Self::parse(str::from_utf8(record).ok()?.strip_prefix(kind)?.split(' '))
+    }
+
+    fn write(&self, log: &Log) -> Result<Lsn> {
+        log.write(None, format!("{STEP}{} {}", self.counter, words(&self.txns)))
+    }
 }
 
 struct Cast {
@@ -45,18 +70,20 @@ enum Stage {
 
 impl Votes {
     pub async fn recover(log: Log, in_doubt: &[TxnId]) -> Result<Self> {
-        let (mut identity, mut open, mut counter) = (None, HashMap::new(), None);
+        let (mut identity, mut open) = (None, HashMap::new());
+        let (mut step, mut earlier_counter) = (None, 0);
         let mut records = log.scan(log.tail());
         while let Some(record) = records.next().await? {
             if let Some(txn) = record.txn.filter(|_| !record.aborted) {
                 let stage = if in_doubt.contains(&txn) { Stage::InDoubt } else { Stage::Committed };
                 let has_receipt = record.data == VOTE_WITH_RECEIPT;
                 open.insert(txn, Cast { lsn: record.lsn, stage, has_receipt });
-            } else if let Some(words) = record.data.strip_prefix(COUNT.as_bytes())
-                && let Some((count, txns)) = parse_count(String::from_utf8_lossy(words).split(' '))
-            {
-                counter = counter.max(Some(count));
-                txns.iter().for_each(|txn| _ = open.remove(txn));
+            } else if let Some(next) = Step::read(&record.data, STEP) {
+                next.txns.iter().for_each(|txn| _ = open.remove(txn));
+                step = Some(next);
+            } else if let Some(taken) = Step::read(&record.data, COUNT) {
+                taken.txns.iter().for_each(|txn| _ = open.remove(txn));
+                (step, earlier_counter) = (None, taken.counter);
             } else if let Some(known) = record.data.strip_prefix(HEADER.as_bytes()) {
                 identity = Some(String::from_utf8_lossy(known).into_owned());
             }
@@ -71,7 +98,7 @@ impl Votes {
                 format!("{drawn:016x}")
             }
         };
-        let votes = Self { log, identity, open: Mutex::new(open), counter: Mutex::new(counter) };
+        let votes = Self { log, identity, open: open.into(), step: step.into(), earlier_counter };
         votes.force_header().await?;
         Ok(votes)
     }
@@ -99,30 +126,38 @@ impl Votes {
         Ok(())
     }
 
-    /// What the database must have, in words: our identity, the counter, and the commits with a receipt.
+    /// The fields of `Receipts.Claim`, a line for each.
     pub fn claim(&self) -> String {
-        let open = self.open.lock();
-        let owed = open.iter().filter(|it| it.1.has_receipt && it.1.stage == Stage::Committed);
-        let count = self.counter.lock().map_or(-1, i128::from);
-        format!("{} {}", self.identity, format_count(count, owed.map(|it| it.0)))
-    }
-
-    /// Logs a step of the database's counter. False if it is not the next one.
-    pub async fn settle(&self, count: u64, txns: &[TxnId]) -> Result<bool> {
-        {
-            let (mut open, mut counter) = (self.open.lock(), self.counter.lock());
-            if counter.is_some_and(|last| count != last + 1) {
-                return Ok(false);
+        let (open, step) = (self.open.lock(), self.step.lock());
+        let (least, most, last) = match &*step {
+            Some(Step { counter, txns }) => {
+                (counter - u64::from(!txns.is_empty()), *counter, words(txns))
             }
-            self.write_count(count, txns)?;
-            *counter = Some(count);
-            txns.iter().for_each(|txn| _ = open.remove(txn));
-        }
-        self.log.force().await.map(|()| true)
+            None => (self.earlier_counter, i64::MAX.cast_unsigned(), String::new()),
+        };
+        let [committed, in_doubt] = [Stage::Committed, Stage::InDoubt].map(|stage| {
+            words(open.iter().filter(|it| it.1.has_receipt && it.1.stage == stage).map(|it| it.0))
+        });
+        format!("{}\n{least}\n{most}\n{last}\n{committed}\n{in_doubt}", self.identity)
     }
 
-    fn write_count(&self, count: u64, txns: &[TxnId]) -> Result<Lsn> {
-        self.log.write(None, format!("{COUNT}{}", format_count(count, txns)))
+    /// Takes the database's counter and committed receipts. Returns the step that it may now take, if any.
+    pub async fn plan_step(&self, Step { counter, txns }: Step) -> Result<Option<u64>> {
+        let planned = {
+            let (mut open, mut step) = (self.open.lock(), self.step.lock());
+            match step.as_ref().map(|last| last.counter) {
+                Some(last) if last == counter + 1 => last,
+                Some(last) if last != counter || txns.is_empty() => return Ok(None),
+                _ => {
+                    let next = Step { counter: counter + u64::from(!txns.is_empty()), txns };
+                    next.write(&self.log)?;
+                    next.txns.iter().for_each(|txn| _ = open.remove(txn));
+                    step.insert(next).counter
+                }
+            }
+        };
+        self.log.force().await?;
+        Ok((planned > counter).then_some(planned))
     }
 
     pub fn note_end(&self, txn: TxnId, committed: bool) {
@@ -167,7 +202,7 @@ impl Votes {
         let tail = {
             let open = self.open.lock();
             let next = self.log.next();
-            self.counter.lock().map(|count| self.write_count(count, &[])).transpose()?;
+            self.step.lock().as_ref().map(|step| step.write(&self.log)).transpose()?;
             open.values().map(|cast| cast.lsn).fold(next, Lsn::min)
         };
         self.force_header().await?;
@@ -176,10 +211,6 @@ impl Votes {
     }
 }
 
-fn format_count<'t>(count: impl ToString, txns: impl IntoIterator<Item = &'t TxnId>) -> String {
-    txns.into_iter().fold(count.to_string(), |words, txn| words + " " + &txn.to_string())
-}
-
-pub fn parse_count<'w>(mut words: impl Iterator<Item = &'w str>) -> Option<(u64, Vec<TxnId>)> {
-    Some((words.next()?.parse().ok()?, words.filter_map(|txn| txn.parse().ok()).collect()))
+fn words<'t>(txns: impl IntoIterator<Item = &'t TxnId>) -> String {
+    txns.into_iter().map(TxnId::to_string).collect::<Vec<_>>().join(" ")
 }

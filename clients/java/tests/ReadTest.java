@@ -183,28 +183,6 @@ public class ReadTest extends PostgresFixture {
     }
   }
 
-  /** Open: journal/bugs/java-hidden-fulltext-search-sees-a-mix.md. */
-  @Test
-  public void expectedToFailSearchInUnreadableViewSeesNoMix() throws Exception {
-    Rig.sql("CREATE DATABASE hidden");
-    Rig.sql("CREATE TABLE hidden.memos (id SERIAL PRIMARY KEY, memo TEXT, FULLTEXT (memo))");
-    var search = "SELECT COUNT(*) n FROM hidden.memos WHERE MATCH (memo) AGAINST ('oolong')";
-    Rig.sql("CREATE VIEW hidden.found AS " + search);
-    Rig.sql("GRANT PROCESS ON *.* TO reader@localhost IDENTIFIED BY 'x'");
-    Rig.sql("GRANT SELECT, INSERT, UPDATE, DELETE, CREATE ON hidden.* TO reader@localhost");
-    var login = Rig.url().replace("/test?user=root", "/hidden?user=reader&password=x");
-    var own = amalgam.dataSource(cell, new MariaDbDataSource(login));
-    Callable<?> write =
-        () -> Biller.sql(pool, "INSERT hidden.memos SET memo = 'oolong'") + store("add");
-    manager.setTransactionTimeout(60);
-    manager.begin();
-    var memos = Biller.sql(own, "SELECT n FROM found").get(0);
-    result(once(20, write));
-    var seen = memos + " " + store("count");
-    manager.commit();
-    assertEquals("the right answer is 0 0", "0 1", seen);
-  }
-
   @Test
   public void snapshotConflictOfMariaDbIsConflict() throws Exception {
     var strict = new MariaDbDataSource(Rig.url() + "&sessionVariables=innodb_snapshot_isolation=1");

@@ -4,6 +4,9 @@ import static org.junit.Assert.assertTrue;
 
 import amalgam.Amalgam;
 import amalgam.AmalgamException;
+import java.lang.reflect.InvocationHandler;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
+import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import org.junit.Test;
 import org.mariadb.jdbc.MariaDbDataSource;
@@ -188,27 +192,94 @@ public class ReceiptTest extends Fixture {
     }
   }
 
-  /** Open: journal/bugs/java-cluster-restored-just-behind-its-database.md. */
   @Test
-  public void expectedToFailDatabaseOneCommitAheadOfRestoredClusterIsRefused() throws Exception {
+  public void databaseOneReceiptAheadOfRestoredClusterIsRefused() throws Exception {
+    assertRefusedAfterRestore(false);
+  }
+
+  @Test
+  public void databaseOneStepAheadOfRestoredClusterIsRefused() throws Exception {
+    assertRefusedAfterRestore(true);
+  }
+
+  private void assertRefusedAfterRestore(boolean takesStep) throws Exception {
     var database = newDatabase(cell);
     var books = amalgam.dataSource(cell, database);
     amalgam.transact(txn -> bill(books) + store("add"));
     awaitFirstStep(database);
-    try (var copy = Amalgam.connect(Rig.restoredCluster("behind"))) {
+    try (var copy = Amalgam.connect(Rig.restoredCluster("behind-" + cell))) {
+      if (!takesStep) {
+        forbidSteps(database);
+      }
       amalgam.transact(txn -> bill(books) + store("add"));
-      Rig.awaitNothingPrepared();
-      amalgam.close();
-      var restored = reopen(copy, database);
-      var refusal = assertThrows(SQLException.class, restored::getConnection);
-      Biller.sql(database, refusal.getMessage().split("run there: ")[1]);
-      var bills = "SELECT COUNT(*) FROM bills";
-      Amalgam.Work<String, SQLException> read =
-          txn -> Biller.sql(restored, bills) + " " + txn.call(1, "inventory", "count " + cell);
-      assertEquals("the pool should refuse its database", "[2] 1", copy.transact(read));
+      var rows = "SELECT txn FROM amalgam_branches";
+      Rig.eventually(() -> Biller.sql(database, rows).size() == (takesStep ? 1 : 2));
+      var restored = takeOver(copy, database);
+      assertSays("the cluster lacks", assertThrows(SQLException.class, restored::getConnection));
     } finally {
       Rig.stopOtherClusters();
     }
+  }
+
+  @Test
+  public void restoredClusterTakesOverDatabaseThatMatchesIt() throws Exception {
+    var database = newDatabase(cell);
+    var books = amalgam.dataSource(cell, database);
+    amalgam.transact(txn -> bill(books));
+    awaitFirstStep(database);
+    try (var copy = Amalgam.connect(Rig.restoredCluster("level"))) {
+      var restored = takeOver(copy, database);
+      copy.transact(txn -> bill(restored));
+      assertEquals(List.of("2"), Biller.sql(restored, "SELECT COUNT(*) FROM bills"));
+    } finally {
+      Rig.stopOtherClusters();
+    }
+  }
+
+  private DataSource takeOver(Amalgam copy, MariaDbDataSource database) throws Exception {
+    amalgam.close();
+    var restored = reopen(copy, database);
+    var refusal = assertThrows(SQLException.class, restored::getConnection);
+    Biller.sql(database, refusal.getMessage().split("run there: ")[1]);
+    return restored;
+  }
+
+  /** Each try is counted by a sequence, which no rollback undoes. */
+  private static void forbidSteps(DataSource database) throws SQLException {
+    Biller.sql(database, "CREATE SEQUENCE tries NOCACHE");
+    var trigger = "CREATE TRIGGER stay BEFORE DELETE ON amalgam_branches FOR EACH ROW";
+    Biller.sql(database, trigger + " BEGIN DO NEXTVAL(tries); SIGNAL SQLSTATE '45000'; END");
+  }
+
+  /** A database under a name that the pool does not know. */
+  private static <T> T disguised(Class<T> type, Object target) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getName().startsWith("getDatabaseProduct")) {
+            return "DB2";
+          }
+          Object result = Hooks.forward(target, method, arguments);
+          var path = List.of(XAConnection.class, Connection.class, DatabaseMetaData.class);
+          Class<?> returned = method.getReturnType();
+          return path.contains(returned) ? disguised(returned, result) : result;
+        };
+    return Hooks.proxy(type, handler);
+  }
+
+  @Test
+  public void poolForAnyOtherDatabaseNoticesLostCommit() throws Exception {
+    var database = newDatabase(cell);
+    try (var first = Rig.connect(0)) {
+      var books = first.dataSource(cell, disguised(XADataSource.class, database));
+      first.transact(txn -> bill(books));
+    }
+    try (var second = Rig.connect(0)) {
+      var wrong = reopen(second, disguised(XADataSource.class, newDatabase(cell + "_wrong")));
+      assertSays("lacks", assertThrows(SQLException.class, wrong::getConnection));
+    }
+    var books = reopen(amalgam, disguised(XADataSource.class, database));
+    Rig.eventually(() -> Biller.sql(database, "SELECT txn FROM amalgam_branches").size() == 1);
+    amalgam.transact(txn -> bill(books));
   }
 
   /** A checkpoint of an earlier release leaves such a log. */
@@ -242,10 +313,13 @@ public class ReceiptTest extends Fixture {
   public void receiptThatAnEarlierRunHasLeftIsDeleted() throws Exception {
     var database = newDatabase(cell);
     try (var first = Rig.connect(0)) {
-      bill(first.dataSource(cell, database));
+      var books = first.dataSource(cell, database);
+      forbidSteps(database);
+      first.transact(txn -> bill(books));
+      var tried = "SELECT 1 FROM tries WHERE next_not_cached_value > 1";
+      Rig.eventually(() -> !Biller.sql(database, tried).isEmpty());
     }
-    var copy = "INSERT amalgam_branches SELECT resource_id, '0.1.1', '0', 1 FROM amalgam_branches";
-    Biller.sql(database, copy);
+    Biller.sql(database, "DROP TRIGGER stay");
     reopen(amalgam, database);
     awaitFirstStep(database);
   }

@@ -6,11 +6,14 @@ import amalgam.Reason;
 import amalgam.Resource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Logger;
+import javax.sql.XADataSource;
 import javax.transaction.HeuristicMixedException;
 import javax.transaction.RollbackException;
 import javax.transaction.SystemException;
@@ -90,6 +93,50 @@ public class ResourceTest extends Fixture {
         });
     own.close();
     assertEquals("1 1", Rig.both(cell));
+  }
+
+  /** A commit that met the session as it closes would be lost. */
+  @Test
+  public void recoverySendsMariaDbNoCommitWhileTheBranchHasItsSession() throws Exception {
+    var resource = amalgam.register(cell, () -> Rig.handle(Rig.mariadb()));
+    var away = Hooks.around(XADataSource.class, Rig.mariadb(), Hooks.failing("before-commit"));
+    var own = away.getXAConnection();
+    var commits = countOf("COMMIT");
+    try {
+      manager.begin();
+      resource.enlist(own.getXAResource());
+      var update = "UPDATE cells SET n = 1 WHERE name = '" + cell + "'";
+      own.getConnection().createStatement().execute(update);
+      store("add");
+      manager.commit();
+      long sweeps = countOf("RECOVER");
+      Rig.eventually(() -> countOf("RECOVER") > sweeps + 10);
+      assertEquals(commits, countOf("COMMIT"));
+    } finally {
+      own.close();
+    }
+    Rig.awaitNothingPrepared();
+    assertEquals("1 1", Rig.both(cell));
+  }
+
+  private static long countOf(String verb) throws SQLException {
+    var count = "SELECT variable_value FROM information_schema.GLOBAL_STATUS";
+    return Long.parseLong(Rig.sql(count + " WHERE variable_name = ?", "COM_XA_" + verb).get(0));
+  }
+
+  @Test
+  public void branchThatIsGoneWithoutConfirmingItsCommitIsLogged() throws Exception {
+    var lines = new CopyOnWriteArrayList<String>();
+    var log = Logger.getLogger("amalgam");
+    log.setFilter(line -> lines.add(line.getMessage()));
+    try {
+      loseAtCommit(XAException.XAER_RMFAIL);
+      var warning = amalgam.current().id() + " has committed, and its branch is gone";
+      manager.commit();
+      Rig.eventually(() -> lines.stream().anyMatch(line -> line.contains(warning)));
+    } finally {
+      log.setFilter(null);
+    }
   }
 
   @Test

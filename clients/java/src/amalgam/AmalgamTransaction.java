@@ -344,7 +344,7 @@ public final class AmalgamTransaction implements Transaction {
       if (isInterrupted && !isAbortedByDaemon) {
         doom(guessInterrupt(null));
       }
-      pooled.forEach(branch -> noteAbort(branch.lease::confirm));
+      pooled.forEach(branch -> noteAbort(branch.lease::confirmAnswer));
     }
     if (mishap.get() != null) {
       throw mishap.get();

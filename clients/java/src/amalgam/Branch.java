@@ -88,6 +88,7 @@ abstract class Branch {
     if (isDamaged) {
       resource.reportDamage(id, true, error);
     } else {
+      resource.noteFailedCommit(id);
       resource.warn("recovery will commit " + id.global() + ", after " + error);
     }
   }

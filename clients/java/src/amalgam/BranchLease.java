@@ -1,7 +1,10 @@
 package amalgam;
 
+import amalgam.Session.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,6 +23,9 @@ final class BranchLease extends Lease {
   final Label label;
   /** Those whose end the program has not yet heard of. */
   private final AtomicInteger statements = new AtomicInteger();
+
+  /** What the program has prepared before the branch started. */
+  private final List<String> preparedEarly = new ArrayList<>();
 
   private volatile int isolation;
   private volatile boolean isReadOnly;
@@ -60,7 +66,7 @@ final class BranchLease extends Lease {
   }
 
   @Override
-  Object call(Effect effect, String sql, Callable<Object> call) throws Exception {
+  Object call(Effect effect, Sql sql, Callable<Object> call) throws Exception {
     int count = effect == Effect.STATEMENT ? 1 : 0;
     statements.addAndGet(count);
     try {
@@ -96,6 +102,10 @@ final class BranchLease extends Lease {
 
   int isolation() {
     return isolation;
+  }
+
+  boolean locksReads() {
+    return isolation == Connection.TRANSACTION_SERIALIZABLE;
   }
 
   /** MariaDB would accept a late change, and apply it only to the next transaction. */
@@ -140,6 +150,20 @@ final class BranchLease extends Lease {
     }
   }
 
+  /** The same for work that has ended with an error, which is to count as its answer. */
+  void confirmAnswer() {
+    confirm();
+    if (isStarted && gate.lock.tryLock()) {
+      try {
+        perform(() -> session().checkLocks(true));
+      } catch (Exception error) {
+        throw fail(Reason.FAILURE, error);
+      } finally {
+        gate.lock.unlock();
+      }
+    }
+  }
+
   /** Takes one of the pool's own steps, after any call of the program that is under way. */
   void perform(Step step) throws Exception {
     gate.lock.lock();
@@ -181,7 +205,7 @@ final class BranchLease extends Lease {
     pool.kill(label);
   }
 
-  private Object pass(Effect effect, String sql, Callable<Object> call) throws Exception {
+  private Object pass(Effect effect, Sql sql, Callable<Object> call) throws Exception {
     gate.lock.lock();
     try {
       if (gate.isShut()) {
@@ -189,7 +213,7 @@ final class BranchLease extends Lease {
       } else if (!isOpen()) {
         throw new SQLException("the connection's transaction has ended", "08003");
       } else if (!isStarted && (effect == Effect.SETUP || effect == Effect.STATEMENT)) {
-        setIsolation(session().levelAskedBy(sql, isolation));
+        setIsolation(session().levelAskedBy(sql.text(), isolation));
         start();
       }
       return forward(effect, sql, call);
@@ -198,9 +222,14 @@ final class BranchLease extends Lease {
     }
   }
 
-  private Object forward(Effect effect, String sql, Callable<Object> call) throws Exception {
+  private Object forward(Effect effect, Sql sql, Callable<Object> call) throws Exception {
     try {
       limitSilence();
+      if (!sql.prepared().isEmpty() && isStarted) {
+        session().admitPrepare(sql.prepared());
+      } else if (!sql.prepared().isEmpty()) {
+        preparedEarly.add(sql.prepared());
+      }
       if (effect != Effect.STATEMENT) {
         // Even a getter may wait for a lock, as when it fetches a cursor's rows.
         Object result = gate.execute(call);
@@ -216,8 +245,10 @@ final class BranchLease extends Lease {
       }
       Callable<Object> admitted =
           () -> {
-            session().admit(sql, pool.searches);
-            return call.call();
+            session().admit(sql);
+            Object result = call.call();
+            session().checkLocks(false);
+            return result;
           };
       return gate.execute(() -> gate.await(admitted));
     } catch (SQLException error) {
@@ -234,9 +265,10 @@ final class BranchLease extends Lease {
     try {
       perform(
           () -> {
-            session().start(id, label, isolation, kin);
-            if (pool.receipts != null) {
-              Receipts.write(label, session());
+            session().start(this, kin);
+            Receipts.write(label, session());
+            for (String sql : preparedEarly) {
+              session().admitPrepare(sql);
             }
             if (isReadOnly) {
               session().forbidWrites();
@@ -250,8 +282,8 @@ final class BranchLease extends Lease {
   }
 
   /** What a statement has read fits all earlier reads only if their locks still stand. */
-  private void vet(String sql) {
-    if (session().mayHideRollback(sql) || session().sharesLocks()) {
+  private void vet(Sql sql) {
+    if (session().mayHideRollback(sql.text()) || session().sharesLocks()) {
       confirm();
     }
     transaction.confirmAllBut(this);

@@ -1,6 +1,7 @@
 package amalgam;
 
 import amalgam.Lease.Effect;
+import amalgam.Session.Sql;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -14,6 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Set;
 
 /** Stands for one of the driver's objects, and sends the program's calls through its lease. */
@@ -40,6 +42,8 @@ class Facade implements InvocationHandler {
   /** Of a prepared statement. */
   private String sql = "";
   private final StringBuffer batch = new StringBuffer();
+  /** Of a statement. */
+  private volatile boolean streams;
   /** Of a result. It is zero if all rows have arrived. */
   private int fetchSize;
   private long moves;
@@ -79,7 +83,7 @@ class Facade implements InvocationHandler {
         }
         handle().checkTransaction();
         lease.expose();
-        return lease.call(Effect.SETUP, "", () -> send(method, arguments));
+        return lease.call(Effect.SETUP, Sql.NONE, () -> send(method, arguments));
       default:
         return forward(method, arguments);
     }
@@ -117,7 +121,12 @@ class Facade implements InvocationHandler {
         && (name.startsWith("execute") || name.startsWith("prepare") || name.equals("addBatch"))) {
       arguments[0] = lease.adapt(given);
     }
-    return lease.call(effect, run, () -> wrap(send(method, arguments), method, given));
+    if (name.equals("setFetchSize")) {
+      streams = (Integer) arguments[0] != 0;
+    }
+    String prepared = name.startsWith("prepare") ? given : name.endsWith("MetaData") ? sql : "";
+    Sql sent = new Sql(run, streams, Objects.requireNonNullElse(prepared, ""));
+    return lease.call(effect, sent, () -> wrap(send(method, arguments), method, given));
   }
 
   private Effect effectOf(Method method) {
@@ -154,7 +163,7 @@ class Facade implements InvocationHandler {
     try {
       return lease.call(
           Effect.MOVE,
-          "",
+          Sql.NONE,
           () -> {
             lease.session().statements.remove(target);
             return send(method, null);
@@ -176,6 +185,7 @@ class Facade implements InvocationHandler {
       }
       Facade made = new Facade(lease, this, method.getReturnType(), result);
       made.sql = given == null ? "" : given;
+      made.streams = statement.getFetchSize() != 0;
       lease.session().statements.put(statement, handle());
       return made.proxy;
     } else if (result instanceof ResultSet rows) {

@@ -3,108 +3,157 @@ package amalgam;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
- * Finds the tables that a statement of MariaDB may search by MATCH ... AGAINST. InnoDB fills a
- * full-text index only at the commit, so such a search meets no writer's lock, and leaves none that
- * stops a writer. Its whole table must be locked instead.
+ * Foresees which statements of MariaDB search by MATCH ... AGAINST. InnoDB fills a full-text index
+ * only at the commit, so such a search meets no writer's lock, and leaves none that stops a writer.
+ * {@link SearchGuard} locks its whole table instead.
  */
 final class FullText {
-  /** SQL that runs when a statement has this name in it. */
-  private record Definition(Pattern name, String sql) {}
+  /** What a statement needs beyond the locks for the searches that can be read. */
+  enum Care {
+    NONE,
+    /** It may search, so MariaDB is asked afterwards. */
+    WATCH,
+    /** It searches, and nobody says where. */
+    LOCK_ALL,
+    /** It may search, and asking at once would spoil its result. */
+    LOCK_ALL_UNWATCHED
+  }
 
-  private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
-  private static final Pattern DEFINES = Pattern.compile("(?i)\\b(create|alter|rename)\\b");
-  private static final String DEFINITIONS =
-      "SELECT table_name, view_definition FROM information_schema.VIEWS"
-          + " WHERE table_schema = DATABASE()"
-          + " UNION ALL SELECT routine_name, routine_definition FROM information_schema.ROUTINES"
-          + " WHERE routine_schema = DATABASE()"
-          + " UNION ALL SELECT event_object_table, action_statement"
-          + " FROM information_schema.TRIGGERS WHERE event_object_schema = DATABASE()";
-  private static final String TABLES =
-      "SELECT DISTINCT table_schema, table_name FROM information_schema.STATISTICS"
-          + " WHERE LOCATE(BINARY LOWER(table_name), ?) AND index_type = 'FULLTEXT'"
-          + " AND (table_schema = DATABASE() OR LOCATE(BINARY LOWER(table_schema), ?))"
-          + " ORDER BY 1, 2";
+  /** The words are those of the statement, and of the readable definitions that it reaches. */
+  record Forecast(long searches, Set<String> words, Care care) {}
 
-  /** The views, routines and triggers that search. */
-  private volatile List<Definition> searchers = List.of();
-
-  private long nextReading = System.nanoTime();
-
-  /** A view that the program has just made counts at once. */
-  void noteStatement(String sql, Chores reader) {
-    if (DEFINES.matcher(sql).find() && SEARCH.matcher(expand(sql, searchers)).find()) {
-      try {
-        reader.run(this::read);
-      } catch (SQLException expected) {
-        // The program's statement has worked all the same, and the next reading will show it.
-      }
+  /** A table with a full-text index. */
+  record Table(String schema, String name) {
+    @Override
+    public String toString() {
+      return "`" + schema.replace("`", "``") + "`.`" + name.replace("`", "``") + "`";
     }
   }
 
-  /** The longer this takes, the less often it is done, but at least once a minute. */
-  synchronized void readCatalog(Session session) throws SQLException {
-    if (!(session instanceof MariaDbSession) || !Workers.hasCome(nextReading)) {
+  /** A statement, view, routine or trigger. It is opaque if some of its SQL cannot be read. */
+  private record Code(Set<String> words, long searches, boolean isOpaque) {
+    static Code of(String schema, String sql) {
+      Set<String> words = wordsOf(schema + " " + sql);
+      long searches = SEARCH.matcher(sql).results().count();
+      return new Code(words, searches, sql.isEmpty() || words.contains("execute"));
+    }
+  }
+
+  /** Each definition is under a word of its name. The stamp changes when one is made. */
+  private record Catalog(String stamp, boolean hasTables, Map<String, List<Code>> definitions) {}
+
+  private static final int LEARNED_MAX = 10_000;
+  private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
+  private static final Pattern SEPARATOR = Pattern.compile("(?U)\\W++");
+  private static final Pattern LITERAL =
+      Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
+  private static final String DEFINITIONS =
+      "SELECT table_schema, table_name, view_definition"
+          + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
+          + " UNION ALL SELECT routine_schema, routine_name, routine_definition"
+          + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
+          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement"
+          + " FROM information_schema.TRIGGERS WHERE event_object_schema NOT IN ('sys', 'mysql')";
+  /** Unlike the other views, these also show the tables that the user has no right to. */
+  private static final String TABLES =
+      "SELECT CONVERT(CONVERT(BINARY SUBSTRING_INDEX(name, '/', 1) USING filename) USING utf8mb4),"
+          + " CONVERT(CONVERT(BINARY SUBSTRING_INDEX(name, '/', -1) USING filename) USING utf8mb4)"
+          + " FROM information_schema.INNODB_SYS_TABLES WHERE name NOT LIKE '%/#sql%' AND table_id"
+          + " IN (SELECT table_id FROM information_schema.INNODB_SYS_INDEXES WHERE type & 32)"
+          + " ORDER BY name";
+
+  /** For statements that were caught, without their literals. */
+  private final Map<String, Care> learned = new ConcurrentHashMap<>();
+
+  private volatile Catalog catalog = new Catalog("", false, Map.of());
+  private volatile long nextReading = System.nanoTime();
+
+  /** Reads the catalog again if a view, routine or trigger has been made, or if that is due. */
+  void refresh(Session session, boolean mayBeDue) throws SQLException {
+    String stamp =
+        session.rows("SHOW GLOBAL STATUS LIKE 'Com_create%'").stream()
+            .filter(count -> count[0].matches(".*_(view|procedure|function|package_body|trigger)"))
+            .map(count -> count[1])
+            .collect(Collectors.joining(" "));
+    if (stamp.equals(catalog.stamp()) && !(mayBeDue && Workers.hasCome(nextReading))) {
       return;
     }
     final long began = System.nanoTime();
-    read(session);
+    Map<String, List<Code>> definitions = new HashMap<>();
+    for (String[] row : session.rows(DEFINITIONS)) {
+      Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
+      definitions.computeIfAbsent(keyOf(row[1]), none -> new ArrayList<>()).add(code);
+    }
+    catalog = new Catalog(stamp, !tables(session).isEmpty(), definitions);
+    // The longer this takes, the less often it is due, but at least once a minute.
     nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
   }
 
-  private synchronized List<Definition> read(Session session) throws SQLException {
-    List<String[]> rest = session.rows(DEFINITIONS);
-    List<Definition> found = new ArrayList<>();
-    for (int known = -1; known < found.size(); ) {
-      known = found.size();
-      for (String[] row : List.copyOf(rest)) {
-        String reached = row[1] == null ? "" : expand(row[1], found);
-        if (SEARCH.matcher(reached).find()) {
-          found.add(new Definition(word(row[0]), row[1]));
-          rest.remove(row);
+  Forecast forecast(String sql) {
+    Catalog known = catalog;
+    Care care = learned.isEmpty() ? Care.NONE : learned.getOrDefault(shapeOf(sql), Care.NONE);
+    if (known.definitions().isEmpty() && !known.hasTables() && !SEARCH.matcher(sql).find()) {
+      return new Forecast(0, Set.of(), care);
+    }
+    long searches = 0;
+    Set<String> words = new HashSet<>();
+    for (Deque<Code> next = new ArrayDeque<>(List.of(Code.of("", sql + ";"))); !next.isEmpty(); ) {
+      Code code = next.pop();
+      searches += code.searches();
+      if (code.isOpaque() && known.hasTables() && care == Care.NONE) {
+        care = Care.WATCH;
+      }
+      for (String word : code.words()) {
+        if (words.add(word)) {
+          next.addAll(known.definitions().getOrDefault(word, List.of()));
         }
       }
     }
-    searchers = found;
-    return found;
+    return new Forecast(searches, words, care);
   }
 
-  /** Their names are quoted. */
-  List<String> tablesOf(String sql, Session session) throws SQLException {
-    String reached = expand(sql, searchers);
-    if (!SEARCH.matcher(reached).find()) {
-      return List.of();
+  void learn(String sql, Care care) {
+    if (learned.size() >= LEARNED_MAX) {
+      learned.clear();
     }
-    String text = reached.toLowerCase(Locale.ROOT);
-    return session.rows(TABLES, text, text).stream()
-        .filter(table -> word(table[1]).matcher(reached).find())
-        .map(table -> quote(table[0]) + "." + quote(table[1]))
-        .toList();
+    learned.merge(shapeOf(sql), care, (one, other) -> Collections.max(List.of(one, other)));
   }
 
-  /** The SQL, with all the definitions that it reaches. */
-  private static String expand(String sql, List<Definition> definitions) {
-    List<Definition> rest = new ArrayList<>(definitions);
-    for (Definition definition : definitions) {
-      if (definition.name().matcher(sql).find()) {
-        rest.remove(definition);
-        return expand(sql + "\n" + definition.sql(), rest);
-      }
-    }
-    return sql;
+  /** Those of the whole server. */
+  static List<Table> tables(Session session) throws SQLException {
+    return session.rows(TABLES).stream().map(row -> new Table(row[0], row[1])).toList();
   }
 
-  private static Pattern word(String word) {
-    return Pattern.compile("(?iu)(?<!\\w)" + Pattern.quote(word) + "(?!\\w)");
+  static boolean mentions(Set<String> words, String name) {
+    return words.containsAll(wordsOf(name));
   }
 
-  private static String quote(String name) {
-    return "`" + name.replace("`", "``") + "`";
+  private static String keyOf(String name) {
+    return Collections.max(wordsOf(name));
+  }
+
+  /** The empty word is always one of them. */
+  private static Set<String> wordsOf(String text) {
+    return new HashSet<>(List.of(SEPARATOR.split(" " + text.toLowerCase(Locale.ROOT), -1)));
+  }
+
+  private static String shapeOf(String sql) {
+    return LITERAL.matcher(sql).replaceAll("");
   }
 }

@@ -1,6 +1,7 @@
 package amalgam;
 
 import amalgam.Lease.Effect;
+import amalgam.Session.Sql;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -76,11 +77,12 @@ final class Handle extends Facade {
       case "getTransactionIsolation":
         return branch.isolation();
       case "setTransactionIsolation":
-        return branch.call(Effect.NONE, "", () -> branch.setIsolation((Integer) arguments[0]));
+        int level = (Integer) arguments[0];
+        return branch.call(Effect.NONE, Sql.NONE, () -> branch.setIsolation(level));
       case "isReadOnly":
         return branch.isReadOnly();
       case "setReadOnly":
-        return branch.call(Effect.NONE, "", () -> branch.setReadOnly((Boolean) arguments[0]));
+        return branch.call(Effect.NONE, Sql.NONE, () -> branch.setReadOnly((Boolean) arguments[0]));
       default:
         return pass(method, arguments);
     }
@@ -105,7 +107,7 @@ final class Handle extends Facade {
     if (lease instanceof PlainLease plain) {
       plain.close();
     } else if (lease.isOpen() && lease.session().statements.containsValue(this)) {
-      Resource.closeQuietly(() -> lease.call(Effect.MOVE, "", this::closeStatements));
+      Resource.closeQuietly(() -> lease.call(Effect.MOVE, Sql.NONE, this::closeStatements));
     }
   }
 

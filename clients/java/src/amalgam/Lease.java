@@ -1,6 +1,6 @@
 package amalgam;
 
-import java.sql.SQLException;
+import amalgam.Session.Sql;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,8 +39,8 @@ abstract class Lease {
     this.transaction = transaction;
   }
 
-  /** Makes one of the program's calls. The SQL is empty unless the call runs some. */
-  abstract Object call(Effect effect, String sql, Callable<Object> call) throws Exception;
+  /** Makes one of the program's calls. */
+  abstract Object call(Effect effect, Sql sql, Callable<Object> call) throws Exception;
 
   /** What the driver gets in place of the program's SQL. */
   String adapt(String sql) {

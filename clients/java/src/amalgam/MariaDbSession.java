@@ -52,6 +52,8 @@ final class MariaDbSession extends Session {
 
   private String[] identity;
   private volatile Label label;
+  /** Null in a branch with weaker reads. */
+  private volatile SearchGuard guard;
 
   MariaDbSession(XAConnection physical, Connection connection) throws SQLException {
     super(physical, connection);
@@ -118,23 +120,41 @@ final class MariaDbSession extends Session {
 
   /** The branch may write, but no later transaction of the session. */
   @Override
-  void start(BranchId id, Label label, int isolation, List<Session> kin)
-      throws SQLException, XAException {
-    this.label = label;
+  void start(BranchLease lease, List<Session> kin) throws SQLException, XAException {
+    label = lease.label;
+    guard = lease.locksReads() ? new SearchGuard(this, lease.pool.searches) : null;
+    if (guard != null) {
+      lease.pool.searches.refresh(this, false);
+    }
     run("DO GET_LOCK('" + label.globalId() + "', 0)");
-    super.start(id, label, isolation, kin);
+    super.start(lease, kin);
     run("SET SESSION TRANSACTION READ ONLY");
   }
 
-  /** A started branch cannot change that, and the driver might move to a replica. */
   @Override
-  void forbidWrites() {}
+  void admit(Sql sql) throws SQLException {
+    if (guard != null && !sql.text().isEmpty()) {
+      guard.admit(sql.text(), sql.streams());
+    }
+  }
 
   @Override
-  void admit(String sql, FullText searches) throws SQLException {
-    for (String table : searches.tablesOf(sql, this)) {
-      run("SELECT COUNT(*) FROM " + table + " USE INDEX () LOCK IN SHARE MODE");
+  void admitPrepare(String sql) throws SQLException {
+    if (guard != null) {
+      guard.admitPrepare(sql);
     }
+  }
+
+  @Override
+  void checkLocks(boolean isLast) throws SQLException {
+    if (guard != null && (isLast || guard.isCheckDue())) {
+      guard.check();
+    }
+  }
+
+  @Override
+  void seal(List<Session> kin, Chores observer) throws SQLException {
+    checkLocks(true);
   }
 
   /** A procedure's handler can swallow a deadlock. */
@@ -154,7 +174,12 @@ final class MariaDbSession extends Session {
     if (!now[0].equals(identity[0])) {
       return Reason.FAILURE;
     }
-    return now[1].equals("0") || error.getErrorCode() == RECORD_CHANGED ? Reason.CONFLICT : null;
+    if (now[1].equals("0") || error.getErrorCode() == RECORD_CHANGED) {
+      return Reason.CONFLICT;
+    }
+    // The error may be a trigger's answer to what it has searched.
+    checkLocks(true);
+    return null;
   }
 
   /** InnoDB undoes a branch's rows before it frees its locks. */
@@ -175,8 +200,10 @@ final class MariaDbSession extends Session {
 
   /** At SERIALIZABLE, InnoDB locks what it reads unless the statement commits by itself. */
   @Override
-  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) {
-    if (!QUERY.matcher(sql).matches()) {
+  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) throws SQLException {
+    searches.refresh(this, false);
+    FullText.Forecast forecast = searches.forecast(sql);
+    if (!QUERY.matcher(sql).matches() || forecast.care() != FullText.Care.NONE) {
       return null;
     }
     return () -> {
@@ -185,7 +212,11 @@ final class MariaDbSession extends Session {
         run("START TRANSACTION");
       }
       try {
-        admit(sql, searches);
+        SearchGuard locker = new SearchGuard(this, searches);
+        if (forecast.searches() > 0 && !locker.lock(forecast.words()).isEmpty()) {
+          String why = "a branch is still prepared, and this user cannot lock what it searches";
+          throw new SQLException(why, "42000");
+        }
         return query.call();
       } finally {
         if (isAlone) {
@@ -239,8 +270,8 @@ final class MariaDbSession extends Session {
     if (value("SELECT IS_USED_LOCK(?)", label.globalId()) != null) {
       return false;
     }
-    String session = Receipts.sessionOf(label, this);
-    return session == null || !MariaDbWaits.hasPreparedBranch(Long.parseLong(session), this);
+    Long session = Receipts.sessionOf(label, this);
+    return session == null || !MariaDbWaits.hasPreparedBranch(session, this);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package amalgam;
 
 import amalgam.Session.Edge;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Reads from InnoDB which sessions wait for which.
@@ -70,13 +72,13 @@ final class MariaDbWaits {
   }
 
   static boolean hasPreparedBranch(long session, Session lookout) throws SQLException {
-    return report(lookout).stream()
+    return report(lookout.connection).stream()
         .anyMatch(it -> sessionOf(it) == session && it.group("state").contains("PREPARED"));
   }
 
   /** A transaction that has written a row, and has not ended, has its lock. */
   private static Set<Edge> waitsForWriters(Session lookout) throws SQLException {
-    List<Matcher> entries = report(lookout);
+    List<Matcher> entries = report(lookout.connection);
     Map<Long, Long> sessions = new HashMap<>();
     entries.forEach(entry -> sessions.put(Long.valueOf(entry.group("trx")), sessionOf(entry)));
     Set<Edge> edges = new HashSet<>();
@@ -91,8 +93,25 @@ final class MariaDbWaits {
     return edges;
   }
 
-  private static List<Matcher> report(Session lookout) throws SQLException {
-    String report = lookout.rows("SHOW ENGINE INNODB STATUS").get(0)[2];
+  /** InnoDB's numbers for the prepared branches that another session still has. */
+  static Set<Long> preparedInOtherSessions(Connection lookout) throws SQLException {
+    long own = Long.parseLong(cell(lookout, "SELECT CONNECTION_ID()", 1));
+    return report(lookout).stream()
+        .filter(it -> sessionOf(it) != own && it.group("state").contains("PREPARED"))
+        .map(it -> Long.valueOf(it.group("trx")))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static String cell(Connection lookout, String query, int column) throws SQLException {
+    try (Statement statement = lookout.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      rows.next();
+      return rows.getString(column);
+    }
+  }
+
+  private static List<Matcher> report(Connection lookout) throws SQLException {
+    String report = cell(lookout, "SHOW ENGINE INNODB STATUS", 3);
     return Pattern.compile("\n---TRANSACTION ")
         .splitAsStream(report)
         .map(ENTRY::matcher)

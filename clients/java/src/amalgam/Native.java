@@ -91,7 +91,7 @@ final class Native {
 
   static native long open(long host, String name, Resource resource);
 
-  /** Words: its identity, its counter, and the commits whose receipts it has not seen. */
+  /** What its log says of its database, in the lines that Receipts parses. */
   static native String claim(long resource);
 
   static native void close(long resource);

@@ -1,5 +1,6 @@
 package amalgam;
 
+import amalgam.Session.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
@@ -21,7 +22,7 @@ final class PlainLease extends Lease {
   }
 
   @Override
-  Object call(Effect effect, String sql, Callable<Object> call) throws Exception {
+  Object call(Effect effect, Sql sql, Callable<Object> call) throws Exception {
     gate.lock.lock();
     try {
       if (!isOpen()) {
@@ -29,13 +30,9 @@ final class PlainLease extends Lease {
       }
       boolean mustWait =
           pool.isolation == Connection.TRANSACTION_SERIALIZABLE
-              && !sql.isEmpty()
-              && session().mayReadUnlocked(sql);
-      Object result = (mustWait ? fresh(sql, call) : call).call();
-      if (!sql.isEmpty() && session() instanceof MariaDbSession) {
-        pool.searches.noteStatement(sql, pool.observer);
-      }
-      return result;
+              && !sql.text().isEmpty()
+              && session().mayReadUnlocked(sql.text());
+      return (mustWait ? fresh(sql.text(), call) : call).call();
     } finally {
       gate.lock.unlock();
     }

@@ -23,8 +23,7 @@ final class Pool implements DataSource {
   final AmalgamTransactionManager manager;
   final int isolation;
   final boolean seesSessions;
-  /** Null for a database whose SQL we do not know. */
-  final Receipts receipts;
+  final Receipts receipts = new Receipts(this);
   /** The leases that are in a transaction, by its id. */
   final Map<String, BranchLease> leases = new ConcurrentHashMap<>();
 
@@ -46,9 +45,8 @@ final class Pool implements DataSource {
     this.database = database;
     this.isolation = isolation == null ? Connection.TRANSACTION_SERIALIZABLE : isolation;
     try (Session first = Session.openForChores(database, this.isolation)) {
-      receipts = Setup.accept(first, isolation == null) ? new Receipts(this) : null;
+      Setup.accept(first, isolation == null);
       seesSessions = first.seesOthers();
-      searches.readCatalog(first);
     }
     observer = new Chores(database);
     lookout = new Chores(database);
@@ -125,7 +123,7 @@ final class Pool implements DataSource {
   }
 
   List<BranchId> prepared() throws SQLException {
-    return receipts == null ? List.of() : observer.run(Session::prepared);
+    return observer.run(Session::prepared);
   }
 
   /**
@@ -157,7 +155,9 @@ final class Pool implements DataSource {
         session.kill(label);
       }
     }
-    searches.readCatalog(session);
+    if (session instanceof MariaDbSession) {
+      searches.refresh(session, true);
+    }
     keepChoresOpen();
   }
 
@@ -188,9 +188,7 @@ final class Pool implements DataSource {
       if (isNew) {
         session.remember();
       }
-      if (receipts != null) {
-        checkReceipts(session, isNew);
-      }
+      checkReceipts(session, isNew);
       session.limitSilence(0);
       return session;
     } catch (SQLException | RuntimeException error) {
@@ -199,20 +197,15 @@ final class Pool implements DataSource {
     }
   }
 
-  /** At SERIALIZABLE, PostgreSQL would count these reads as conflicts with every branch. */
+  /** At SERIALIZABLE, these reads could count as conflicts with every branch, or wait for it. */
   private void checkReceipts(Session session, boolean isNew) throws SQLException {
-    boolean lowersLevel =
-        session instanceof PostgresSession && isolation == Connection.TRANSACTION_SERIALIZABLE;
-    if (lowersLevel) {
-      session.connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    }
-    if (isNew) {
-      receipts.check(session);
+    Chores.Chore<?> check =
+        reader -> isNew || !receipts.isAsBefore(reader) ? receipts.check(reader) : null;
+    int committed = Connection.TRANSACTION_READ_COMMITTED;
+    if (isolation == committed || isolation > committed && session instanceof MariaDbSession) {
+      check.run(session);
     } else {
-      receipts.recheck(session);
-    }
-    if (lowersLevel) {
-      session.connection.setTransactionIsolation(isolation);
+      session.runAt(committed, isolation, check);
     }
   }
 

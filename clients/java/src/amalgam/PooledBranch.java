@@ -63,24 +63,19 @@ final class PooledBranch extends Branch {
 
   @Override
   int prepare() {
-    boolean hasReceipt = lease.pool.receipts != null;
     if (stage != Stage.FINISHED) {
       stage = Stage.PREPARED;
       perform(
           () -> {
-            if (xa().prepare(id) == XAResource.XA_RDONLY && !hasReceipt) {
-              stage = Stage.FINISHED;
-            } else if (!lease.session().seesOthers() && !lease.session().prepared().contains(id)) {
+            xa().prepare(id);
+            if (!lease.session().seesOthers() && !lease.session().prepared().contains(id)) {
               // An unknown database may take the prepare of a failed branch for a rollback.
               throw new XAException(XAException.XA_RBROLLBACK);
             }
           });
     }
     isInterruptible = false;
-    if (stage == Stage.FINISHED) {
-      return Native.READ_ONLY;
-    }
-    return hasReceipt ? Native.PREPARED_WITH_RECEIPT : Native.PREPARED;
+    return stage == Stage.FINISHED ? Native.READ_ONLY : Native.PREPARED_WITH_RECEIPT;
   }
 
   @Override
@@ -105,7 +100,7 @@ final class PooledBranch extends Branch {
     } else {
       lease.destroy();
     }
-    if (committed && lease.pool.receipts != null) {
+    if (committed) {
       lease.pool.receipts.noteCommit(lease.label.txn());
     }
   }
@@ -119,9 +114,6 @@ final class PooledBranch extends Branch {
   /** Its own session may be lost, or be in a new transaction. */
   @Override
   boolean isLost(XAException error) throws XAException, SQLException {
-    if (lease.pool.receipts == null) {
-      return super.isLost(error);
-    }
     try (Session other = lease.pool.openForRecovery()) {
       return !other.prepared().contains(id)
           && Receipts.sessionOf(lease.label, other) == null

@@ -16,7 +16,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
-import javax.transaction.xa.XAResource;
 
 /**
  * A session of PostgreSQL, to which a branch is an ordinary transaction that any SQL may end.
@@ -124,13 +123,12 @@ final class PostgresSession extends Session {
   }
 
   @Override
-  void start(BranchId id, Label label, int isolation, List<Session> kin)
-      throws SQLException, XAException {
-    this.label = label;
+  void start(BranchLease lease, List<Session> kin) throws SQLException, XAException {
+    label = lease.label;
     run("SET default_transaction_read_only = on; " + spell(label));
-    String keepTurn = isolation == Connection.TRANSACTION_SERIALIZABLE ? turns.take(kin) : "";
+    String keepTurn = lease.locksReads() ? turns.take(kin) : "";
     run("BEGIN READ WRITE; " + GUARD + ";" + keepTurn);
-    super.start(id, label, isolation, kin);
+    super.start(lease, kin);
   }
 
   /** After our own first query, PostgreSQL lets that statement name only the level that it has. */
@@ -216,8 +214,8 @@ final class PostgresSession extends Session {
   }
 
   @Override
-  void admit(String sql, FullText searches) {
-    var escape = ESCAPE.matcher(ROUTINE_BODY.matcher(bare(sql)).replaceAll(" "));
+  void admit(Sql sql) {
+    var escape = ESCAPE.matcher(ROUTINE_BODY.matcher(bare(sql.text())).replaceAll(" "));
     if (escape.find()) {
       String why = " is not allowed in a JTA transaction. Name a savepoint, or a cursor";
       throw AbortedException.of(Reason.VETOED, escape.group(1) + why, null);

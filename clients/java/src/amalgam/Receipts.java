@@ -3,40 +3,69 @@ package amalgam;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.System.Logger.Level;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Proves that a pool's database has all its commits.
  *
  * <p>Each branch inserts a row, its receipt, and the log keeps its vote until that row is seen to
- * have committed. The receipts that were seen are then exchanged for one step of a counter, which
- * is both in the database and in the log. So a database that has gone back in time lacks either a
- * receipt or a step.
+ * have committed. The receipts that were seen are then exchanged for one step of a counter, first
+ * in the log and then in the database. So if either goes back in time, it lacks a commit or a step
+ * that the other has.
  */
 final class Receipts {
-  /** What the log says: its counter or else -1, and the commits whose receipts it has not seen. */
-  private record Claim(String resource, long counter, List<String> txns) {}
+  /**
+   * What the log says.
+   *
+   * @param least the lowest counter that the database may have
+   * @param most the log's own counter, or UNBOUNDED
+   * @param lastStep the commits whose receipts a database with a lower counter must have
+   * @param committed those for which no step stands yet
+   */
+  private record Claim(
+      String resource,
+      long least,
+      long most,
+      Set<String> lastStep,
+      Set<String> committed,
+      Set<String> inDoubt) {
+    static Claim parse(String text) {
+      String[] lines = text.split("\n", -1);
+      long least = Long.parseLong(lines[1]);
+      long most = Long.parseLong(lines[2]);
+      return new Claim(lines[0], least, most, words(lines[3]), words(lines[4]), words(lines[5]));
+    }
 
-  static final String TABLE =
-      "CREATE TABLE IF NOT EXISTS amalgam_branches (resource_id VARCHAR(16) NOT NULL,"
-          + " txn VARCHAR(64) NOT NULL, cluster_id VARCHAR(16) NOT NULL, number BIGINT NOT NULL,"
-          + " PRIMARY KEY (resource_id, txn))";
+    private static Set<String> words(String line) {
+      return line.isEmpty() ? Set.of() : new HashSet<>(List.of(line.split(" ")));
+    }
+
+    Claim unbounded() {
+      return new Claim(resource, least, UNBOUNDED, Set.of(), committed, inDoubt);
+    }
+  }
+
+  private record Row(String cluster, long number) {}
+
   /** Names the row that has the counter in place of a session, and its owner for a cluster. */
   private static final String COUNTER = "counter";
 
   private static final String INSERT = "INSERT INTO amalgam_branches VALUES (?, ?, ?, ?)";
-  private static final String LIST =
-      "SELECT txn, number FROM amalgam_branches WHERE resource_id = ?";
+  private static final String LIST = "SELECT * FROM amalgam_branches WHERE resource_id = ?";
   private static final String ONE = " WHERE resource_id = ? AND txn = ?";
+  private static final long UNBOUNDED = Long.MAX_VALUE;
   private static final int EXCHANGED_MAX = 20_000;
 
   private final Pool pool;
@@ -55,58 +84,95 @@ final class Receipts {
   }
 
   /** The number of the session that wrote the receipt, or null if the reader sees none. */
-  static String sessionOf(Label label, Session reader) throws SQLException {
-    return reader.value("SELECT number FROM amalgam_branches" + ONE, label.resource(), label.txn());
+  static Long sessionOf(Label label, Session reader) throws SQLException {
+    Row row = find(reader, label.resource(), label.txn());
+    return row == null ? null : row.number();
   }
 
   void noteCommit(String txn) {
     latest.set(txn);
   }
 
-  /**
-   * Like {@link #check}, for a session that has passed that. It asks for the last commit only.
-   */
-  void recheck(Session session) throws SQLException {
-    Claim claim = lastClaim;
+  /** A quick test for a session that has passed the full one. It asks for the last commit only. */
+  boolean isAsBefore(Session session) throws SQLException {
     String txn = latest.get();
+    Claim claim = lastClaim;
     var rows = read(session, LIST + " AND txn IN (?, ?)", claim.resource(), COUNTER, "" + txn);
-    if (isRefused
-        || rows.getOrDefault(COUNTER, -1L) < claim.counter()
-        || txn != null && !rows.containsKey(txn)) {
-      check(session);
-    }
+    return !isRefused
+        && rows.containsKey(COUNTER)
+        && rows.get(COUNTER).number() == claim.most()
+        && (txn == null || rows.containsKey(txn));
   }
 
-  /** Throws unless the session's database has every commit of the log, and the log all of its. */
-  void check(Session session) throws SQLException {
+  /**
+   * Throws unless the session's database has every commit of the log, and the log all of its.
+   * Returns its counter, and then the transactions whose receipts the next step can stand for.
+   */
+  List<String> check(Session session) throws SQLException {
     final String cluster = checkOwner(session);
     // A commit moves from each of these to the next, so in this order none is missed.
     Claim before = claim();
-    Set<String> missing = new HashSet<>(before.txns());
-    for (BranchId id : session.prepared()) {
-      if (id.isPooled() && id.global().startsWith(before.resource())) {
-        missing.remove(pool.labelOf(id).txn());
-      }
-    }
-    Map<String, Long> rows = read(session, LIST, before.resource());
-    missing.removeAll(rows.keySet());
+    Set<String> finished = new HashSet<>(before.committed());
+    finished.removeAll(prepared(session));
+    Map<String, Row> rows = session.peek(reader -> read(reader, LIST, before.resource()));
+    Row counterRow = find(session, before.resource(), COUNTER);
+    long counter = counterRow == null ? 0 : counterRow.number();
+    Set<String> leased = new HashSet<>(pool.leases.keySet());
     Claim after = claim();
-    missing.retainAll(new HashSet<>(after.txns()));
 
-    long counter = rows.getOrDefault(COUNTER, 0L);
-    if (!missing.isEmpty()) {
-      throw refuse("lacks the commit " + missing.iterator().next());
-    } else if (counter < before.counter()) {
-      throw refuse("lacks commits: it has gone back in time, or is another database");
-    } else if (after.counter() >= 0 && counter > after.counter() + 1) {
+    List<String> unknown = unknownCommits(rows, leased, after, session);
+    if (counter > after.most() || after.most() != UNBOUNDED && !unknown.isEmpty()) {
       throw refuse("has commits that the cluster lacks, as after a restore of the cluster alone");
     }
-    String own = owner();
+    finished.retainAll(after.committed());
+    for (String txn : finished) {
+      if (!rows.containsKey(txn)) {
+        throw refuse("lacks the commit " + txn);
+      }
+    }
+    if (counter < before.least()
+        || counter < before.most() && !rows.keySet().containsAll(before.lastStep())) {
+      throw refuse("lacks commits: it has gone back in time, or is another database");
+    }
     if (cluster == null) {
       makeCounter(before.resource(), session);
-    } else if (!cluster.equals(own) && cluster.equals(Label.UNKNOWN_CLUSTER)) {
+    } else if (!cluster.equals(owner()) && cluster.equals(Label.UNKNOWN_CLUSTER)) {
       session.run(adoption());
     }
+    finished.addAll(unknown);
+    finished.removeAll(leased);
+    return Stream.concat(Stream.of("" + counter), finished.stream().limit(EXCHANGED_MAX)).toList();
+  }
+
+  /** A branch that was not leased had voted, so the later claim has it until it is deleted. */
+  private List<String> unknownCommits(
+      Map<String, Row> rows, Set<String> leased, Claim later, Session session) throws SQLException {
+    Map<String, Row> suspects = new HashMap<>(rows);
+    for (var known : List.of(Set.of(COUNTER), leased, later.committed(), later.lastStep())) {
+      suspects.keySet().removeAll(known);
+    }
+    // What is in doubt in a backup is aborted by its restore.
+    for (String txn : later.inDoubt()) {
+      Row row = suspects.get(txn);
+      if (row != null && !Label.areOtherClusters(row.cluster(), pool.manager.cluster)) {
+        suspects.remove(txn);
+      }
+    }
+    suspects.keySet().removeAll(suspects.isEmpty() ? Set.of() : prepared(session));
+    List<String> unknown = new ArrayList<>();
+    for (String txn : suspects.keySet()) {
+      if (find(session, later.resource(), txn) != null) {
+        unknown.add(txn);
+      }
+    }
+    return unknown;
+  }
+
+  private Set<String> prepared(Session session) throws SQLException {
+    return session.prepared().stream()
+        .filter(id -> id.isPooled() && id.global().startsWith(lastClaim.resource()))
+        .map(id -> pool.labelOf(id).txn())
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -114,13 +180,16 @@ final class Receipts {
    * Returns whose it is, or null.
    */
   String checkOwner(Session session) throws SQLException {
-    String query = "SELECT cluster_id FROM amalgam_branches" + ONE;
-    String cluster = session.value(query, resource(), COUNTER);
+    Claim claim = claim();
+    Row counter = find(session, claim.resource(), COUNTER);
+    String cluster = counter == null ? null : counter.cluster();
     if (cluster != null && Label.areOtherClusters(cluster, owner())) {
+      String fault = "belongs to another cluster, host or name";
       String remedy =
           "If this one was restored from a backup, and the other no longer uses this database, run"
               + " there: ";
-      throw refuse("belongs to another cluster, host or name", remedy + adoption());
+      // A log without a counter could not tell whether the database is ahead of it.
+      throw claim.most() == UNBOUNDED ? refuse(fault) : refuse(fault, remedy + adoption());
     }
     return cluster;
   }
@@ -149,46 +218,55 @@ final class Receipts {
     }
   }
 
-  /** Steps the counter. Returns it, and then the transactions whose receipts it now stands for. */
+  /**
+   * Like {@link #check}, but also ends a refusal.
+   */
   String[] count(Session session) throws SQLException {
-    check(session);
+    List<String> found = check(session);
     isRefused = false;
-    Claim claim = claim();
-    // In one transaction, so that no restore comes between the receipts and the step.
-    session.connection.setAutoCommit(false);
-    Map<String, Long> rows = read(session, LIST, claim.resource());
-    long counter = rows.getOrDefault(COUNTER, 0L);
-    rows.remove(COUNTER);
-    rows.keySet().removeAll(pool.leases.keySet());
-    List<String> answer = new ArrayList<>();
-    // A step that the log has missed is logged first, and stands for none of these.
-    if (counter == claim.counter() && !rows.isEmpty()) {
-      String step = "UPDATE amalgam_branches SET number = GREATEST(number, ?)" + ONE;
-      session.rows(step, ++counter, claim.resource(), COUNTER);
-      rows.keySet().stream().limit(EXCHANGED_MAX).forEach(answer::add);
-    }
-    session.commitDurably();
-    session.connection.setAutoCommit(true);
-    answer.add(0, Long.toString(counter));
-    return answer.toArray(String[]::new);
+    return found.toArray(String[]::new);
   }
 
-  /** The log now has the step that stands for these. */
-  void delete(List<String> txns, Session session) throws SQLException {
-    String resource = claim().resource();
-    latest.updateAndGet(txn -> txn != null && txns.contains(txn) ? null : txn);
+  /** Exchanges receipts for this step, which is now safe in the log. */
+  void takeStep(long counter, Session session) throws SQLException {
+    Claim claim = claim();
+    if (claim.most() != counter) {
+      return;
+    }
+    latest.updateAndGet(txn -> txn != null && claim.lastStep().contains(txn) ? null : txn);
+    // In one transaction, so that no restore comes between the receipts and the step.
     session.connection.setAutoCommit(false);
-    try (PreparedStatement delete =
-        session.connection.prepareStatement("DELETE FROM amalgam_branches" + ONE)) {
-      for (String txn : txns) {
-        delete.setString(1, resource);
+    if (exchange(claim, session)) {
+      session.commitDurably();
+    } else {
+      session.connection.rollback();
+    }
+    session.connection.setAutoCommit(true);
+  }
+
+  /** False if the database is no longer as it was found. */
+  private static boolean exchange(Claim claim, Session session) throws SQLException {
+    String update = "UPDATE amalgam_branches SET %s = %d" + ONE + " AND %1$s = %2$d - 1";
+    String step = String.format(Locale.ROOT, update, session.numberColumn(), claim.most());
+    try (var counter = session.connection.prepareStatement(step);
+        var delete = session.connection.prepareStatement("DELETE FROM amalgam_branches" + ONE)) {
+      counter.setString(1, claim.resource());
+      counter.setString(2, COUNTER);
+      if (counter.executeUpdate() != 1) {
+        return false;
+      }
+      // MariaDB's and MySQL's drivers may not count the rows of a batch.
+      if (session.isFamiliar
+          && !read(session, LIST, claim.resource()).keySet().containsAll(claim.lastStep())) {
+        return false;
+      }
+      for (String txn : claim.lastStep()) {
+        delete.setString(1, claim.resource());
         delete.setString(2, txn);
         delete.addBatch();
       }
-      delete.executeBatch();
+      return Arrays.stream(delete.executeBatch()).noneMatch(deleted -> deleted == 0);
     }
-    session.connection.commit();
-    session.connection.setAutoCommit(true);
   }
 
   /** The identity of the pool's log. */
@@ -196,15 +274,15 @@ final class Receipts {
     return claim().resource();
   }
 
-  /** While the daemon is away, its last word will do. */
+  /** While the daemon is away, its last word will do, though commits may have followed that. */
   private synchronized Claim claim() throws SQLException {
     try {
-      List<String> words = List.of(Native.claim(pool.resource.number).split(" "));
-      long counter = Long.parseLong(words.get(1));
-      lastClaim = new Claim(words.get(0), counter, words.subList(2, words.size()));
+      lastClaim = Claim.parse(Native.claim(pool.resource.number));
     } catch (AmalgamException away) {
       if (lastClaim == null) {
         throw new SQLException(away.getMessage(), "08004", away);
+      } else if (!isRefused) {
+        return lastClaim.unbounded();
       }
     }
     return lastClaim;
@@ -227,10 +305,16 @@ final class Receipts {
     return new SQLException(message, "08004");
   }
 
-  private static Map<String, Long> read(Session session, String query, Object... values)
+  private static Row find(Session session, String resource, String txn) throws SQLException {
+    return read(session, LIST + " AND txn = ?", resource, txn).get(txn);
+  }
+
+  private static Map<String, Row> read(Session session, String query, Object... values)
       throws SQLException {
-    Map<String, Long> rows = new HashMap<>();
-    session.rows(query, values).forEach(row -> rows.put(row[0], Long.valueOf(row[1])));
+    Map<String, Row> rows = new HashMap<>();
+    for (String[] row : session.rows(query, values)) {
+      rows.put(row[1], new Row(row[2], Long.parseLong(row[3])));
+    }
     return rows;
   }
 }

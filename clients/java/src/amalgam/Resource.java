@@ -34,6 +34,7 @@ public final class Resource {
   /** The branches that it has said it will not finish. */
   private final Set<BranchId> left = new HashSet<>();
 
+  private final Unreceipted unreceipted = new Unreceipted(this);
   private Handle handle;
   private List<BranchId> listed = List.of();
   private volatile boolean isClosed;
@@ -67,6 +68,7 @@ public final class Resource {
       } else {
         xa.rollback(id);
       }
+      unreceipted.noteFinished(id);
       return true;
     } catch (XAException error) {
       int code = error.errorCode;
@@ -79,6 +81,12 @@ public final class Resource {
       }
       xa.forget(id);
       return agrees;
+    }
+  }
+
+  void noteFailedCommit(BranchId id) {
+    if (!hasReceipt(id)) {
+      unreceipted.noteFailedCommit(id);
     }
   }
 
@@ -98,10 +106,10 @@ public final class Resource {
   /** Called by Rust. */
   synchronized String[] listPrepared() throws Exception {
     try {
-      if (pool != null && pool.receipts != null) {
+      if (pool != null) {
         pool.receipts.checkOwner(session());
       }
-      listed = BranchId.preparedAt(connected());
+      listed = unreceipted.list(connected());
       return listed.stream().map(BranchId::global).toArray(String[]::new);
     } catch (Exception error) {
       warn("recovery cannot list its prepared branches: " + error);
@@ -124,6 +132,9 @@ public final class Resource {
           apply(connected(), id, committed);
         }
       } catch (Exception error) {
+        if (committed) {
+          noteFailedCommit(id);
+        }
         warn("recovery has yet to finish " + globalId + ": " + error);
       }
     }
@@ -174,7 +185,7 @@ public final class Resource {
    * Called by Rust, once a second. See {@link Receipts#count}.
    */
   synchronized String[] countReceipts() throws Exception {
-    if (pool == null || pool.receipts == null || isClosed) {
+    if (pool == null || isClosed) {
       return new String[0];
     }
     try {
@@ -191,12 +202,14 @@ public final class Resource {
     }
   }
 
-  /** Called by Rust, with spaces between the transactions. */
-  synchronized void deleteReceipts(String txns) throws Exception {
+  /** Called by Rust. */
+  synchronized void takeStep(String counter) throws Exception {
     try {
-      pool.receipts.delete(List.of(txns.split(" ")), session());
+      pool.receipts.takeStep(Long.parseLong(counter), session());
     } catch (SQLException error) {
       warn("old rows of amalgam_branches cannot be deleted: " + error);
+      // Some drivers commit as they close.
+      closeQuietly(() -> ((Session) handle.connection()).connection.rollback());
       disconnect();
     }
   }
@@ -232,7 +245,7 @@ public final class Resource {
   }
 
   private boolean hasReceipt(BranchId id) {
-    return id.isPooled() && pool != null && pool.receipts != null;
+    return id.isPooled() && pool != null;
   }
 
   private boolean hasAllCommits() throws Exception {
@@ -247,7 +260,7 @@ public final class Resource {
   /** Ends the session that had the branch, and says whether that is done. */
   private boolean isLetGo(BranchId id) throws Exception {
     if (!hasReceipt(id)) {
-      return true;
+      return unreceipted.isLetGo(id, connected());
     }
     Label label = pool.labelOf(id);
     boolean isGone = pool.observer.run(session -> session.mayFinish(label));

@@ -27,11 +27,18 @@ class Session implements AutoCloseable {
   /** One session waits for a lock of another. Both are named by their numbers. */
   record Edge(long waiter, long blocker, String lock) {}
 
+  /** What a call runs, whether its rows arrive bit by bit, and what it only prepares. */
+  record Sql(String text, boolean streams, String prepared) {
+    static final Sql NONE = new Sql("", false, "");
+  }
+
   static final int CHORE_TIMEOUT_MILLIS = 10_000;
   private static final int VALIDATION_SECONDS = 5;
 
   final Connection connection;
   final XAResource xa;
+  /** Whether its database is MariaDB, MySQL or PostgreSQL. Any other gets only standard SQL. */
+  final boolean isFamiliar;
   /** The program's open statements, with the handle that made each. */
   final Map<Statement, Handle> statements = new ConcurrentHashMap<>();
 
@@ -42,6 +49,8 @@ class Session implements AutoCloseable {
     this.physical = physical;
     this.connection = connection;
     this.xa = physical.getXAResource();
+    String product = connection.getMetaData().getDatabaseProductName();
+    this.isFamiliar = product.matches("MariaDB|MySQL|PostgreSQL");
   }
 
   static Session open(XADataSource database, int isolation) throws SQLException {
@@ -150,6 +159,30 @@ class Session implements AutoCloseable {
     }
   }
 
+  /** The last column of amalgam_branches. Oracle reserves the word "number". */
+  final String numberColumn() {
+    return isFamiliar ? "number" : "amount";
+  }
+
+  /** Reads outside a transaction, and waits for no branch. It may see uncommitted rows. */
+  final <T> T peek(Chores.Chore<T> read) throws SQLException {
+    int dirty = Connection.TRANSACTION_READ_UNCOMMITTED;
+    if (isFamiliar || !connection.getMetaData().supportsTransactionIsolationLevel(dirty)) {
+      return read.run(this);
+    }
+    return runAt(dirty, connection.getTransactionIsolation(), read);
+  }
+
+  /** Does a chore at one isolation level, and then goes back to the other. */
+  final <T> T runAt(int level, int usual, Chores.Chore<T> chore) throws SQLException {
+    connection.setTransactionIsolation(level);
+    try {
+      return chore.run(this);
+    } finally {
+      connection.setTransactionIsolation(usual);
+    }
+  }
+
   /** Commits a transaction of our own, as safely as the database prepares a branch. */
   void commitDurably() throws SQLException {
     connection.commit();
@@ -177,10 +210,9 @@ class Session implements AutoCloseable {
    *
    * @param kin sessions whose branches cannot end while this one waits
    */
-  void start(BranchId id, Label label, int isolation, List<Session> kin)
-      throws SQLException, XAException {
+  void start(BranchLease lease, List<Session> kin) throws SQLException, XAException {
     connection.setAutoCommit(false);
-    xa.start(id, XAResource.TMNOFLAGS);
+    xa.start(lease.id, XAResource.TMNOFLAGS);
   }
 
   /** The isolation level for a branch whose first statement is this. */
@@ -197,13 +229,16 @@ class Session implements AutoCloseable {
     rows(sql, values);
   }
 
-  /** Makes the started branch read-only, as far as the driver would have. */
-  void forbidWrites() throws SQLException {
-    connection.setReadOnly(true);
-  }
+  /** Makes the started branch read-only, if its database can do so after the receipt's write. */
+  void forbidWrites() throws SQLException {}
 
   /** Comes before each statement of a branch, and may throw its transaction's abort. */
-  void admit(String sql, FullText searches) throws SQLException {}
+  void admit(Sql sql) throws SQLException {}
+
+  void admitPrepare(String sql) throws SQLException {}
+
+  /** Comes after each statement, and at the end. Throws the abort if a read took no locks. */
+  void checkLocks(boolean isLast) throws SQLException {}
 
   /** Whether this SQL can lose its branch and still succeed. */
   boolean mayHideRollback(String sql) {
@@ -248,7 +283,7 @@ class Session implements AutoCloseable {
   }
 
   /** Makes a query outside a transaction lock what it reads. Null if there is no way. */
-  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) {
+  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) throws SQLException {
     return null;
   }
 

@@ -9,12 +9,13 @@ final class Setup {
   private static final String LOCKING =
       "MariaDB|MySQL|PostgreSQL|Microsoft SQL Server|Apache Derby|DB2.*";
 
+  private static final String TABLE =
+      "CREATE TABLE amalgam_branches (resource_id VARCHAR(16) NOT NULL, txn VARCHAR(64) NOT NULL,"
+          + " cluster_id VARCHAR(16) NOT NULL, %s %s NOT NULL, PRIMARY KEY (resource_id, txn))%s";
+
   private Setup() {}
 
-  /**
-   * Returns whether the database keeps {@link Receipts}.
-   */
-  static boolean accept(Session session, boolean needsLockedReads) throws SQLException {
+  static void accept(Session session, boolean needsLockedReads) throws SQLException {
     var server = session.connection.getMetaData();
     String product = server.getDatabaseProductName();
     // MySQL's driver shows MariaDB's version with this prefix.
@@ -30,17 +31,14 @@ final class Setup {
               + " is not known to lock what it reads, so a transaction could see half of a commit."
               + " To accept that, give dataSource an isolation level");
     }
-    if (!isMySql && !(session instanceof PostgresSession)) {
-      return false;
-    }
-    String table = Receipts.TABLE + (isMySql ? " ENGINE = InnoDB" : "");
+    String type = session.isFamiliar ? "BIGINT" : "NUMERIC(19)";
+    String table = TABLE.formatted(session.numberColumn(), type, isMySql ? " ENGINE = InnoDB" : "");
     boolean isMariaDb = session instanceof MariaDbSession;
     try {
       makeTable(session, table);
       if (isMariaDb) {
         session.run("SELECT COUNT(*) FROM information_schema.INNODB_TRX");
       }
-      return true;
     } catch (SQLException error) {
       String needs =
           ". Amalgam needs "
@@ -52,9 +50,10 @@ final class Setup {
 
   /** A user may lack the right to make it, and another process may be making it just now. */
   private static void makeTable(Session session, String table) throws SQLException {
+    String none = " WHERE resource_id = '' AND txn = ''";
     SQLException refusal = null;
     try {
-      session.run("SELECT number FROM amalgam_branches WHERE 1 = 0");
+      session.run("SELECT * FROM amalgam_branches" + none);
     } catch (SQLException missing) {
       try {
         session.run(table);
@@ -64,8 +63,8 @@ final class Setup {
     }
     try {
       session.run("INSERT INTO amalgam_branches SELECT * FROM amalgam_branches WHERE 1 = 0");
-      session.run("UPDATE amalgam_branches SET number = 0 WHERE resource_id = '' AND txn = ''");
-      session.run("DELETE FROM amalgam_branches WHERE resource_id = '' AND txn = ''");
+      session.run("UPDATE amalgam_branches SET " + session.numberColumn() + " = 0" + none);
+      session.run("DELETE FROM amalgam_branches" + none);
     } catch (SQLException error) {
       throw refusal == null ? error : refusal;
     }

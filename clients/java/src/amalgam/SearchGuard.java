@@ -1,0 +1,152 @@
+package amalgam;
+
+import amalgam.FullText.Care;
+import amalgam.FullText.Forecast;
+import amalgam.FullText.Table;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Locks the tables that one branch of MariaDB searches, and aborts it if it has searched any other.
+ *
+ * <p>MariaDB counts a session's searches, wherever their SQL is. But reading that count overwrites
+ * FOUND_ROWS() and ROW_COUNT(), and fetches the rest of a streamed result. So it is read only
+ * around the statements that may search, and at the end.
+ */
+final class SearchGuard {
+  private static final Pattern ABOUT_LAST_STATEMENT =
+      Pattern.compile("(?i)\\b(found_rows|row_count)\\s*+\\(");
+  private static final Pattern COUNTS_ROWS = Pattern.compile("(?i)\\bsql_calc_found_rows\\b");
+  private static final Set<Integer> DENIED = Set.of(1044, 1142, 1143);
+  private static final int NO_SUCH_TABLE = 1146;
+  private static final int UNCHECKED_MAX = 1000;
+
+  private final Session session;
+  private final FullText searches;
+  /** The statements since the count was last read. */
+  private final Set<String> unchecked = new HashSet<>();
+
+  /** A new or reset session has not searched. */
+  private long count;
+
+  private String last = "";
+  /** For how many searches the last statement has the locks, but for those that are denied. */
+  private long covered;
+
+  private List<Table> denied = List.of();
+  private boolean isWatched;
+
+  SearchGuard(Session session, FullText searches) {
+    this.session = session;
+    this.searches = searches;
+  }
+
+  /** Comes before each statement. */
+  void admit(String sql, boolean streams) throws SQLException {
+    boolean isAboutLast = ABOUT_LAST_STATEMENT.matcher(sql).find();
+    if (isAboutLast && isWatched) {
+      searches.learn(last, Care.LOCK_ALL_UNWATCHED);
+      throw conflict("the pool has overwritten its count of rows, to check for a full-text search");
+    }
+    Forecast forecast = searches.forecast(sql);
+    boolean isFragile = streams || COUNTS_ROWS.matcher(sql).find();
+    Care care =
+        forecast.care() != Care.NONE && isFragile ? Care.LOCK_ALL_UNWATCHED : forecast.care();
+    // The count would not tell a hidden search from one that can be read.
+    boolean locksAll = care != Care.NONE && (care != Care.WATCH || forecast.searches() > 0);
+    boolean locks = locksAll || forecast.searches() > 0;
+    if (isAboutLast && covered > 0 && !locks && care == Care.NONE) {
+      return;
+    } else if (locks || covered > 0) {
+      check();
+    }
+    denied = locks ? lock(locksAll ? null : forecast.words()) : List.of();
+    if (!locksAll) {
+      refuseIfDenied();
+    }
+    last = sql;
+    covered = locksAll ? Long.MAX_VALUE : forecast.searches();
+    isWatched = locks ? !denied.isEmpty() && care != Care.LOCK_ALL_UNWATCHED : care == Care.WATCH;
+    if (unchecked.size() < UNCHECKED_MAX) {
+      unchecked.add(sql);
+    }
+  }
+
+  /** The server counts a search that it only prepares, too. */
+  void admitPrepare(String sql) throws SQLException {
+    Forecast forecast = searches.forecast(sql);
+    if (forecast.searches() > 0 || forecast.care().compareTo(Care.WATCH) > 0) {
+      check();
+      covered = Long.MAX_VALUE;
+      denied = List.of();
+      unchecked.add(sql);
+    }
+  }
+
+  /** Whether the program may see the last statement's result only after a check. */
+  boolean isCheckDue() {
+    return isWatched && !unchecked.isEmpty();
+  }
+
+  /** Throws the abort if the session has searched without its locks. */
+  void check() throws SQLException {
+    if (unchecked.isEmpty()) {
+      return;
+    }
+    long now = Long.parseLong(session.rows("SHOW STATUS LIKE 'Feature_fulltext'").get(0)[1]);
+    if (now != count) {
+      refuseIfDenied();
+      if (now - count > covered) {
+        // The next try finds the one among them.
+        Care care = unchecked.size() == 1 ? Care.LOCK_ALL : Care.WATCH;
+        unchecked.forEach(sql -> searches.learn(sql, care));
+        searches.learn(last, isWatched ? Care.LOCK_ALL : care);
+        throw conflict("it has made a full-text search that the pool had not foreseen");
+      }
+    }
+    count = now;
+    covered = 0;
+    unchecked.clear();
+  }
+
+  /** Locks the tables that these words may name, or all. Returns those that the user cannot. */
+  List<Table> lock(Set<String> words) throws SQLException {
+    String schema = session.value("SELECT DATABASE()");
+    List<Table> refused = new ArrayList<>();
+    for (Table table : FullText.tables(session)) {
+      boolean isNamed =
+          words == null
+              || FullText.mentions(words, table.name())
+                  && (table.schema().equals(schema) || FullText.mentions(words, table.schema()));
+      try {
+        if (isNamed) {
+          session.run("SELECT COUNT(*) FROM " + table + " USE INDEX () LOCK IN SHARE MODE");
+        }
+      } catch (SQLException error) {
+        if (DENIED.contains(error.getErrorCode())) {
+          refused.add(table);
+        } else if (error.getErrorCode() != NO_SUCH_TABLE) {
+          throw error;
+        }
+      }
+    }
+    return refused;
+  }
+
+  private void refuseIfDenied() {
+    if (!denied.isEmpty()) {
+      String why =
+          "its full-text search may read %s, which its user cannot lock. Grant SELECT on that, let"
+              + " the user read the view or routine that searches, or choose a weaker level";
+      throw AbortedException.of(Reason.VETOED, why.formatted(denied), null);
+    }
+  }
+
+  private static AbortedException conflict(String why) {
+    return AbortedException.of(Reason.CONFLICT, why + ". Another try takes the locks first", null);
+  }
+}

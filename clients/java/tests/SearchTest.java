@@ -1,0 +1,153 @@
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
+
+import amalgam.Amalgam;
+import amalgam.Reason;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import javax.sql.DataSource;
+import org.junit.After;
+import org.junit.Before;
+import org.junit.Test;
+import org.mariadb.jdbc.MariaDbDataSource;
+
+/** Full-text searches whose SQL the pool's user cannot read. */
+public class SearchTest extends Fixture {
+  private static final String SEARCH =
+      "SELECT COUNT(*) n FROM hidden.memos WHERE MATCH (memo) AGAINST ('oolong')";
+
+  private DataSource own;
+
+  /** The user may use its schema, but read no definition. */
+  @Before
+  public void openHidden() throws Exception {
+    Rig.sql("CREATE DATABASE hidden");
+    Rig.sql("CREATE TABLE hidden.memos (id SERIAL PRIMARY KEY, memo TEXT, FULLTEXT (memo))");
+    Rig.sql("CREATE TABLE hidden.tallies (n INT)");
+    Rig.sql("GRANT PROCESS ON *.* TO reader@localhost IDENTIFIED BY 'x'");
+    var rights = "SELECT, INSERT, UPDATE, DELETE, CREATE, EXECUTE";
+    Rig.sql("GRANT " + rights + " ON hidden.* TO reader@localhost");
+    var login = Rig.url().replace("/test?user=root", "/hidden?user=reader&password=x");
+    own = amalgam.dataSource(cell, new MariaDbDataSource(login));
+  }
+
+  @After
+  public void dropHidden() throws Exception {
+    amalgam.close();
+    Rig.sql("DROP DATABASE hidden");
+  }
+
+  private void assertKeepsWritersOut(DataSource source, String search) throws SQLException {
+    var write = "SET STATEMENT innodb_lock_wait_timeout = 0 FOR INSERT hidden.memos SET memo = ''";
+    Amalgam.Work<String, SQLException> work =
+        txn -> {
+          Biller.sql(source, "SELECT 1");
+          Biller.sql(source, search);
+          try {
+            return "it wrote " + Rig.sql(write);
+          } catch (SQLException error) {
+            return error.getMessage();
+          }
+        };
+    assertTrue(search, amalgam.transact(work).contains("Lock wait timeout"));
+  }
+
+  @Test
+  public void searchThatCannotBeReadKeepsWritersOut() throws Exception {
+    Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
+    assertKeepsWritersOut(own, "SELECT n FROM found");
+    Rig.sql("CREATE PROCEDURE hidden.find() " + SEARCH);
+    assertKeepsWritersOut(own, "CALL find()");
+    Rig.sql("CREATE FUNCTION hidden.finds() RETURNS INT RETURN (" + SEARCH + ")");
+    assertKeepsWritersOut(own, "SELECT finds()");
+    var trigger = "CREATE TRIGGER hidden.tally BEFORE INSERT ON hidden.tallies FOR EACH ROW";
+    Rig.sql(trigger + " SET NEW.n = (" + SEARCH + ")");
+    assertKeepsWritersOut(own, "INSERT tallies VALUES (0)");
+    assertEquals(List.of("1"), Rig.sql("SELECT COUNT(*) FROM hidden.tallies"));
+  }
+
+  @Test
+  public void unforeseenSearchShowsNothingAndIsForeseenFromThenOn() throws Exception {
+    Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
+    manager.begin();
+    var error = assertThrows(SQLException.class, () -> Biller.sql(own, "SELECT n + 1 FROM found"));
+    manager.rollback();
+    assertEquals(Reason.CONFLICT, reason(error));
+    assertEquals("committed", result(once(10, () -> Biller.sql(own, "SELECT n + 2 FROM found"))));
+    assertEquals("committed", result(once(10, () -> Biller.sql(own, "SELECT 1"))));
+  }
+
+  @Test
+  public void searchInNewViewOfAnotherSchemaIsForeseen() throws Exception {
+    amalgam.transact(txn -> addToBoth(cell));
+    Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
+    var search = "SELECT n FROM hidden.found";
+    assertEquals("committed", result(once(10, () -> Biller.sql(pool, search))));
+    assertKeepsWritersOut(pool, search);
+  }
+
+  @Test
+  public void searchOfTableThatTheUserCannotLockIsVetoed() throws Exception {
+    Rig.sql("CREATE DATABASE secret");
+    try {
+      Rig.sql("CREATE TABLE secret.memos LIKE hidden.memos");
+      Rig.sql("CREATE VIEW hidden.found AS " + SEARCH.replace("hidden", "secret"));
+      Amalgam.Work<?, SQLException> work = txn -> Biller.sql(own, "SELECT n FROM found");
+      var refusal = assertThrows(SQLException.class, () -> amalgam.transact(work));
+      assertSays("`secret`.`memos`", refusal);
+      assertEquals(Reason.VETOED, reason(refusal));
+      assertKeepsWritersOut(own, SEARCH);
+    } finally {
+      Rig.sql("DROP DATABASE secret");
+    }
+  }
+
+  @Test
+  public void unreadableViewThatDoesNotSearchLocksNoOtherTable() throws Exception {
+    Rig.sql("CREATE VIEW hidden.plain AS SELECT * FROM hidden.tallies");
+    var write = "INSERT hidden.memos VALUES ()";
+    Callable<?> work = () -> List.of(Biller.sql(own, "SELECT * FROM plain"), Rig.sql(write));
+    assertEquals("committed", result(once(10, work)));
+  }
+
+  @Test
+  public void checksLeaveTheCountsOfRowsRight() throws Exception {
+    Rig.sql("INSERT hidden.memos (memo) VALUES ('oolong'), ('oolong'), ('oolong')");
+    Rig.sql("CREATE VIEW hidden.plain AS SELECT * FROM hidden.memos");
+    for (var first :
+        List.of(
+            "SELECT SQL_CALC_FOUND_ROWS * FROM plain LIMIT 1",
+            "SELECT * FROM plain",
+            SEARCH.replace("COUNT(*) n", "*"),
+            "DELETE FROM plain")) {
+      var next = first.startsWith("SELECT") ? "SELECT FOUND_ROWS()" : "SELECT ROW_COUNT()";
+      var both = amalgam.transact(txn -> List.of(Biller.sql(own, first), Biller.sql(own, next)));
+      assertEquals(first, List.of("3"), both.get(1));
+    }
+  }
+
+  @Test
+  public void hiddenSearchBesideAnOpenOneKeepsWritersOut() throws Exception {
+    Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
+    var trigger = "CREATE TRIGGER hidden.tally BEFORE INSERT ON hidden.tallies FOR EACH ROW";
+    Rig.sql(trigger + " SET NEW.n = (" + SEARCH + ")");
+    assertKeepsWritersOut(own, "INSERT tallies " + SEARCH.replace("memos", "letters"));
+  }
+
+  @Test
+  public void searchThatTheServerPreparesIsForeseen() throws Exception {
+    var database = new MariaDbDataSource(Rig.url() + "&useServerPrepStmts=true");
+    var source = amalgam.dataSource(Rig.newCell(), database);
+    Callable<?> work =
+        () -> {
+          var early = source.getConnection().prepareStatement(SEARCH + " LIMIT 1");
+          Rig.add(source, cell);
+          return Biller.sql(source, SEARCH) + "" + early.execute();
+        };
+    for (int round = 0; round < 3; round++) {
+      assertEquals("committed", result(once(10, work)));
+    }
+  }
+}
