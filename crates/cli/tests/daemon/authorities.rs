@@ -76,7 +76,7 @@ fn first_authority(cluster: &Fixture) -> rcgen::Issuer<'static, rcgen::KeyPair> 
 
 /// The contents of a `cluster.changes` with only this decree.
 pub fn changes_with(cluster: &Fixture, decree: Decree, slot: Option<u64>) -> Vec<u8> {
-    let decree = DecreeFrame { decree: Some(decree), slot }.encode_to_vec();
+    let decree = DecreeFrame { decree: Some(decree), slot, ..Default::default() }.encode_to_vec();
     let signature = rcgen::SigningKey::sign(&authority_key(cluster), &decree).unwrap().into();
     let body = Decrees::from(vec![Signed { decree: decree.into(), signature }]).encode_to_vec();
     [b"amalgam changes 1\n", &crc32c::crc32c(&body).to_le_bytes()[..], &body].concat()

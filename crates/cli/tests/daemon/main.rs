@@ -33,6 +33,7 @@ mod restore;
 mod seals;
 mod seeing;
 mod shutting_out;
+mod stalled;
 mod standbys;
 mod telemetry;
 mod upgrade;

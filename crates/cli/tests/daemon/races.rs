@@ -149,21 +149,6 @@ fn a_command_that_waits_while_the_hosts_are_restored_does_not_bring_their_change
     cluster.deposit(4, &[4]);
 }
 
-// Known issue: journal/bugs/change-on-a-silent-host-returns.md
-#[test]
-#[should_panic(expected = "two changes have taken one slot")]
-fn a_change_that_has_reached_only_a_silent_host_takes_no_effect_after_a_later_one() {
-    let cluster = Fixture::plain(6);
-    let drain = Restate { host: 3, state: State::Draining.into(), clock: 1, is_unsettled: None };
-    let file = crate::authorities::changes_with(&cluster, drain.into(), Some(0));
-    cluster.during(Fault::Kill, &[5], || {
-        fs::write(cluster.layout().host(5).join("cluster.changes"), file).unwrap();
-        fleet(cluster.directory(), "resume 2");
-    });
-    let shown = fleet(cluster.directory(), "show --wait");
-    assert!(shown["hosts"][3]["state"] == "active", "two changes have taken one slot");
-}
-
 #[test]
 fn a_host_that_cannot_store_a_change_obeys_it_and_is_not_taken_for_dead() {
     let cluster = Fixture::plain(5);
@@ -246,13 +231,14 @@ fn no_command_completes_a_removal_that_another_has_left_unfinished() {
     cluster.deposit(0, &[4]);
     // What `fleet remove 4 --dead` leaves if it is interrupted after its second bid.
     let removal = Restate { host: 4, state: State::Removed.into(), clock: 1, is_unsettled: None };
-    let proposal = DecreeFrame { decree: Some(removal.into()), slot: Some(0) }.encode_to_vec();
+    let proposal = DecreeFrame { decree: Some(removal.into()), slot: Some(0), overrules: Vec::new() }.encode_to_vec();
     let bid = Bid {
         host: u32::MAX,
         ballot: 1,
         admit: None,
         slot: Some(0),
         proposal: Some(proposal.into()),
+        arbiter: None,
     };
     crate::authorities::give_all_hosts(&cluster, bid.into());
 
@@ -273,9 +259,9 @@ fn a_proposed_standby_commits_nothing_of_its_own_until_the_change_is_dropped() {
         candidates: vec![1, 2],
         ..NameService::default()
     };
-    let proposal = DecreeFrame { decree: Some(naming.into()), slot: Some(0) }.encode_to_vec();
+    let proposal = DecreeFrame { decree: Some(naming.into()), slot: Some(0), overrules: Vec::new() }.encode_to_vec();
     let proposal = Some(proposal.into());
-    let bid = Bid { host: u32::MAX, ballot: 1, admit: None, slot: Some(0), proposal };
+    let bid = Bid { host: u32::MAX, ballot: 1, admit: None, slot: Some(0), proposal, arbiter: None };
     crate::authorities::give_all_hosts(&cluster, bid.into());
 
     thread::scope(|scope| {
@@ -293,32 +279,4 @@ fn a_proposed_standby_commits_nothing_of_its_own_until_the_change_is_dropped() {
         fleet(cluster.directory(), "resume 2");
         assert_eq!(own.join().unwrap(), "2");
     });
-}
-
-#[test]
-fn a_change_that_another_command_has_dropped_is_refused_when_its_own_goes_on() {
-    let cluster = Fixture::plain(5);
-    let slow = another_operator(&cluster);
-    // The command reads this file once to begin, and before it sends each of its two bids and its decree.
-    let pipe = slow.path().join("cluster.toml");
-    let founders = fs::read(&pipe).unwrap();
-    let lay_pipe = || {
-        fs::remove_file(&pipe).unwrap();
-        nix::unistd::mkfifo(&pipe, nix::sys::stat::Mode::S_IRWXU).unwrap();
-    };
-    lay_pipe();
-    thread::scope(|scope| {
-        scope.spawn(|| refused(slow.path(), "drain 4", "another command has dropped this change"));
-        for reading in 1..=4 {
-            let mut writer = fs::File::create(&pipe).unwrap();
-            if reading < 4 {
-                lay_pipe();
-            } else {
-                fs::remove_file(&pipe).and_then(|()| fs::write(&pipe, &founders)).unwrap();
-                fleet(cluster.directory(), "resume 2");
-            }
-            std::io::Write::write_all(&mut writer, &founders).unwrap();
-        }
-    });
-    assert_eq!(fleet(slow.path(), "show --wait")["hosts"][4]["state"], "active");
 }

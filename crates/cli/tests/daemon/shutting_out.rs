@@ -12,7 +12,7 @@ use crate::{fixture::*, fleet::*, reopen::reopen_the_rest};
 const COMMANDS: [&str; 2] = ["refound 0 --accept-data-loss", "reopen 0 --no-disk-was-restored"];
 
 /// An operator for whom nothing listens at the addresses of these hosts.
-fn operator_who_misses(cluster: &Fixture, hosts: &[HostId]) -> TempDir {
+pub fn operator_who_misses(cluster: &Fixture, hosts: &[HostId]) -> TempDir {
     let (report, operator) = (fleet(cluster.directory(), "show --wait"), another_operator(cluster));
     let file = operator.path().join("cluster.toml");
     let mut map = fs::read_to_string(&file).unwrap();

@@ -13,7 +13,7 @@ use std::{
 
 use amalgam_core::Service;
 use amalgam_wire::fleet::{
-    Admit, Decree, DecreeFrame, Decrees, Held, NameService, Readdress, Reopen, Seal, Signed, State,
+    Admit, Bid, Decree, DecreeFrame, Decrees, Held, NameService, Readdress, Reopen, Seal, Signed, State,
 };
 use anyhow::{Context, Result, ensure};
 use prost::Message;
@@ -38,13 +38,14 @@ pub(super) struct Entry {
     signed: Signed,
     decree: Decree,
     slot: Option<u64>,
+    overrules: Vec<u64>,
 }
 
 impl Entry {
     fn open(signed: Signed) -> Result<Self> {
-        let DecreeFrame { decree, slot } = DecreeFrame::decode(&*signed.decree)?;
+        let DecreeFrame { decree, slot, overrules } = DecreeFrame::decode(&*signed.decree)?;
         let decree = decree.context("a change to the map is of a kind that needs a newer build")?;
-        Ok(Self { name: certificate::fingerprint(&signed.decree), signed, decree, slot })
+        Ok(Self { name: certificate::fingerprint(&signed.decree), signed, decree, slot, overrules })
     }
 }
 
@@ -288,6 +289,10 @@ impl Cluster {
     }
 
     fn fold(&mut self) -> Result<()> {
+        let overruled = FxHashSet::from_iter(self.decrees.iter().flat_map(|it| it.overrules.clone()));
+        for entry in self.decrees.iter_mut().filter(|it| overruled.contains(&it.name)) {
+            entry.decree = Bid { host: u32::MAX, ..Bid::default() }.into();
+        }
         let (mut admits, mut restates, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
         let (mut addresses, mut candidates) = (Vec::new(), Vec::<u32>::new());
         for decree in self.decrees() {

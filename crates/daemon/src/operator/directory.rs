@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use amalgam_wire::fleet::Signed;
 use anyhow::{Context, Result, ensure};
 
 use super::Fleet;
@@ -59,7 +60,16 @@ impl Fleet {
         if saved.changes() > before { saved.save(&file) } else { Ok(()) }
     }
 
-    /// The same for what the hosts have told. They can tell it again, so the directory may be read-only.
+    /// Adds a decree that may yet be turned down. Returns the map to save again in that case.
+    pub(super) fn save_in_advance(&self, signed: Signed, lock: &Lock) -> Result<Cluster> {
+        self.save_map(lock)?;
+        let file = self.layout.cluster_file();
+        let before = Cluster::load(&file)?;
+        let after = before.with(vec![signed].into(), &self.first_authority)?;
+        after.map_or(Ok(()), |it| it.save(&file)).map(|()| before)
+    }
+
+    /// Saves what the hosts have told. They can tell it again, so the directory may be read-only.
     pub(super) fn cache_map(&self) {
         _ = self.lock_within(Duration::from_secs(1)).and_then(|lock| self.save_map(&lock));
     }

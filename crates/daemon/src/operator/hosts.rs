@@ -183,6 +183,12 @@ impl Fleet {
         self.ensure_own_domain(host, address, &self.cluster.hosts)
     }
 
+    /// Whether the machine that the host had when [this number](Self::next_number) was drawn has been shut out.
+    pub(super) fn is_replaced(&self, host: HostId, since: u64) -> bool {
+        let is_it = |it: &Revocation| it.host == host && it.address.is_some() && it.serial > since;
+        self.cluster.decrees().any(|it| matches!(it, Decree::Revoke(it) if it.hosts.iter().any(is_it)))
+    }
+
     /// Whether its log has other replicas.
     pub fn has_guardians(&self, host: HostId) -> bool {
         self.cluster.hosts.get(host as usize).is_some_and(|it| !it.guardians.is_empty())

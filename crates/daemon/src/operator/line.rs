@@ -9,7 +9,7 @@ use std::{
 
 use amalgam_wire::{
     HostId, PEER_VERSION_MIN,
-    fleet::{Answer, Held, Order},
+    fleet::{Answer, Held, Order, Signed},
     frame::Framed,
 };
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
@@ -90,6 +90,25 @@ pub fn ask(
         answer = exchange(Order { decrees, action: order.action, ..plain })?;
     }
     Ok(Reply { answer, facts, generation })
+}
+
+/// Gives the host one decree more, unless it has any that this map lacks. Returns all that it has then.
+pub fn offer(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    host: HostId,
+    signed: Signed,
+) -> Result<Held> {
+    let (mut line, ..) = connect(cluster, credentials, host)?;
+    let address = &cluster.hosts[host as usize].address;
+    let plain = Order { held: cluster.held(), ..Order::default() };
+    // It may have gone back to a release that skips the condition.
+    let answer = granted(exchange(&mut line, plain.clone()), address)?;
+    if !answer.decrees.signed.is_empty() || answer.held.names.len() < plain.held.names.len() {
+        return Ok(answer.held);
+    }
+    let order = Order { decrees: vec![signed].into(), is_conditional: Some(true), ..plain };
+    Ok(granted(exchange(&mut line, order), address)?.held)
 }
 
 /// Gives the order, and leaves the host's map as it is.

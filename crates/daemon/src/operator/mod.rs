@@ -42,6 +42,7 @@ use amalgam_wire::{
 use anyhow::{Context, Result, bail, ensure};
 pub use backup::{Backup, Taken};
 pub use configs::Difference;
+use directory::Lock;
 pub use hosts::NewDirectory;
 use line::Reply;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -261,21 +262,21 @@ impl Fleet {
 
     /// Returns once it is on the disk of every host that answers. The others hear of it by gossip.
     fn decree(&mut self, decree: impl Into<Decree>) -> Result<()> {
-        self.deliver(self.authority.sign(decree)?, None)
-    }
-
-    /// The directory gets it first, since hosts that know of a new authority take no order by the old one's key.
-    fn deliver(&mut self, signed: Signed, slot: Option<u64>) -> Result<()> {
+        let signed = self.authority.sign(decree)?;
         self.ensure_answers()?;
         let lock = self.lock_directory()?;
         self.prepare_to_sign(&lock)?;
+        self.spread(signed, None, &lock)
+    }
+
+    fn spread(&mut self, signed: Signed, slot: Option<u64>, lock: &Lock) -> Result<()> {
         self.adopt(self.cluster.with(Decrees::from(vec![signed]), &self.first_authority)?)?;
-        self.save_map(&lock)?;
+        self.save_map(lock)?;
         let saved = self.cluster.digest();
         self.claimed_slot = slot;
         self.exchange()?;
         if self.cluster.digest() != saved {
-            self.save_map(&lock)?;
+            self.save_map(lock)?;
         }
         self.ensure_answers().context("the change may have reached no host; run this command again")
     }

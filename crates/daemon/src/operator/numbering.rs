@@ -15,10 +15,16 @@ impl Fleet {
     /// Puts a host under this id into the map. It may be another operator's.
     pub(super) fn admit(&mut self, ours: &Admit) -> Result<()> {
         while self.cluster.hosts.len() <= ours.host as usize {
-            let bid = Bid { host: ours.host, admit: Some(ours.clone()), ..Bid::default() };
-            if let Some(admit) = self.vote(bid, &Self::ensure_majority)?.and_then(|it| it.admit) {
-                return self.decree(admit);
+            let bid = Bid { host: ours.host, ballot: self.next_number(), ..Bid::default() };
+            if self.bid(bid.clone(), Self::ensure_majority)? {
+                let bids = self.bids(ours.host, None).filter(|it| it.admit.is_some());
+                let earlier = bids.max_by_key(|it| it.ballot).and_then(|it| it.admit.as_ref());
+                let admit = earlier.unwrap_or(ours).clone();
+                if self.bid(Bid { admit: Some(admit.clone()), ..bid }, Self::ensure_majority)? {
+                    return self.decree(admit);
+                }
             }
+            self.back_off()?;
         }
         Ok(())
     }

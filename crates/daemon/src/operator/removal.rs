@@ -131,14 +131,9 @@ impl Fleet {
 
     /// The waits before this may have taken minutes, so it checks all again.
     fn shut_out_for_good(&mut self, removal: Removal) -> Result<()> {
-        let Removal { host, is_dead, accepts_loss } = removal;
-        // Without other replicas, most hosts may be lost for good while the rest work.
-        let quorum = |fleet: &Self| match is_dead && accepts_loss {
-            true => Ok(()),
-            false => fleet.ensure_quorum(is_dead.then_some(host)),
-        };
+        let Removal { host, is_dead, .. } = removal;
         self.outwait(|fleet| fleet.check_removal(removal))?;
-        self.change_among(quorum, |fleet| {
+        self.change_for(Some(removal), |fleet| {
             let state = fleet.state(host)?;
             if state == State::Removed {
                 return Ok(None);

@@ -82,7 +82,7 @@ impl Authority {
     }
 
     pub fn sign(&self, decree: impl Into<Decree>) -> Result<Signed> {
-        self.sign_encoded(DecreeFrame { decree: Some(decree.into()), slot: None }.encode_to_vec())
+        self.sign_encoded(DecreeFrame { decree: Some(decree.into()), ..Default::default() }.encode_to_vec())
     }
 
     pub fn sign_encoded(&self, decree: Vec<u8>) -> Result<Signed> {

@@ -153,6 +153,12 @@ impl Steward {
                 Mail::Order(id, _) if self.waiting.len() >= ORDERS_MAX => {
                     refuse(parts.links, id, anyhow!("too many orders wait for its disk"));
                 }
+                Mail::Order(id, order)
+                    if order.is_conditional()
+                        && !self.config.cluster.beyond(&order.held).signed.is_empty() =>
+                {
+                    self.waiting.push((id, order));
+                }
                 Mail::Order(id, Order { claimed_slot: Some(slot), held, .. })
                     if slot < self.config.cluster.next_slot()
                         && !self.config.cluster.has(&held) =>
