@@ -89,9 +89,8 @@ fn serve<S: Storage + Clone + Send + 'static>(
     files.outwait_last_run().with_context(|| format!("cannot read {log}"))?;
     let files_max = make_room_for_files(&lock)?;
 
-    if let Some(format) =
-        format_of(&mut files)?.filter(|&format| format < FORMAT && !config.cluster.can_roll())
-    {
+    let format = format_of(&mut files)?;
+    if format < Some(FORMAT) && !config.cluster.can_roll() {
         config.ensure_log_is_usable().with_context(|| format!("cannot start from {log}"))?;
         let links = Links::listen(&config, DIAL_TIME_UPGRADING, Box::new(()), &turn.poller)?;
         if !upgrade::wait_for_fleet(&config, format, links, &mut turn, &mut stop)? {
@@ -150,7 +149,7 @@ impl Daemon {
     ) -> Result<Self> {
         let first_authority = certificate::read(&config.tls.authority)?;
         let name = certificate::fingerprint(&first_authority);
-        disk::name::check(&config.log, &mut storage, name)?;
+        disk::name::check(&config.log, &mut storage, name, config.cluster.is_young())?;
         let clock = Clock::new(&turn.poller)?;
         let mut core = config.settings.core_config(name, config.host, config.cluster.placement());
         core.machine = Machine::number(&config)?;
@@ -197,6 +196,7 @@ impl Daemon {
             stop @ Err(_) if self.host.replicas().is_superseded() => stop.context(Superseded)?,
             other => other?,
         }
+        self.steward.share_config(self.sessions.reloaded.take(), &self.host, &mut self.links);
         Steward::answer_backups(&mut self.host, &mut self.links);
         let packets = self.links.flush(&mut self.turn);
         if packets > 0 {

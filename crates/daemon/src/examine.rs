@@ -35,9 +35,12 @@ impl HostConfig {
     /// same place.
     pub fn verify_log(&self) -> Result<Finding> {
         let core = self.core()?;
-        if let Err(error) =
-            disk::name::check(&self.log, &mut ReadOnly::new(&self.log), core.cluster)
-            && !matches!(error.downcast_ref(), Some(log::Error::Disk(_)))
+        if let Err(error) = disk::name::check(
+            &self.log,
+            &mut ReadOnly::new(&self.log),
+            core.cluster,
+            self.cluster.is_young(),
+        ) && !matches!(error.downcast_ref(), Some(log::Error::Disk(_)))
         {
             return Ok(Finding::Bad(error.to_string()));
         }
@@ -60,7 +63,7 @@ impl HostConfig {
     /// Fails if a start would refuse the log. Damage is left to the start, which may mend it.
     pub(crate) fn ensure_log_is_usable(&self) -> Result<()> {
         let (core, storage) = (self.core()?, &mut ReadOnly::new(&self.log));
-        disk::name::check(&self.log, storage, core.cluster)?;
+        disk::name::check(&self.log, storage, core.cluster, self.cluster.is_young())?;
         match Replicas::examine(&core, storage) {
             Ok(_) | Err(Fatal::Damaged(_)) => Ok(()),
             Err(fatal) => Err(fatal.into()),

@@ -7,6 +7,8 @@
 //!
 //! - every host answers, or has been excused by the operator; or
 //! - some host has opened on this version, so that there is no way back in any case.
+//!
+//! An empty log waits too, unless the map shows that the fleet is past such builds. Any peer that does not wait ends that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,10 +40,13 @@ const ASK_INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const HOSTS_NAMED_MAX: usize = 16;
+const WAITING: Readiness =
+    Readiness { is_question: false, has_opened: false, is_waiting: Some(true) };
 
 /// What a daemon knows of the others while it waits.
 struct Upgrade {
-    format: u32,
+    /// None for an empty log.
+    format: Option<u32>,
     /// Those that are not excused, and when each last answered.
     peers: BTreeMap<HostId, Option<Time>>,
     has_fleet_moved_on: bool,
@@ -58,11 +63,13 @@ impl Upgrade {
         let missing = self.missing(now);
         let mut hosts = Vec::from_iter(missing.iter().take(HOSTS_NAMED_MAX).map(HostId::to_string));
         hosts.extend((missing.len() > HOSTS_NAMED_MAX).then(|| "and more".into()));
+        let work = match self.format {
+            Some(format) => format!("upgrade its log from format {format} to {FORMAT}"),
+            None => format!("make a log of format {FORMAT}"),
+        };
         format!(
-            "waiting to upgrade its log from format {} to {FORMAT}, until these hosts run this version \
-             too: {}. The earlier version can still start here. For hosts that stay down, see `amalgam \
-             fleet upgrade`",
-            self.format,
+            "waiting to {work}, until these hosts run this version too: {}. The earlier version can \
+             still start here. For hosts that stay down, see `amalgam fleet upgrade`",
             hosts.join(", ")
         )
     }
@@ -71,9 +78,10 @@ impl Upgrade {
         match mail {
             Mail::Readiness(peer, readiness) => {
                 self.peers.entry(peer).and_modify(|at| *at = Some(now));
-                self.has_fleet_moved_on |= readiness.has_opened;
+                self.has_fleet_moved_on |=
+                    readiness.has_opened || self.format.is_none() && !readiness.is_waiting();
                 if readiness.is_question {
-                    links.gossip(peer, Readiness::default());
+                    links.gossip(peer, WAITING);
                 }
             }
             Mail::Order(id, Order { action: Some(Action::Excuse(excuse)), .. })
@@ -91,7 +99,7 @@ impl Upgrade {
                 let refusal = Some(self.standing(now));
                 links.answer(id, &Answer { refusal, ..Answer::default() });
             }
-            Mail::Decrees(..) => {}
+            Mail::Decrees(..) | Mail::Config(..) => {}
         }
     }
 }
@@ -99,7 +107,7 @@ impl Upgrade {
 /// Returns true once the log may be converted, or false if the daemon is told to stop first.
 pub fn wait_for_fleet(
     config: &HostConfig,
-    format: u32,
+    format: Option<u32>,
     mut links: Links,
     turn: &mut Turn,
     stop: &mut Stop,
@@ -127,7 +135,7 @@ pub fn wait_for_fleet(
             let is_stale =
                 |at: &Option<Time>| at.is_none_or(|at| turn.now.since(at) > ANSWER_LIFE / 2);
             for (&peer, _) in upgrade.peers.iter().filter(|(_, at)| is_stale(at)) {
-                links.gossip(peer, Readiness { is_question: true, has_opened: false });
+                links.gossip(peer, Readiness { is_question: true, ..WAITING });
             }
         }
         links.flush(turn);
@@ -136,7 +144,7 @@ pub fn wait_for_fleet(
         if stop.deadline.is_some() {
             return Ok(false);
         } else if upgrade.missing(turn.now).is_empty() {
-            tracing::warn!("converts its log from format {format} to {FORMAT}");
+            format.inspect(|it| tracing::warn!("converts its log from format {it} to {FORMAT}"));
             return Ok(true);
         } else if warn_at <= turn.now {
             warn_at = turn.now + WARNING_INTERVAL;

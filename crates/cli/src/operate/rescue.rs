@@ -70,7 +70,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ),
         None => format!("The newest copy of the service {name} is LOST, so it begins empty."),
     }));
-    if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(|it| it.is_whole)) {
+    if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(has_every_commit)) {
         lines.push(
             "Transactions that were told \"committed\" may vanish from those hosts, and stay on the \
              others that took part. Name every directory that is left."
@@ -108,11 +108,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+fn has_every_commit(log: &Rescued) -> bool {
+    log.is_whole && !log.may_be_left_out
+}
+
 fn log_as_json(host: HostId, log: Option<&Rescued>) -> Value {
     json!({
         "host": host,
         "from": log.map(|it| it.from),
-        "has_every_commit": log.is_some_and(|it| it.is_whole && it.witness.is_none()),
+        "has_every_commit": log.is_some_and(has_every_commit),
         "incomplete_servers": log.map(|it| &it.incomplete_servers),
     })
 }
@@ -147,7 +151,15 @@ pub(super) fn move_to(sites: &mut [Site], moved: Vec<Site>) {
 }
 
 fn describe(host: HostId, log: Option<&Rescued>) -> String {
-    let Some(Rescued { from, index, is_whole, incomplete_servers, passed_over, witness }) = log
+    let Some(Rescued {
+        from,
+        index,
+        is_whole,
+        may_be_left_out,
+        incomplete_servers,
+        passed_over,
+        witness,
+    }) = log
     else {
         return format!(
             "The log of host {host} is LOST: no disk has it. Its services begin empty."
@@ -160,6 +172,10 @@ fn describe(host: HostId, log: Option<&Rescued>) -> String {
             "It LACKS COMMITS that host {witness} has seen, so these disks are copies of different \
              times. Both hosts will refuse to serve until `amalgam fleet accept-loss`."
         ),
+        None if *is_whole && *may_be_left_out => {
+            "It MAY LACK COMMITS, if `amalgam fleet reopen` or `refound` has gone on without these disks."
+                .into()
+        }
         None if *is_whole => {
             "It has every commit, unless a disk is older than its host's last run.".into()
         }

@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Command::Move { name, to, accept_data_loss } => {
             if *accept_data_loss {
-                fleet.give_up_lost_copy(name)?;
+                fleet.give_up_lost_copy(name, *to)?;
             }
             fleet.move_service(name, *to).map(|()| Some(name))?
         }

@@ -101,7 +101,7 @@ fn begin_a_rotation(cluster: &Fixture) -> tempfile::TempDir {
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
     let certificate =
         params.signed_by(&key, &first_authority(cluster)).unwrap().der().to_vec().into();
-    give_all_hosts(cluster, Trust { generation: 1, certificate }.into());
+    give_all_hosts(cluster, Trust { generation: 1, certificate, known: Vec::new() }.into());
     let operator = copy(cluster.directory(), &["cluster.toml", "authority.pem", "cluster.changes"]);
     fs::write(operator.path().join("authority.key"), key.serialize_pem()).unwrap();
     operator
@@ -125,4 +125,27 @@ fn a_rotation_retires_no_authority_while_it_does_not_know_the_certificate_of_a_s
     cluster.during(Fault::Kill, &[3], || refused(operator.path(), "rotate", "STILL GOOD"));
     cluster.deposit(0, &[3]);
     assert_eq!(fleet(operator.path(), "rotate")["authorities"].to_string(), "[1]");
+}
+
+#[test]
+fn any_operator_ends_the_old_key_after_an_interrupted_rotation_while_a_host_is_down() {
+    let cluster = Fixture::plain(4);
+    let first = amalgam_daemon::operator::Fleet::open(cluster.layout().clone(), LIMIT, |_| ());
+    first.unwrap().renew_authority().unwrap();
+    let files = ["cluster.toml", "cluster.changes", "authority.pem", "authority.key"];
+    let second = copy(cluster.directory(), &files);
+    cluster.during(Fault::Kill, &[3], || refused(second.path(), "rotate", "key is void"));
+    cluster.deposit(0, &[3]);
+}
+
+#[test]
+fn replacing_a_silent_host_lets_any_operator_end_the_old_key() {
+    let cluster = Fixture::plain(4);
+    let first = begin_a_rotation(&cluster);
+    let files = ["cluster.toml", "cluster.changes", "authority.pem", "authority.key"];
+    let second = copy(first.path(), &files);
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(second.path(), "rotate 0 1 2", "STILL GOOD");
+    fleet(first.path(), "replace 3");
+    assert_eq!(fleet(second.path(), "rotate 0")["authorities"].to_string(), "[1]");
 }

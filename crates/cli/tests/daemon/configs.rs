@@ -17,6 +17,12 @@ fn configure(cluster: &Fixture, host: HostId, top: &str, rest: &str) {
     cluster.during(Fault::Kill, &[host], || ());
 }
 
+/// As if it had only ever run 0.2.0, which gives its guardians no config.
+fn have_guardians_forget_host_1(cluster: &Fixture) {
+    let copy = |host| cluster.layout().host(host).join("config-of-host-1");
+    cluster.during(Fault::Kill, &[0, 2, 3], || [0, 2, 3].map(|it| _ = fs::remove_file(copy(it))));
+}
+
 #[track_caller]
 fn assert_has(operator: &Path, host: HostId, lines: &[&str]) -> String {
     let config = fs::read_to_string(Layout(operator.into()).config(host)).unwrap();
@@ -85,6 +91,7 @@ fn replace_stops_and_names_the_keys_if_it_would_have_to_guess() {
     configure(&cluster, 0, "", SHARED);
     let operator = another_operator(&cluster);
     let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    have_guardians_forget_host_1(&cluster);
     refused(operator.path(), "replace 1", "access.clients, limits.user.waits, settings.grace_s");
     refused(operator.path(), "replace 1 --config cluster.toml", "cannot use cluster.toml");
     assert!(!operator.path().join("cluster.changes").exists(), "it has changed the map");
@@ -104,6 +111,7 @@ fn a_copy_from_before_all_hosts_were_configured_is_not_taken_for_the_config() {
     fleet(asked.path(), "show --wait");
     (0..4).for_each(|host| configure(&cluster, host, "", SHARED));
     let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    have_guardians_forget_host_1(&cluster);
     for operator in [copied, asked] {
         refused(operator.path(), "replace 1", "something else for access.clients, limits.user");
     }
@@ -161,9 +169,7 @@ fn a_host_is_not_replaced_on_the_machine_of_another_failure_domain() {
     );
 }
 
-// Known issue: journal/bugs/replace-misses-a-late-edit.md
 #[test]
-#[should_panic(expected = "the edit is lost")]
 fn a_replacement_has_an_edit_that_no_command_has_seen() {
     let cluster = Fixture::plain(4);
     let operator = another_operator(&cluster);
@@ -172,4 +178,23 @@ fn a_replacement_has_an_edit_that_no_command_has_seen() {
     let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
     fleet(operator.path(), "replace 1");
     assert!(assert_has(operator.path(), 1, &[]).contains("grace_s = 77"), "the edit is lost");
+}
+
+#[test]
+fn a_replacement_has_an_edit_that_was_only_reloaded_although_its_guardians_have_restarted() {
+    let cluster = Fixture::plain(4);
+    let (operator, path) = (another_operator(&cluster), cluster.layout().config(1));
+    fleet(operator.path(), "show --wait");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "[limits.user]\nwaits = 9\n").unwrap();
+    assert!(amalgam(cluster.directory(), &["reload", "--dir", "host-1"]).0);
+    for guardian in [0, 2, 3] {
+        let copy = cluster.layout().host(guardian).join("config-of-host-1");
+        crate::backup::wait_until(|| {
+            fs::read_to_string(&copy).is_ok_and(|it| it.contains("waits"))
+        });
+    }
+    let _dead = cluster.apply(Fault::Kill, &[1]).unwrap();
+    cluster.during(Fault::Kill, &[0, 2, 3], || ());
+    fleet(operator.path(), "replace 1");
+    assert_has(operator.path(), 1, &["waits = 9"]);
 }

@@ -237,7 +237,7 @@ fn a_commit_that_the_last_resort_has_lost_is_called_unknown() {
     fleet(directory, "show --wait");
     let asleep = cluster.apply(Fault::Kill, &[0]).unwrap();
     let lost = cluster.deposit(1, &[1]);
-    let _dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
+    let dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
     cluster.heal(asleep).unwrap();
     eventually(|| cluster.status(0));
     fleet(directory, "refound 1 --machines-off 1,2,3 --accept-data-loss");
@@ -247,6 +247,24 @@ fn a_commit_that_the_last_resort_has_lost_is_called_unknown() {
     );
     assert_says(
         amalgam(directory, &["outcome", &lost.to_string(), "--dir", "host-4"]).1,
+        "unknown",
+    );
+
+    // The same after the log has been reopened too.
+    readmit(&cluster, &[1, 2, 3], false);
+    cluster.heal(dead).unwrap();
+    let guardians = eventually(|| {
+        let said = crate::fleet::try_fleet(directory, "show --json").1;
+        let report: serde_json::Value = serde_json::from_str(&said)?;
+        anyhow::ensure!(cluster.status(1)?.open, "host 1 is not open");
+        Ok(members(&report, 1))
+    });
+    let gone = &guardians[2..];
+    let _gone = cluster.apply(Fault::Kill, gone).unwrap();
+    fleet(directory, &format!("reopen 1 --no-disk-was-restored {}", off(gone)));
+    eventually(|| decided(cluster.probe(1).outcome(lost)?));
+    assert_says(
+        amalgam(directory, &["outcome", &lost.to_string(), "--dir", "host-1"]).1,
         "unknown",
     );
 }

@@ -231,7 +231,9 @@ fn no_command_completes_a_removal_that_another_has_left_unfinished() {
     cluster.deposit(0, &[4]);
     // What `fleet remove 4 --dead` leaves if it is interrupted after its second bid.
     let removal = Restate { host: 4, state: State::Removed.into(), clock: 1, is_unsettled: None };
-    let proposal = DecreeFrame { decree: Some(removal.into()), slot: Some(0), overrules: Vec::new() }.encode_to_vec();
+    let proposal =
+        DecreeFrame { decree: Some(removal.into()), slot: Some(0), overrules: Vec::new() }
+            .encode_to_vec();
     let bid = Bid {
         host: u32::MAX,
         ballot: 1,
@@ -259,9 +261,12 @@ fn a_proposed_standby_commits_nothing_of_its_own_until_the_change_is_dropped() {
         candidates: vec![1, 2],
         ..NameService::default()
     };
-    let proposal = DecreeFrame { decree: Some(naming.into()), slot: Some(0), overrules: Vec::new() }.encode_to_vec();
+    let proposal =
+        DecreeFrame { decree: Some(naming.into()), slot: Some(0), overrules: Vec::new() }
+            .encode_to_vec();
     let proposal = Some(proposal.into());
-    let bid = Bid { host: u32::MAX, ballot: 1, admit: None, slot: Some(0), proposal, arbiter: None };
+    let bid =
+        Bid { host: u32::MAX, ballot: 1, admit: None, slot: Some(0), proposal, arbiter: None };
     crate::authorities::give_all_hosts(&cluster, bid.into());
 
     thread::scope(|scope| {

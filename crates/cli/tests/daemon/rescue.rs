@@ -349,9 +349,7 @@ fn a_rescue_reads_the_log_that_the_config_names() {
     assert_eq!(rescue(&old, &[0, 1], "").0.balance(0), 2);
 }
 
-// Known issue: journal/bugs/rescue-trusts-disks-of-former-members.md
 #[test]
-#[should_panic(expected = "it calls a log whole that lacks a commit")]
 fn a_rescue_doubts_the_disks_of_hosts_that_have_since_lost_their_seats() {
     let old = Fixture::plain(8);
     old.deposit(0, &[0]);

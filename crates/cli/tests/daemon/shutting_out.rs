@@ -129,3 +129,24 @@ fn half_of_the_fleet_goes_on_without_loss_once_the_rest_is_replaced() {
     fleet(cluster.directory(), "show --wait");
     assert_eq!(LOST.map(|host| cluster.balance(host)), [1; 4]);
 }
+
+#[test]
+fn a_host_that_only_the_operator_misses_is_not_taken_for_dead() {
+    let cluster = Fixture::plain(5);
+    cluster.deposit(0, &[4]);
+    let operator = operator_who_misses(&cluster, &[4]);
+    for command in ["remove 4 --dead --yes", "replace 4 --old-machine-is-off"] {
+        refused(operator.path(), command, "host 4 runs: it answers host");
+    }
+    assert_eq!(cluster.balance(4), 1);
+}
+
+#[test]
+fn a_log_is_not_given_up_while_a_host_outside_its_group_reaches_its_members() {
+    let cluster = Fixture::rigged(8);
+    let operator = operator_who_misses(&cluster, &[0, 1, 2]);
+    let _cuts = [0, 1, 2].map(|host| cluster.apply(Fault::CutLink, &[host, 3]).unwrap());
+    cluster.deposit(0, &[0]);
+    refused(operator.path(), &format!("{} {}", COMMANDS[0], off(&[0, 1, 2])), "it answers host");
+    assert_eq!(cluster.balance(0), 1);
+}

@@ -78,7 +78,10 @@ fn leave_proposal(cluster: &Fixture, host: u32, state: State) -> Restate {
     let restate = Restate { host, state: state.into(), clock: 1, is_unsettled: None };
     let frame = DecreeFrame { decree: Some(restate.into()), slot: Some(0), overrules: Vec::new() };
     let (proposal, slot, arbiter) = (Some(frame.encode_to_vec().into()), Some(0), Some(5));
-    give_all_hosts(cluster, Bid { host: u32::MAX, ballot: 1, admit: None, slot, proposal, arbiter }.into());
+    give_all_hosts(
+        cluster,
+        Bid { host: u32::MAX, ballot: 1, admit: None, slot, proposal, arbiter }.into(),
+    );
     restate
 }
 

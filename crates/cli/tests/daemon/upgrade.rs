@@ -119,9 +119,7 @@ fn a_daemon_refuses_a_fleet_that_a_later_release_has_made() {
     assert!(!succeeded && files(&cluster, 0) == before);
 }
 
-// Known issue: journal/bugs/empty-log-is-upgraded-alone.md
 #[test]
-#[should_panic(expected = "it has made a log that the earlier version refuses")]
 fn a_host_with_an_empty_disk_writes_nothing_until_the_fleet_follows() {
     let (cluster, mut down) = old_cluster();
     fs::remove_dir_all(cluster.layout().log(0)).unwrap();
@@ -130,4 +128,14 @@ fn a_host_with_an_empty_disk_writes_nothing_until_the_fleet_follows() {
     let mut names = fs::read_dir(cluster.layout().log(0)).unwrap().map(|it| it.unwrap().path());
     let has_log = names.any(|it| it.extension().is_some_and(|it| it == "segment"));
     assert!(!has_log, "it has made a log that the earlier version refuses");
+}
+
+#[test]
+fn an_empty_disk_waits_for_no_dead_host_of_a_fleet_that_has_yet_to_be_finalized() {
+    let cluster = Fixture::plain(8);
+    cluster.deposit(0, &[0]);
+    cluster.during(Fault::Kill, &cluster.hosts(), || forget_protocol(&cluster));
+    let _dead = cluster.apply(Fault::Kill, &[7]).unwrap();
+    cluster.during(Fault::Wipe, &[0], || ());
+    assert_eq!(cluster.balance(0), 1);
 }

@@ -10,7 +10,8 @@
 //!    messages without the marker, and so may one that was never armed. Either spoils the cut.
 //!
 //! The log of a host that is down needs no record. It stands still while a guardian leads its group, so that guardian
-//! supplies it, if it has led in one term from step 1 to step 3.
+//! supplies it, if it has led in one term from step 1 to step 3. A log on a full disk stands still too, so its host only
+//! has a majority confirm that it leads.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,7 +30,7 @@ use super::{Answer, Progress, restore_points::RestorePoints};
 use crate::{
     Time,
     context::Context,
-    replica::{Standing, Takeover},
+    replica::{Standing, Takeover, Ticket},
 };
 
 /// A host gives a cut up when the command has been silent for this long.
@@ -45,6 +46,8 @@ pub(super) struct Cut {
     armed: BTreeSet<HostId>,
     stage: Stage,
     has_own_log: bool,
+    /// That which stands in for the record.
+    confirmation: Ticket,
     /// The groups that this host leads in their wards' places.
     takeovers: Vec<Takeover>,
     /// Who waits for the present stage to be reached.
@@ -91,6 +94,7 @@ impl Cut {
             armed: arm.hosts.into_iter().collect(),
             stage: Stage::Armed,
             has_own_log,
+            confirmation: Ticket::default(),
             takeovers,
             asker: None,
             images: BTreeMap::new(),
@@ -122,8 +126,13 @@ impl Cut {
         cx.out.cut = Some(self.id).filter(|_| !planted!("cut-without-markers"));
         cx.out.count("cuts");
         if self.has_own_log {
-            cx.replicas.write(record::Cut { id: self.id }.into());
-            cx.replicas.force();
+            if cx.replicas.stands_still() {
+                cx.replicas.pin_now(cx.config.host);
+                self.confirmation = cx.replicas.confirm();
+            } else {
+                cx.replicas.write(record::Cut { id: self.id }.into());
+                cx.replicas.force();
+            }
             self.restore_points = RestorePoints::ask(cx, self.id);
         }
     }
@@ -151,7 +160,9 @@ impl Cut {
         let is_done = match self.stage {
             Stage::Armed => Ok(false),
             // Until the record is committed, a rollback could make this host cut again, and later.
-            Stage::Taken => Ok(!self.has_own_log || cx.replicas.pinned(cx.config.host).is_some()),
+            Stage::Taken => Ok(!self.has_own_log
+                || cx.replicas.pinned(cx.config.host).is_some()
+                    && self.confirmation <= cx.replicas.confirmed()),
             Stage::Confirmed => (self.takeovers.iter())
                 .try_fold(true, |all, &it| Some(cx.replicas.is_confirmed(it)? && all))
                 .ok_or_else(|| "a group that it led has had an election".into()),

@@ -43,12 +43,18 @@ pub(super) fn handle_step(cx: &mut Context, from: HostId, step: RollCallStep) {
         Comparing::Question if host == own || cx.replicas.guardians(host).contains(&own) => {
             if host == own {
                 cx.comparison.check(asker, &step.marks, &cx.replicas);
+                if from != asker && cx.comparison.roll_call.note_question(asker) {
+                    send(cx, from, question(cx, asker));
+                }
             } else {
                 cx.replicas.doubt(cx.now, host, &mut cx.out);
             }
             cx.comparison.exchange.unanswered.entry(host).or_default().insert(asker, (from, step));
         }
-        Comparing::Question => {}
+        Comparing::Offer if asker == own && cx.comparison.uncompared().contains(&host) => {
+            send_now(cx, from, vec![question(cx, host)])
+        }
+        Comparing::Question | Comparing::Offer => {}
         Comparing::Answer | Comparing::GuardianAnswer if asker != own => send(cx, asker, step),
         Comparing::Answer | Comparing::GuardianAnswer => {
             cx.comparison.check(host, &step.marks, &cx.replicas);
@@ -61,10 +67,6 @@ pub(super) fn flush(cx: &mut Context) {
     for host in Vec::from_iter(cx.comparison.exchange.unanswered.keys().copied()) {
         answer_for(cx, host);
     }
-    let question = |cx: &Context, host| {
-        let (asker, marks) = (cx.config.host, cx.comparison.seen.of(host).to_vec());
-        RollCallStep { asker, host, marks, kind: Comparing::PassOn.into() }
-    };
     if let Some((hosts, since)) = cx.comparison.roll_call.take_round(cx.now) {
         for host in hosts {
             if relays::are_used(&cx.config) {
@@ -81,6 +83,16 @@ pub(super) fn flush(cx: &mut Context) {
     for (to, roll_call) in cx.comparison.exchange.batches.take_due(cx.now) {
         send_now(cx, to, roll_call);
     }
+}
+
+pub(super) fn offer_relay(cx: &mut Context, asker: HostId, host: HostId) {
+    let offer = RollCallStep { asker, host, marks: Vec::new(), kind: Comparing::Offer.into() };
+    send_now(cx, asker, vec![offer]);
+}
+
+fn question(cx: &Context, host: HostId) -> RollCallStep {
+    let (asker, marks) = (cx.config.host, cx.comparison.seen.of(host).to_vec());
+    RollCallStep { asker, host, marks, kind: Comparing::PassOn.into() }
 }
 
 /// Sends a question to its host, and to the guardians too if that is down.

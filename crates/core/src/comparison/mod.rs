@@ -88,6 +88,16 @@ impl Comparison {
         self.losses.keys().copied().chain(accepted).collect()
     }
 
+    /// The hosts that may have seen commits which this log lacks, and have yet to say.
+    pub fn uncompared(&self) -> &BTreeSet<HostId> {
+        self.roll_call.uncompared()
+    }
+
+    /// Has one host ask another through this one, which reaches both.
+    pub fn mediate(cx: &mut Context, asker: HostId, host: HostId) {
+        exchange::offer_relay(cx, asker, host);
+    }
+
     /// The machine's marker shows that this disk was not restored.
     pub fn note_marker(&mut self) {
         self.roll_call.note_marker();

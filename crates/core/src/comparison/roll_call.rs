@@ -3,7 +3,7 @@
 //!
 //! Guardians [answer](super::exchange) for a host that is down. A dead group must not keep it closed either, so it waits
 //! only a short time. It asks each silent host again when that shows a sign of life. It does not wait at all if the
-//! operator rules a restore out.
+//! operator rules a restore out. Until two hosts have compared, no transaction may use both.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
@@ -26,6 +26,8 @@ pub struct RollCall {
     /// The hosts that have not answered themselves, and those of them that a question may be on its way to.
     silent: BTreeSet<HostId>,
     asked: BTreeSet<HostId>,
+    /// Those of them for which no guardian has answered, and that have shown their watermarks in no other way.
+    uncompared: BTreeSet<HostId>,
     /// Silent hosts that have shown a sign of life in this turn.
     returned: BTreeSet<HostId>,
     rounds: Option<Rounds>,
@@ -45,13 +47,14 @@ struct Rounds {
 
 impl RollCall {
     pub fn new(host: HostId) -> Self {
-        let (silent, asked, returned) = Default::default();
+        let (silent, asked, uncompared, returned) = Default::default();
         Self {
             host,
             unproven: Some([host].into()),
             is_vouched_for: false,
             silent,
             asked,
+            uncompared,
             returned,
             rounds: None,
         }
@@ -66,6 +69,12 @@ impl RollCall {
     }
 
     pub fn note_message(&mut self, from: HostId, message: &Message) {
+        if matches!(message, Message::Call(_))
+            || matches!(message, Message::Return(it) if !it.ballots.is_empty())
+        {
+            // Its watermarks have come first on this link.
+            self.uncompared.remove(&from);
+        }
         if let (Some(unproven), Message::Replica(message)) = (&mut self.unproven, message) {
             let lacks_proof = match &message.body {
                 Some(Body::Knock(knock)) => knock.origin.is_none(),
@@ -93,6 +102,7 @@ impl RollCall {
         let is_peer =
             |&it: &HostId| it != self.host && config.placement.state(it) != Some(State::Removed);
         self.silent = (0..config.placement.hosts()).filter(is_peer).collect();
+        self.uncompared = self.silent.clone();
         // A dead host's guardians can answer only once they have stopped waiting for it.
         let may_wait = Quorums::of(guardians.len() + 1).recovers_by_count();
         let until = now + if may_wait { WAIT + STRAGGLER_WAIT } else { WAIT };
@@ -107,6 +117,7 @@ impl RollCall {
     }
 
     pub fn note_answer(&mut self, host: HostId, is_by_guardian: bool) {
+        self.uncompared.remove(&host);
         if is_by_guardian {
             self.asked.remove(&host);
         } else {
@@ -114,6 +125,15 @@ impl RollCall {
             self.returned.remove(&host);
         }
         self.rounds.take_if(|it| it.awaited.remove(&host) && it.awaited.is_empty());
+    }
+
+    pub fn uncompared(&self) -> &BTreeSet<HostId> {
+        &self.uncompared
+    }
+
+    /// A question has come from this host. True if it is to be asked in turn.
+    pub fn note_question(&mut self, asker: HostId) -> bool {
+        self.uncompared.contains(&asker) && self.asked.insert(asker)
     }
 
     pub fn handle_link_lost(&mut self, peer: HostId) {

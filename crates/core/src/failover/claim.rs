@@ -217,6 +217,7 @@ impl Candidate {
         self.stranded.retain(|&txn| txns.table().has_joined(txn, self.id));
         self.setback = self.setback.filter(|_| self.policy.owner().is_none());
         self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
+        self.policy.watchdog.look(cx, txns.table(), self.id);
         if self.policy.poll(cx, &self.server, self.may_claim(cx)) {
             self.claim(cx, self.policy.is_planned(cx.now));
         }

@@ -18,6 +18,7 @@ mod handover;
 mod policy;
 mod routes;
 mod transfer;
+mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet};
 

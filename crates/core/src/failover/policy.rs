@@ -7,7 +7,7 @@ use amalgam_wire::{
     peer::{AskRole, ClaimService, RoleAnswer},
 };
 
-use super::{is_member, service_of};
+use super::{is_member, service_of, watchdog::Watchdog};
 use crate::{Time, context::Context, replica::Standing};
 
 /// A standby with a process asks the other candidates for their roles this often.
@@ -39,6 +39,7 @@ pub(super) struct Policy {
     /// Since when no process has held the server's name.
     vacant_since: Option<Time>,
     is_stopping: bool,
+    pub watchdog: Watchdog,
 }
 
 impl Policy {
@@ -118,6 +119,7 @@ impl Policy {
     /// Whether this host could take calls soon. A process that has gone gets a moment to start again.
     pub fn is_able(&self, cx: &Context) -> bool {
         !self.is_stopping
+            && !self.watchdog.is_hung(cx.now)
             && self.vacant_since.is_none_or(|it| cx.now.since(it) < cx.config.patience)
             && (cx.replicas.standing() == Standing::Open || cx.is_reopening())
     }

@@ -200,15 +200,20 @@ impl Replicas {
         find(&mut self.groups, group).is_some_and(|it| it.sound_out(turn) || still_leads(it, turn))
     }
 
-    /// What the latest last resort may have lost of each log, unless that has been reopened since.
+    /// What last resorts may have lost of each log. A roster bounds only its latest one.
     pub fn given_up_terms(&self) -> Vec<GivenUpTerms> {
-        let is_refounded = |it: &&Roster| it.founded > 0 && it.survivors.is_empty();
         let terms = |roster: &Roster| {
-            let end = roster.founding.as_ref().map(|it| it.after.term);
-            let below = end.unwrap_or(roster.after.term).saturating_add(super::group::LEAP);
-            GivenUpTerms { birth: roster.group, from: end.unwrap_or(0), below }
+            let founding = roster.founding.as_ref();
+            let end = founding.map_or(roster.after.term, |it| it.after.term);
+            // Only a last resort takes the epoch so far.
+            let has_earlier =
+                founding.map_or(roster.founded, |it| it.previous) >= super::group::LEAP;
+            let is_refounded = roster.founded > 0 && roster.survivors.is_empty();
+            let from = if has_earlier { 0 } else { end };
+            let below = if is_refounded { end.saturating_add(super::group::LEAP) } else { end };
+            (from < below).then_some(GivenUpTerms { birth: roster.group, from, below })
         };
-        self.changed_rosters().filter(is_refounded).map(terms).collect()
+        self.changed_rosters().filter_map(terms).collect()
     }
 
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,

@@ -28,6 +28,12 @@ impl Replicas {
         }
     }
 
+    /// Whether a full disk keeps this host's own log from growing, and its ledger has all of it.
+    pub fn stands_still(&self) -> bool {
+        let own = &self.groups[OWN];
+        self.shared.disk.log.is_cramped(0) && own.store.applied == own.last()
+    }
+
     /// Ends all pins.
     pub fn unpin(&mut self) {
         self.groups.iter_mut().for_each(|group| group.store.unpin());

@@ -73,6 +73,14 @@ impl Replicas {
 }
 
 impl Replicas {
+    /// See [`SameEpoch::unstarted`].
+    fn unstarted_wards(&self) -> Vec<HostId> {
+        let own = &self.groups[OWN];
+        let has_disk = own.last().index > 0 && !own.store.promises.rebuilding;
+        let is_blank = |it: &&Group| has_disk && it.roster().epoch == 0 && it.last().index == 0;
+        self.groups.iter().filter(is_blank).map(|it| it.store.group).collect()
+    }
+
     /// Deals with what a message says of rosters, and returns whether a replica should see it.
     pub(super) fn screen(
         &mut self,
@@ -100,12 +108,19 @@ impl Replicas {
                 let directory = &self.shared.directory;
                 let involvement =
                     self.roster(group).and_then(|it| directory.involvement(&it, from));
-                out.send(from, letter(group, epoch, SameEpoch { id, involvement }));
+                let unstarted = self.unstarted_wards();
+                out.send(from, letter(group, epoch, SameEpoch { id, involvement, unstarted }));
                 return false;
             }
-            Some(Body::SameEpoch(answer)) => {
+            Some(Body::SameEpoch(ref answer)) => {
+                let unstarted = self.unstarted_wards();
                 if let Some(group) = find(&mut self.groups, group) {
-                    group.handle_same_epoch(from, answer, &mut self.shared.turn(now, out));
+                    group.handle_same_epoch(
+                        from,
+                        answer.clone(),
+                        unstarted,
+                        &mut self.shared.turn(now, out),
+                    );
                 }
                 return false;
             }

@@ -8,7 +8,7 @@ mod succession;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    Style, TxnId,
+    Style, TxnId, Vote,
     local::{Attach, End, Invoke, Notice},
 };
 use rustc_hash::FxHashMap;
@@ -42,13 +42,17 @@ pub(crate) struct Server {
     pub duty: Duty,
     /// Its present process has been called, and so may have data in its memory.
     pub was_called: bool,
+    /// It has voted for changes that are only there.
+    pub has_volatile_data: bool,
     presence: Presence,
     /// For how many reasons it may not start again yet.
     closures: usize,
     ends_can_wait: bool,
-    /// The calls that it has yet to answer, with the cost of each, and the sum of those.
-    unanswered: FxHashMap<u64, usize>,
+    /// The calls that it has yet to answer, with the cost and the transaction of each, and the sum of the costs.
+    unanswered: FxHashMap<u64, (usize, TxnId)>,
     unanswered_bytes: usize,
+    /// How many its present process has answered.
+    pub replies: u64,
     /// The ends that it has yet to hear.
     ends: Vec<End>,
     /// When it must hear them at the latest.
@@ -126,6 +130,11 @@ impl Server {
     /// Whether a process has begun to recover under its name.
     pub fn has_started(&self) -> bool {
         matches!(self.presence, Presence::Recovering(_) | Presence::Ready(_))
+    }
+
+    /// The transactions of the calls that it has yet to answer. None while it is kept from hearing of some.
+    pub fn unanswered(&self) -> impl Iterator<Item = TxnId> {
+        self.unanswered.values().map(|&(_, txn)| txn).filter(|_| self.pauses.is_empty())
     }
 
     pub fn has_room_for(&self, payload_bytes: usize) -> bool {
@@ -290,7 +299,7 @@ impl Servers {
             return;
         }
         let bytes = invoke.payload.len() + CALL_OVERHEAD_BYTES;
-        server.unanswered.insert(invoke.call, bytes);
+        server.unanswered.insert(invoke.call, (bytes, invoke.txn));
         server.unanswered_bytes += bytes;
         server.was_called = true;
         if !planted!("call-overtakes-ends") {
@@ -301,7 +310,12 @@ impl Servers {
 
     pub fn note_reply(&mut self, id: ServerId, call: u64) {
         let server = &mut self.servers[id.0];
-        server.unanswered_bytes -= server.unanswered.remove(&call).unwrap_or(0);
+        server.unanswered_bytes -= server.unanswered.remove(&call).map_or(0, |(bytes, _)| bytes);
+        server.replies += 1;
+    }
+
+    pub fn note_vote(&mut self, id: ServerId, vote: Vote) {
+        self.servers[id.0].has_volatile_data |= vote == Vote::Volatile;
     }
 
     /// Tells a server of an end. One that is away reads it from the log when it returns.

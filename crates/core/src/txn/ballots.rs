@@ -1,5 +1,7 @@
 //! The ballots that a branch has received. The root keeps each host's latest, and the others pass them on.
 
+use std::collections::BTreeSet;
+
 use amalgam_wire::{HostId, Stamp, TxnId, Vote, peer::Ballot, record::Part};
 use prost::Message;
 
@@ -55,6 +57,17 @@ impl Ballots {
         all.all(|(callee, taken)| {
             taken.iter().all(|&it| is_confirmed(confirmed_by(it.host), callee, it))
         }) || planted!("no-accounting")
+    }
+
+    /// Two hosts of the transaction that have yet to [compare](crate::comparison) their logs.
+    pub fn uncompared_pair(
+        &self,
+        own: HostId,
+        of_own: &BTreeSet<HostId>,
+    ) -> Option<(HostId, HostId)> {
+        let told = self.0.iter().flat_map(|it| it.uncompared.iter().map(|&other| (it.host, other)));
+        let mut pairs = told.chain(of_own.iter().map(|&other| (own, other)));
+        pairs.find(|&(_, other)| other == own || self.0.iter().any(|it| it.host == other))
     }
 
     /// The hosts whose ballots are wanted, and all between them and the root.

@@ -99,11 +99,13 @@ impl Manager {
 
             (Request::Reply(reply), Some(server)) => {
                 cx.servers.note_reply(server, reply.call);
+                cx.servers.note_vote(server, reply.offer());
                 if let Some(&txn) = self.shared.calls.get(&reply.call) {
                     self.step(cx, txn, |it, cx, shared| it.handle_reply(cx, shared, server, reply));
                 }
             }
             (Request::Ballot(ballot), Some(server)) => {
+                cx.servers.note_vote(server, ballot.vote());
                 self.step(cx, ballot.txn, |it, cx, shared| {
                     it.handle_ballot(cx, shared, (session, server), ballot)
                 });

@@ -166,9 +166,7 @@ fn an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time() {
     assert!(!is_shown, "it sees the later commit, and has missed the earlier");
 }
 
-// Known issue: journal/bugs/unstarted-hosts-keep-the-cluster-closed.md
 #[test]
-#[should_panic(expected = "it waits for hosts that have never run")]
 fn four_hosts_open_after_a_reboot_although_two_added_ones_have_yet_to_start() {
     use amalgam_core::{Host, Site, State};
     let mut stage = Stage::new(4);

@@ -157,9 +157,7 @@ fn restore_behind_a_cut() -> Stage {
     stage
 }
 
-// Known issue: journal/bugs/copies-of-different-times-serve-halves.md
 #[test]
-#[should_panic(expected = "it has read half of a transaction")]
 fn a_third_host_reads_no_half_of_a_transaction_from_copies_that_have_yet_to_meet() {
     let mut stage = Stage::new(12);
     let (owner, stores) = (stage.owner(0), [0, 4].map(|host| stage.server(host, "store")));
@@ -175,9 +173,13 @@ fn a_third_host_reads_no_half_of_a_transaction_from_copies_that_have_yet_to_meet
 
     let (reader, stores) = (stage.owner(8), [0, 4].map(|host| stage.server(host, "store")));
     assert_eq!(stores.map(|store| stage.scan(store).len()), [1, 2]);
-    let txn = stage.work(reader, &stores, Vote::ReadOnly);
-    stage.commit(reader, txn);
-    assert_ne!(stage.finished(reader), Ok(Outcome::Committed), "it has read half of a transaction");
+    let txn = stage.work(reader, &stores[..1], Vote::ReadOnly);
+    stage.send_call(reader, None, txn, stores[1]);
+    stage.reply_if_called(stores[1]);
+    assert_eq!(stage.returned(reader), Err(Reason::Failure), "it has read half of a transaction");
+    // The reader's host has carried the question.
+    stage.pass_ms(1000);
+    assert_refuses(&mut stage, 0);
 }
 
 #[test]

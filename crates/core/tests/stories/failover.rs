@@ -631,9 +631,7 @@ fn a_former_host_runs_no_handler_after_a_standby_has_committed() {
     );
 }
 
-// Known issue: journal/bugs/hung-service-does-not-fail-over.md
 #[test]
-#[should_panic(expected = "the service stays with the process that hangs")]
 fn a_service_whose_process_hangs_fails_over() {
     let mut play = Play::new();
     let txn = play.stage.begin(play.owner);
@@ -644,4 +642,28 @@ fn a_service_whose_process_hangs_fails_over() {
     );
     play.stage.pass_ms(60_000);
     assert!(play.serving() == [8], "the service stays with the process that hangs");
+}
+
+#[test]
+fn a_service_stays_with_a_process_whose_call_waits_until_its_deadline() {
+    let mut play = Play::new();
+    let (txn, store) = (play.stage.begin(play.owner), play.stores[&4]);
+    play.stage.send_call(play.owner, None, txn, store);
+    play.stage.pass_ms(11_000);
+    assert!(play.stage.returned(play.owner).is_err());
+    play.stage.reply_if_called(store);
+    play.stage.pass_ms(60_000);
+    assert_eq!(play.serving(), [4]);
+}
+
+#[test]
+fn a_service_with_volatile_data_stays_with_a_process_that_may_be_only_slow() {
+    let mut play = Play::new();
+    let txn = play.stage.work(play.owner, &[play.stores[&4]], Vote::Volatile);
+    play.stage.commit(play.owner, txn);
+    assert_eq!(play.stage.finished(play.owner), Ok(Outcome::Committed));
+    let txn = play.stage.begin(play.owner);
+    play.stage.send_call(play.owner, None, txn, play.stores[&4]);
+    play.stage.pass_ms(60_000);
+    assert_eq!(play.serving(), [4]);
 }

@@ -13,7 +13,8 @@ use std::{
 
 use amalgam_core::Service;
 use amalgam_wire::fleet::{
-    Admit, Bid, Decree, DecreeFrame, Decrees, Held, NameService, Readdress, Reopen, Seal, Signed, State,
+    Admit, Bid, Decree, DecreeFrame, Decrees, Held, NameService, Readdress, Reopen, Seal, Signed,
+    State,
 };
 use anyhow::{Context, Result, ensure};
 use prost::Message;
@@ -65,6 +66,16 @@ impl Cluster {
 
     pub(crate) fn decrees(&self) -> impl DoubleEndedIterator<Item = &Decree> {
         self.decrees.iter().map(|entry| &entry.decree)
+    }
+
+    /// Whether this authority has signed such a decree.
+    pub(crate) fn has_signed_by(
+        &self,
+        authority: &Der,
+        is_meant: impl Fn(&Decree) -> bool,
+    ) -> bool {
+        let mut meant = self.decrees.iter().filter(|it| is_meant(&it.decree)).map(|it| &it.signed);
+        meant.any(|it| certificate::has_signed(authority, &it.decree, &it.signature))
     }
 
     pub(crate) fn reopenings(&self) -> impl Iterator<Item = &Reopen> {
@@ -289,7 +300,8 @@ impl Cluster {
     }
 
     fn fold(&mut self) -> Result<()> {
-        let overruled = FxHashSet::from_iter(self.decrees.iter().flat_map(|it| it.overrules.clone()));
+        let overruled =
+            FxHashSet::from_iter(self.decrees.iter().flat_map(|it| it.overrules.clone()));
         for entry in self.decrees.iter_mut().filter(|it| overruled.contains(&it.name)) {
             entry.decree = Bid { host: u32::MAX, ..Bid::default() }.into();
         }

@@ -17,11 +17,12 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 pub(crate) use access::{Access, Identity, Rights};
 pub use address::Address;
-use amalgam_wire::HostId;
+use amalgam_wire::{HostId, fleet::ConfigCopy};
 use anyhow::{Context, Error, Result, anyhow};
 pub(crate) use authorities::Authorities;
 pub use cluster::{Cluster, Member};
@@ -55,6 +56,7 @@ pub struct HostConfig {
     pub(crate) limits: Limits,
     /// Where all this was read.
     pub(crate) path: PathBuf,
+    pub(crate) copy: ConfigCopy,
 }
 
 #[derive(Deserialize)]
@@ -126,8 +128,10 @@ impl HostConfig {
             let why = format!("the cluster file has no host named {name:?}");
             return Err(document.error(file.host.span().start, why));
         };
+        let loaded_at = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         Ok(Self {
             host,
+            copy: ConfigCopy { text: document.text, loaded_at },
             log: base.join(file.log),
             socket: base.join(file.socket),
             listen: file.listen.unwrap_or_else(|| cluster.hosts[host as usize].address.to_bind()),

@@ -28,6 +28,11 @@ impl Cluster {
         self.recorded_protocol(false) >= PEER_VERSION_MIN
     }
 
+    /// Whether it is known to have been founded after labels began to name their cluster.
+    pub(crate) fn is_young(&self) -> bool {
+        self.first_protocol.is_some()
+    }
+
     pub(super) fn check_protocol(&self) -> Result<(), Outdated> {
         let required = self.required_protocol();
         if required <= PEER_VERSION { Ok(()) } else { Err(Outdated(required)) }

@@ -11,12 +11,17 @@ use crate::durably;
 /// Follows the name in that file, once the log in this directory names its cluster itself.
 const LABELLED: &str = "labelled";
 
-/// Refuses the segments of an earlier format, unless that file vouches for them.
-pub fn check(log: &Path, storage: &mut impl Storage, ours: u64) -> Result<()> {
+/// Refuses the segments of an earlier format, unless that file vouches for them. A cluster that `is_young` has never had any.
+pub fn check(log: &Path, storage: &mut impl Storage, ours: u64, is_young: bool) -> Result<()> {
     if naming(storage)? != Naming::Unnamed {
         return Ok(());
     }
     let (path, log) = (log.join("cluster"), log.display());
+    ensure!(
+        !is_young,
+        "the segments in {log} are another cluster's, since their format is older than this \
+         cluster. Move them away to rebuild the log"
+    );
     let text = match fs::read(&path) {
         Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
@@ -73,13 +78,13 @@ mod tests {
 
         let directory = tempfile::tempdir().unwrap();
         let log = directory.path();
-        assert!(check(log, &mut unnamed, 7).is_err());
+        assert!(check(log, &mut unnamed, 7, false).is_err());
         for (name, is_ours) in [("0000000000000008\n", false), ("0000000000000007\n", true)] {
             fs::write(log.join("cluster"), name).unwrap();
-            assert_eq!(check(log, &mut unnamed, 7).is_ok(), is_ours);
-            check(log, &mut named, 7).unwrap();
+            assert_eq!(check(log, &mut unnamed, 7, false).is_ok(), is_ours);
+            check(log, &mut named, 7, false).unwrap();
         }
         note_start(log, &mut named, 7).unwrap();
-        assert!(check(log, &mut unnamed, 7).is_err());
+        assert!(check(log, &mut unnamed, 7, false).is_err());
     }
 }

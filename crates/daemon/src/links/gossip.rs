@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 
 use amalgam_wire::{
     HostId,
-    fleet::{Answer, Decrees, Gossip, News, Order, Readiness},
+    fleet::{Answer, ConfigCopy, Decrees, Gossip, News, Order, Readiness},
     frame::Framed,
     peer::Message,
 };
@@ -22,6 +22,7 @@ const ANNOUNCEMENT_PAUSE: Duration = Duration::from_millis(500);
 pub enum Mail {
     Decrees(HostId, Decrees),
     Readiness(HostId, Readiness),
+    Config(HostId, ConfigCopy),
     Order(ConnectionId, Order),
 }
 
@@ -43,6 +44,7 @@ impl Links {
             Some(News::Held(held)) => self.gossip(host, self.cluster.beyond(&held)),
             Some(News::Decrees(decrees)) => self.mail.push(Mail::Decrees(host, decrees)),
             Some(News::Readiness(it)) => self.mail.push(Mail::Readiness(host, it)),
+            Some(News::ConfigCopy(it)) => self.mail.push(Mail::Config(host, it)),
             Some(News::Renewed(proof)) => return self.on_renewed(id, host, &proof),
             Some(News::Digest(_)) | None => {}
         }
@@ -69,6 +71,11 @@ impl Links {
                 self.gossip(host, News::Digest(digest));
             }
         }
+    }
+
+    /// The connection that links it with this host now.
+    pub fn link_to(&self, host: HostId) -> Option<ConnectionId> {
+        self.peers.get(host as usize)?.link.map(|(id, _)| id)
     }
 
     pub fn gossip(&mut self, host: HostId, news: impl Into<News>) {

@@ -202,19 +202,23 @@ impl Fleet {
 
     /// Why a proposal cannot be dropped, and what would help. All hosts that answer have a later bid, and lack the decree.
     fn doubt_about(&self, bid: &Bid, attempt: &Attempt) -> Option<String> {
-        let is_gone = |host| attempt.dead_host() == Some(host) || self.is_replaced(host, bid.ballot);
+        let is_gone =
+            |host| attempt.dead_host() == Some(host) || self.is_replaced(host, bid.ballot);
         // Such a host gets the decree only after all others.
         let is_removed = |host| matches!(proposed(bid), Ok(Decree::Restate(it)) if it.host == host && it.state() == State::Removed);
         let witnesses = match bid.arbiter.filter(|&it| !is_gone(it)) {
             Some(arbiter) if self.reply(arbiter).is_some() && !self.can_arbitrate(arbiter) => {
-                return Some(format!("host {arbiter} must be upgraded before it can rule that out"));
+                return Some(format!(
+                    "host {arbiter} must be upgraded before it can rule that out"
+                ));
             }
             Some(arbiter) => vec![arbiter],
             None if attempt.needs_no_quorum() => Vec::new(),
             // The arbiter may have passed the decree on to anybody.
             None => self.cluster.present().filter(|&it| !is_gone(it) && !is_removed(it)).collect(),
         };
-        let is_silent = |&host: &HostId| self.reply(host).is_none() && !self.has_left_no_trace(host);
+        let is_silent =
+            |&host: &HostId| self.reply(host).is_none() && !self.has_left_no_trace(host);
         let silent = Vec::from_iter(witnesses.into_iter().filter(is_silent));
         (!silent.is_empty()).then(|| {
             format!(

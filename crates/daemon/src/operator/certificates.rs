@@ -9,7 +9,7 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    fleet::{ListLinks, Renew, Retire, Revocation, Revoke, Spared},
+    fleet::{Decree, ListLinks, Renew, Retire, Revocation, Revoke, Spared, Trust},
 };
 use anyhow::{Result, ensure};
 use rustls::pki_types::pem::PemObject;
@@ -28,8 +28,10 @@ impl Fleet {
     /// Makes a new authority, and replaces the key in the directory. The old one can sign until
     /// [`Self::renew`] has given the hosts new certificates.
     pub fn renew_authority(&mut self) -> Result<()> {
-        self.ensure_certificates_are_known()?;
+        self.ensure_certificates_are_known(self.cluster.present())?;
         let ((trust, key), file) = (self.authority.beget()?, self.layout.authority_key());
+        let known = self.cluster.present().flat_map(|host| self.certificates_of(host));
+        let trust = Trust { known: known.collect(), ..trust };
         // Wherever this is interrupted, the file has the key that the map wants.
         let lock = self.lock_directory()?;
         durably::write(
@@ -49,9 +51,9 @@ impl Fleet {
         durably::write(&file, &&keys[keys.find(&key).unwrap_or(0)..], SECRET)
     }
 
-    fn ensure_certificates_are_known(&self) -> Result<()> {
+    fn ensure_certificates_are_known(&self, hosts: impl Iterator<Item = HostId>) -> Result<()> {
         let is_unknown = |&host: &HostId| self.certificates_of(host).is_empty();
-        let unknown = Vec::from_iter(self.cluster.present().filter(is_unknown));
+        let unknown = Vec::from_iter(hosts.filter(is_unknown));
         ensure!(
             unknown.is_empty(),
             "hosts {} do not answer, and this directory does not know their certificates. So those \
@@ -105,19 +107,41 @@ impl Fleet {
         let own = own.and_then(|it| Facts::of(&it)).map(|it| (it.serial, it.digest.into()));
         let serial_min = self.cluster.hosts[host as usize].serial_min;
         let good = noted.into_iter().chain(own).filter(|(serial, _)| *serial >= serial_min);
-        let earlier = self.cluster.spared().into_iter().filter(|it| it.host == host);
+        let in_map = self.cluster.decrees().rev().find_map(|decree| match decree {
+            Decree::Trust(it) => Some(it.known.clone()),
+            Decree::Revoke(it) if it.hosts.iter().any(|it| it.host == host) => Some(Vec::new()),
+            _ => None,
+        });
+        let earlier = self.cluster.spared().into_iter().chain(in_map.unwrap_or_default());
+        let earlier = earlier.filter(|it| it.host == host);
         let mut all = Vec::from_iter(good.map(|(_, digest)| spare(digest)).chain(earlier));
+        all.sort_by(|one, other| one.digest.cmp(&other.digest));
         all.dedup();
         all
+    }
+
+    /// A silent host has none if it was added, replaced or renewed under the present authority.
+    fn may_have_old_certificate(&self, host: HostId) -> bool {
+        if let Some(reply) = self.reply(host) {
+            return reply.generation < self.authority.generation;
+        }
+        let (_, authority) = self.credentials.authorities.last().expect("there is an authority");
+        let serial_min = self.cluster.hosts[host as usize].serial_min;
+        !self.cluster.has_signed_by(authority, |decree| match decree {
+            Decree::Admit(it) => (it.host, it.serial) == (host, serial_min),
+            Decree::Revoke(it) => {
+                it.hosts.iter().any(|it| (it.host, it.serial) == (host, serial_min))
+            }
+            _ => false,
+        })
     }
 
     /// Ends the earlier authorities, except for the certificates of the hosts that have missed the rotation.
     fn retire_authorities(&mut self) -> Result<()> {
         let (oldest, generation) = self.credentials.generations();
-        let is_behind =
-            |&host: &HostId| self.reply(host).is_none_or(|it| it.generation < generation);
-        let behind = self.cluster.present().filter(is_behind);
-        let mut spared = Vec::from_iter(behind.flat_map(|host| self.certificates_of(host)));
+        let is_behind = |&host: &HostId| self.may_have_old_certificate(host);
+        let behind = || self.cluster.present().filter(is_behind);
+        let mut spared = Vec::from_iter(behind().flat_map(|host| self.certificates_of(host)));
         if self.cluster.oldest_signer() == generation {
             spared = self.cluster.spared();
             let before = spared.len();
@@ -125,14 +149,14 @@ impl Fleet {
             if oldest == generation || spared.len() == before && before > 0 {
                 return Ok(());
             }
-        } else if let Err(why) = self.ensure_certificates_are_known() {
+        } else if let Err(why) = self.ensure_certificates_are_known(behind()) {
             (self.narrate)(&format!("the old authority is not retired: {why}"));
             return Ok(());
         } else if !spared.is_empty()
             && !self.replies.values().flatten().all(|it| it.answer.spares_certificates())
         {
             (self.narrate)(
-                "the old authority is not retired: hosts of the previous release would shut out those that were missed",
+                "the old authority is not retired: hosts of the previous release would shut out those that were missed. Finish the upgrade, or replace the missed hosts",
             );
             return Ok(());
         }

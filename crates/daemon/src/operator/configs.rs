@@ -1,16 +1,20 @@
 //! Carries a host's config over to its new directory, and finds settings that differ between hosts.
 //!
-//! A dead machine cannot be asked for its `amalgam.toml`. So each command keeps a copy of every config
-//! that it can get, in the operator's directory. A copy may be out of date, and there may be none. So
-//! the other hosts' configs count too, and the command stops rather than choose between them.
+//! A dead machine cannot be asked for its `amalgam.toml`. So its guardians keep the one that it last loaded, and each
+//! command keeps a copy of every config that it can get. The fleet may have changed its policy since. So the other
+//! hosts' configs count too, and the command stops rather than choose between them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
 };
 
-use amalgam_wire::{HostId, fleet::ReadConfig};
+use amalgam_wire::{
+    HostId,
+    fleet::{ReadConfig, ReadWardConfig},
+};
 use anyhow::{Error, Result, ensure};
 use serde::Serialize;
 use toml::Value;
@@ -110,6 +114,33 @@ impl Fleet {
         newest([self.layout.config(host), self.layout.config_copy(host)])
     }
 
+    /// Fetches the config that a host has last loaded from its guardians, unless the copy here is the same or later.
+    fn guarded_config(&self, ward: HostId) -> Result<Option<PathBuf>> {
+        let members = self.group(ward).map_or(Vec::new(), |it| it.members);
+        let guardians = self.answering().filter(|it| members.contains(it));
+        let replies = self.tell(guardians.map(|it| (it, Some(ReadWardConfig { ward }.into()))));
+        let copies = Vec::from_iter(replies.values().flatten().filter_map(|reply| {
+            let (loaded_at, text) = reply.answer.remark.as_ref()?.split_once('\n')?;
+            Some((UNIX_EPOCH + Duration::from_micros(loaded_at.parse().ok()?), text))
+        }));
+        let Some(&(loaded_at, text)) = copies.iter().max() else { return Ok(None) };
+        if let Some(kept) = self.kept_config(ward)
+            && (kept.metadata()?.modified()? > loaded_at || fs::read(kept)? == text.as_bytes())
+        {
+            return Ok(None);
+        }
+        let path = self.layout.config_copy(ward).with_extension("guarded.toml");
+        self.keep(&path, text);
+        // A config grants rights, so one stolen key must not be able to dictate it.
+        ensure!(
+            copies.iter().filter(|it| it.1 == text).count() > 1,
+            "only one guardian says that host {ward} has last loaded {}. Nothing was changed. Check \
+             that file, and name it or another with --config",
+            path.display()
+        );
+        Ok(Some(path))
+    }
+
     /// For a host that moves to `address`. It fails if the host's config is in doubt.
     pub(super) fn inherit(
         &self,
@@ -127,7 +158,7 @@ impl Fleet {
         let advice = "Nothing was changed. Name the amalgam.toml to take its options from with \
                       --config; there are copies of the hosts' in";
         let copies = self.layout.config_copy(host).with_file_name("");
-        let Some(path) = self.kept_config(host) else {
+        let Some(path) = self.guarded_config(host)?.or_else(|| self.kept_config(host)) else {
             let disputed = others.disputed.iter().filter(|key| !Options::is_address(key));
             let disputed = Vec::from_iter(disputed.cloned());
             ensure!(

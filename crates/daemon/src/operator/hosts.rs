@@ -155,6 +155,9 @@ impl Fleet {
             })
         };
         self.check_replacement(host, address, is_off)?;
+        if is_off {
+            self.ensure_nobody_reaches(&[host])?;
+        }
         await_members(self)?;
         self.check_replacement(host, address, is_off)?;
         let (options, config) = self.inherit(host, address, config)?;
@@ -186,7 +189,9 @@ impl Fleet {
     /// Whether the machine that the host had when [this number](Self::next_number) was drawn has been shut out.
     pub(super) fn is_replaced(&self, host: HostId, since: u64) -> bool {
         let is_it = |it: &Revocation| it.host == host && it.address.is_some() && it.serial > since;
-        self.cluster.decrees().any(|it| matches!(it, Decree::Revoke(it) if it.hosts.iter().any(is_it)))
+        self.cluster
+            .decrees()
+            .any(|it| matches!(it, Decree::Revoke(it) if it.hosts.iter().any(is_it)))
     }
 
     /// Whether its log has other replicas.

@@ -97,6 +97,9 @@ impl Fleet {
         };
         let mut last = None;
         if self.state(host)? != State::Removed {
+            if is_dead {
+                self.ensure_nobody_reaches(&[host])?;
+            }
             self.empty(removal)?;
             if !is_dead {
                 self.close(removal)?;

@@ -62,8 +62,7 @@ impl Fleet {
     /// Returns once the service takes calls on that host, which becomes a candidate if it was none.
     pub fn move_service(&mut self, name: &str, to: HostId) -> Result<()> {
         let is_listed = self.service(name)?.candidates.contains(&to);
-        self.ensure_active(to)?;
-        ensure!(self.reply(to).is_some(), "host {to} does not answer");
+        self.ensure_destination(to)?;
         if !is_listed {
             self.set_candidates(name, |fleet| {
                 let service = fleet.service(name)?;
@@ -105,7 +104,8 @@ impl Fleet {
     }
 
     /// Lets a service begin empty, if its newest copy was lost with a log. No copy that is whole is given up.
-    pub fn give_up_lost_copy(&mut self, name: &str) -> Result<()> {
+    pub fn give_up_lost_copy(&mut self, name: &str, to: HostId) -> Result<()> {
+        self.ensure_destination(to)?;
         self.change(|fleet| {
             let service = fleet.service(name)?;
             if fleet.holder(&service).is_some() {
@@ -294,6 +294,12 @@ impl Fleet {
                 "host {host} is not open, or most replicas of its log do not answer"
             );
         }
+        Ok(())
+    }
+
+    fn ensure_destination(&self, to: HostId) -> Result<()> {
+        self.ensure_active(to)?;
+        ensure!(self.reply(to).is_some(), "host {to} does not answer");
         Ok(())
     }
 

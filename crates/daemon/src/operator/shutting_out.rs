@@ -9,15 +9,39 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_wire::{HostId, fleet::SoundOut};
-use anyhow::{Result, ensure};
+use amalgam_wire::{
+    HostId,
+    fleet::{Hail, SoundOut},
+};
+use anyhow::{Result, bail, ensure};
 
 use super::{Fleet, POLL_PAUSE, list};
 
 /// A replica takes a little over a second to find that its group has no majority.
 pub(super) const DOUBT_TIME: Duration = Duration::from_secs(3);
+/// Enough for a host to dial another and have its answer.
+const HAILING_TIME: Duration = Duration::from_secs(1);
 
 impl Fleet {
+    /// Checks the operator's word that these hosts are down. The operator may be the only one who misses them.
+    pub(super) fn ensure_nobody_reaches(&self, hosts: &[HostId]) -> Result<()> {
+        let hail = |host| (host, Some(Hail { hosts: hosts.to_vec() }.into()));
+        let hailing = self.tell(self.answering().map(hail));
+        thread::sleep(HAILING_TIME);
+        let hailing = hailing.into_iter().filter(|(_, reply)| reply.is_ok());
+        for (peer, reply) in self.tell(hailing.map(|(host, _)| (host, None))) {
+            if let Some(host) =
+                reply.iter().flat_map(|it| &it.answer.hailed).find(|it| hosts.contains(it))
+            {
+                bail!(
+                    "host {host} runs: it answers host {peer}, although this machine cannot reach it. \
+                     Stop its daemon, or run this command where it can be reached"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Takes the operator's word that the machines of these hosts are off, and stay off.
     pub fn take_as_off(&mut self, hosts: &[HostId]) -> Result<()> {
         hosts.iter().try_for_each(|&host| self.state(host).map(drop))?;
@@ -85,6 +109,7 @@ impl Fleet {
             }
             thread::sleep(POLL_PAUSE);
         }
+        self.ensure_nobody_reaches(&silent)?;
         self.canvass()?;
         self.check_shut_out(ward)?;
         (self.narrate)(&format!("shutting out hosts {}", list(&silent)));

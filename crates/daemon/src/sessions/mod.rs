@@ -57,6 +57,8 @@ pub struct Sessions {
     /// Who holds how much, of each limit that has lately been reached.
     shares: FxHashMap<(Scope, Resource), Shares>,
     reloader: Reloader,
+    /// The config that it has just loaded, for the steward to take.
+    pub reloaded: Option<amalgam_wire::fleet::ConfigCopy>,
     complaints: Complaints,
     /// Kept for a while, or their hello would fail before they had read why they are refused.
     turned_away: VecDeque<Socket>,
@@ -123,6 +125,7 @@ impl Sessions {
             guard: Guard::new(config.access.clone(), config.limits.clone(), transactions_max)
                 .on_host(config.host),
             shares: FxHashMap::default(),
+            reloaded: None,
             reloader: Reloader::new(config),
             complaints: Complaints::default(),
             turned_away: VecDeque::new(),

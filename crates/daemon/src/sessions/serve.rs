@@ -189,7 +189,8 @@ impl Sessions {
     }
 
     fn reload(&mut self, config: HostConfig, host: &mut Host, turn: &Turn) -> Vec<String> {
-        let HostConfig { access, limits, .. } = config;
+        let HostConfig { access, limits, copy, .. } = config;
+        self.reloaded = Some(copy);
         let unknown = warn_of_unknown(&access);
         self.guard.reload(access, limits);
         tracing::info!("reloaded [access] and [limits]");

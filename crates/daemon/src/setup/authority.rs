@@ -78,11 +78,13 @@ impl Authority {
     pub fn beget(&self) -> Result<(Trust, String)> {
         let (generation, key) = (self.generation + 1, new_key()?);
         let certificate = params(generation).signed_by(&key, &self.issuer)?.der().to_vec().into();
-        Ok((Trust { generation, certificate }, key.serialize_pem()))
+        Ok((Trust { generation, certificate, known: Vec::new() }, key.serialize_pem()))
     }
 
     pub fn sign(&self, decree: impl Into<Decree>) -> Result<Signed> {
-        self.sign_encoded(DecreeFrame { decree: Some(decree.into()), ..Default::default() }.encode_to_vec())
+        self.sign_encoded(
+            DecreeFrame { decree: Some(decree.into()), ..Default::default() }.encode_to_vec(),
+        )
     }
 
     pub fn sign_encoded(&self, decree: Vec<u8>) -> Result<Signed> {

@@ -119,7 +119,7 @@ impl Remains {
                 (log_of(path)?, Settings::default().core_config(name, host, cluster.placement()));
             narrate(&format!("reading {}", log.display()));
             let mut storage = Overlay::new(&log);
-            let read = disk::name::check(&log, &mut storage, name)
+            let read = disk::name::check(&log, &mut storage, name, cluster.is_young())
                 .and_then(|()| Ok(logs.read(&config, storage)?));
             let has_log = read.with_context(|| format!("cannot read {}", log.display()))?;
             ensure!(has_log, "{} holds no log; leave that directory out", log.display());

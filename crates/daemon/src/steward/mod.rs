@@ -5,18 +5,22 @@
 
 mod chores;
 mod report;
+mod ward_configs;
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fs, sync::Arc, time::Duration};
 
 use amalgam_core::{Host, Input, Intake, Time};
 use amalgam_wire::{
     HostId,
-    fleet::{Action, Answer, Decrees, Order, Readiness, Renew, State},
+    fleet::{Action, Answer, ConfigCopy, Decrees, Order, Readiness, Renew, State},
 };
 use anyhow::{Error, Result, anyhow, ensure};
 use rustls::time_provider::DefaultTimeProvider;
 
-use self::chores::{Chore, MapFile};
+use self::{
+    chores::{Chore, MapFile},
+    ward_configs::WardConfigs,
+};
 use crate::{
     Address, HostConfig,
     certificate::{Der, Holder, WARNING_DAYS},
@@ -41,6 +45,9 @@ pub struct Steward {
     /// When to look at the certificate's expiry, and to let go of the log's cached pages.
     look_at: Time,
     map_file: MapFile,
+    ward_configs: WardConfigs,
+    /// See [`Answer::hailed`].
+    hailed: BTreeSet<HostId>,
     /// The orders that wait until the map is on the disk.
     waiting: Vec<(ConnectionId, Order)>,
     /// Those that a chore carries out.
@@ -70,6 +77,8 @@ impl Steward {
         let settings = toml::to_string(&settings).ok();
         Self {
             map_file: MapFile::new(&config.cluster_file, &config.cluster),
+            ward_configs: WardConfigs::new(&config),
+            hailed: BTreeSet::new(),
             config,
             first_authority,
             settings,
@@ -84,7 +93,7 @@ impl Steward {
     pub fn wake_at(&self) -> Time {
         let errands = self.errands.iter().map(|(.., chore)| chore.look_at(self.now));
         let times = errands.chain(self.map_file.wake_at(self.now)).chain(self.quarantine.wake_at());
-        times.fold(self.look_at, Time::min)
+        times.chain(self.ward_configs.wake_at(self.now)).fold(self.look_at, Time::min)
     }
 
     pub fn state(&self) -> State {
@@ -135,9 +144,10 @@ impl Steward {
                 }
                 Mail::Readiness(peer, Readiness { is_question: true, .. }) => {
                     let has_opened = parts.host.has_opened();
-                    parts.links.gossip(peer, Readiness { is_question: false, has_opened });
+                    parts.links.gossip(peer, Readiness { has_opened, ..Readiness::default() });
                 }
-                Mail::Readiness(..) => {}
+                Mail::Readiness(peer, _) => _ = self.hailed.insert(peer),
+                Mail::Config(ward, copy) => self.ward_configs.keep(ward, copy),
                 Mail::Order(id, Order { action: Some(Action::Backup(order)), .. })
                     if parts.links.may_give_orders(id) =>
                 {
@@ -177,6 +187,7 @@ impl Steward {
                 }
             }
         }
+        self.ward_configs.flush(self.now);
         self.carry_out_orders(parts);
         let Parts { host, links, turn } = parts;
         for peer in
@@ -184,6 +195,11 @@ impl Steward {
         {
             links.ask_for_decrees(peer);
         }
+    }
+
+    /// Gives the guardians this host's config, if they may lack it.
+    pub fn share_config(&mut self, reloaded: Option<ConfigCopy>, host: &Host, links: &mut Links) {
+        self.ward_configs.share(reloaded, host.replicas().guardians(self.config.host), links);
     }
 
     /// These orders may wait for the disk or for other hosts, so any turn can bring their answers.
@@ -265,6 +281,10 @@ impl Steward {
                 let path = self.config.path.clone();
                 Box::new(|| Ok(Done::Remark(Some(fs::read_to_string(path)?))))
             }
+            Some(Action::ReadWardConfig(it)) => {
+                let read = self.ward_configs.reading(it.ward);
+                Box::new(|| Ok(Done::Remark(read())))
+            }
             Some(Action::LookUp(it)) => Box::new(|| {
                 for address in it.addresses {
                     address.parse::<Address>()?.look_up()?;
@@ -285,8 +305,22 @@ impl Steward {
             Some(Action::TakeService(it)) => {
                 host.take_service(now, &it.name).map_err(Error::msg)?
             }
+            Some(Action::Hail(hail)) => {
+                let peers = self.config.cluster.present().filter(|&it| it != self.config.host);
+                for peer in peers.filter(|it| hail.hosts.contains(it)) {
+                    self.hailed.remove(&peer);
+                    parts
+                        .links
+                        .gossip(peer, Readiness { is_question: true, ..Readiness::default() });
+                }
+            }
             Some(Action::AcceptLosses(_)) => _ = host.accept_losses(now),
-            Some(Action::Renew(_) | Action::ReadConfig(_) | Action::LookUp(_)) => {
+            Some(
+                Action::Renew(_)
+                | Action::ReadConfig(_)
+                | Action::ReadWardConfig(_)
+                | Action::LookUp(_),
+            ) => {
                 unreachable!("it is an errand")
             }
             Some(Action::MoveGuardian(it)) => {

@@ -40,6 +40,7 @@ impl Steward {
             settings: self.settings.clone(),
             upgrade_awaits: Vec::new(),
             backup: None,
+            hailed: self.hailed.iter().copied().collect(),
             spares_certificates: Some(true),
             services: host.service_states(),
             protocol: Some(PEER_VERSION),

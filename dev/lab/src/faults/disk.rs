@@ -25,6 +25,7 @@ use amalgam_daemon::Files;
 pub struct Ailments {
     pub sync_delay: Duration,
     pub sync_fails: bool,
+    pub reads_hang: bool,
     pub full: bool,
 }
 
@@ -94,6 +95,9 @@ impl Storage for FaultyDisk {
     }
 
     fn read(&mut self, file: u64, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        while self.state.ailments().reads_hang {
+            thread::sleep(Duration::from_millis(10));
+        }
         self.files.read(file, offset, buffer)
     }
 

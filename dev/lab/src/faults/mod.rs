@@ -58,6 +58,8 @@ pub enum Fault {
     SlowDisk(Duration),
     /// Each fsync fails.
     FailingFsync,
+    /// No read returns until this is healed.
+    HungReads,
     /// No file can be created.
     FullDisk,
 }
@@ -66,7 +68,10 @@ impl Fault {
     /// Whether it needs [`crate::cluster::Spec::rigged`].
     pub fn needs_rig(&self) -> bool {
         use Fault::*;
-        matches!(self, Cut { .. } | CutLink | PowerLoss | SlowDisk(_) | FailingFsync | FullDisk)
+        matches!(
+            self,
+            Cut { .. } | CutLink | PowerLoss | SlowDisk(_) | FailingFsync | HungReads | FullDisk
+        )
     }
 }
 
@@ -152,6 +157,7 @@ impl LocalCluster {
             }
             Fault::CutLink => Effect::Imposed(Condition::Cut(Cut::Between(hosts.to_vec()))),
             Fault::SlowDisk(delay) => Effect::Imposed(Condition::SlowDisk(delay)),
+            Fault::HungReads => Effect::Imposed(Condition::HungReads),
             Fault::FailingFsync => Effect::Imposed(Condition::FailingFsync),
             Fault::FullDisk => Effect::Imposed(Condition::FullDisk),
         })

@@ -28,6 +28,7 @@ pub enum Condition {
     Cut(Cut),
     SlowDisk(Duration),
     FailingFsync,
+    HungReads,
     FullDisk,
 }
 
@@ -105,6 +106,7 @@ impl Rig {
             match condition {
                 Condition::Cut(cut) => cuts.push(cut),
                 Condition::SlowDisk(delay) => ailments.sync_delay += delay,
+                Condition::HungReads => ailments.reads_hang = true,
                 Condition::FailingFsync => ailments.sync_fails = true,
                 Condition::FullDisk => ailments.full = true,
             }

@@ -346,7 +346,11 @@ fn rotate(fleet: &mut Fleet, hosts: &[HostId], authority: bool, days: u32) -> Re
                 .into(),
         );
     }
-    Ok(Effect { done: missed.is_empty(), message: lines.join("\n"), host: None })
+    Ok(Effect {
+        done: missed.is_empty() && !fleet.is_old_key_good(),
+        message: lines.join("\n"),
+        host: None,
+    })
 }
 
 fn reopen(fleet: &mut Fleet, mut wards: Vec<HostId>, no_disk_is_old: bool) -> Result<Effect> {

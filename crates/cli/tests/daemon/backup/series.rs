@@ -82,19 +82,33 @@ fn pruning_waits_for_a_reader_that_has_locked_only_a_file() {
     run(cluster.directory(), "backup verify vault --at 1");
 }
 
-// Known issue: journal/bugs/one-full-disk-stops-all-backups.md
 #[test]
-#[should_panic(expected = "and its disk is full. With its daemon stopped")]
 fn a_backup_is_taken_beside_a_full_disk() {
     let cluster = Fixture::start(4, |mut spec| {
         spec.settings.segment_bytes = Some(2 << 20);
         super::with_files(amalgam_lab::cluster::Spec { rigged: true, ..spec })
     });
     fleet(cluster.directory(), "show --wait");
+    cluster.deposit(0, &[0, 3]);
     let _full = cluster.apply(Fault::FullDisk, &[3]).unwrap();
     // The first cuts still fit into the log's reserve.
     for round in 0..100 {
         upload(&cluster, 20 * round..20 * (round + 1));
         run(cluster.directory(), &format!("{BACK_UP} --timeout 5"));
     }
+    let restored = super::restore(cluster.directory(), 100);
+    assert_eq!([0, 3].map(|host| restored.balance(host)), [1, 1]);
+}
+
+#[test]
+fn a_backup_is_taken_beside_a_disk_that_hangs() {
+    let cluster = Fixture::rigged(4);
+    cluster.deposit(0, &[0, 1]);
+    // Its newest records are read from the disk only after a restart.
+    cluster.during(Fault::Kill, &[1], || ());
+    assert_eq!(cluster.balance(1), 1);
+    fleet(cluster.directory(), "show --wait");
+    let _hung = cluster.apply(Fault::HungReads, &[1]).unwrap();
+    run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
+    assert_eq!(super::restore(cluster.directory(), 1).balance(1), 1);
 }

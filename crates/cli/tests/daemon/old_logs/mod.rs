@@ -110,17 +110,29 @@ fn half_of_those_logs_are_rescued_with_every_commit() {
     }
 }
 
+/// What `log verify` says of another cluster's segments of format 4, which the operator has declared to be this one's.
+fn verify_foreign_segments(ours: &Path) -> (bool, String) {
+    let (theirs, layout) = (unpack(4), Layout(ours.into()));
+    let name = fs::read_to_string(layout.log(0).join("cluster")).unwrap();
+    fs::remove_dir_all(layout.log(0)).unwrap();
+    fs::rename(Layout(theirs.path().into()).log(0), layout.log(0)).unwrap();
+    fs::write(layout.log(0).join("cluster"), &name[..16]).unwrap();
+    amalgam(ours, &["log", "verify", "--dir", "host-0"])
+}
+
+#[test]
+fn a_new_cluster_refuses_segments_of_format_4_whatever_the_file_beside_them_says() {
+    let ours = tempfile::tempdir().unwrap();
+    assert!(amalgam(ours.path(), &["init", "--hosts", "4", "--dir", "."]).0);
+    let (is_sound, said) = verify_foreign_segments(ours.path());
+    assert!(!is_sound);
+    assert_says(said, "are another cluster's");
+}
+
 // Known issue: journal/bugs/segments-of-format-4-name-no-cluster.md
 #[test]
 #[should_panic(expected = "it takes them for its own")]
 fn another_clusters_segments_of_format_4_are_refused_by_a_host_that_has_run_no_later_format() {
-    let (theirs, ours) = (unpack(4), tempfile::tempdir().unwrap());
-    assert!(amalgam(ours.path(), &["init", "--hosts", "4", "--dir", "."]).0);
-    let layout = Layout(ours.path().into());
-    fs::remove_dir_all(layout.log(0)).unwrap();
-    fs::rename(Layout(theirs.path().into()).log(0), layout.log(0)).unwrap();
-    fs::remove_file(layout.log(0).join("cluster")).unwrap();
-    name_the_cluster(&layout);
-    let (is_sound, said) = amalgam(ours.path(), &["log", "verify", "--dir", "host-0"]);
+    let (is_sound, said) = verify_foreign_segments(unpack(3).path());
     assert!(!is_sound, "it takes them for its own: {said}");
 }

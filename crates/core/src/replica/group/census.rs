@@ -12,6 +12,9 @@
 //! single move leaves just one member behind. Two quorums of the panel share two hosts, so one of those may
 //! have a bad disk. With more bad disks a census relies on rosters reaching all hosts, as they do within seconds.
 //!
+//! A host that has never run is of no use on a panel. So a recovery that has heard all others does without it, if none of
+//! its guardians has an entry of its log. To be wrong about that takes as many bad disks as to forget that it was added.
+//!
 //! A census also tells a replica that it was named as a survivor in a reopening which never ended the epoch.
 //! Only the other survivors know what it promised there, so it must match their logs too.
 
@@ -45,6 +48,8 @@ pub struct Census {
     agreeing: BTreeSet<HostId>,
     /// The reopenings that any of them has told of.
     involvement: Option<Involvement>,
+    /// What each host has last said in [`SameEpoch::unstarted`], this one too.
+    unstarted: BTreeMap<HostId, Vec<HostId>>,
     pub rounds: u32,
     /// Set while somebody waits for it.
     pub ask_at: Option<Time>,
@@ -64,11 +69,25 @@ impl Census {
     /// dead host would leave no other.
     pub fn lacking(&self, roster: &Roster, directory: &Directory) -> usize {
         let (panel, unheard) = self.panel_and_unheard(roster, directory);
+        if !unheard.is_empty()
+            && unheard.iter().all(|&it| self.has_never_run(it, roster, directory))
+        {
+            return 0;
+        }
         let quorum = panel.len().min(panel.len().div_ceil(2) + 1);
         let strangers =
             |hosts: &[HostId]| hosts.iter().filter(|it| !roster.members.contains(it)).count();
         let lacks_stranger = strangers(&panel) > 1 && strangers(&unheard) == strangers(&panel);
         quorum.saturating_sub(panel.len() - unheard.len()).max(lacks_stranger.into())
+    }
+
+    fn has_never_run(&self, host: HostId, roster: &Roster, directory: &Directory) -> bool {
+        let guardians = directory.map.guardians(host);
+        !roster.members.contains(&host)
+            && guardians.len() > 1
+            && guardians
+                .iter()
+                .all(|it| self.unstarted.get(it).is_some_and(|it| it.contains(&host)))
     }
 
     /// Some of the hosts that it waits for, as many as would do.
@@ -95,7 +114,14 @@ impl Census {
         let (epoch, body) = (Some(roster.epoch), Some(AskEpoch { id: self.id }.into()));
         let question = GroupMessage { group: roster.group, epoch, body, ..Default::default() };
         let (_, unheard) = self.panel_and_unheard(roster, turn.directory);
-        unheard.into_iter().for_each(|host| turn.out.send(host, question.clone()));
+        let mut asked = BTreeSet::from_iter(unheard.iter().copied());
+        // Members agree without being asked, and so have yet to say whether the silent hosts have run.
+        let (own, map) = (turn.directory.host, &turn.directory.map);
+        let guardians = unheard.iter().flat_map(|&it| map.guardians(it)).filter(|&&it| it != own);
+        if self.rounds > 1 && guardians.clone().all(|it| self.agreeing.contains(it)) {
+            asked.extend(guardians);
+        }
+        asked.into_iter().for_each(|host| turn.out.send(host, question.clone()));
     }
 }
 
@@ -141,10 +167,20 @@ impl Group {
         self.others().filter(move |seat| unsettled.is_some_and(|it| it.seats >> seat & 1 == 1))
     }
 
-    pub fn handle_same_epoch(&mut self, from: HostId, answer: SameEpoch, turn: &mut Turn) {
+    pub fn handle_same_epoch(
+        &mut self,
+        from: HostId,
+        answer: SameEpoch,
+        own_unstarted: Vec<HostId>,
+        turn: &mut Turn,
+    ) {
         if self.census.ask_at.is_some() && answer.id == self.census.id {
             self.census.note_involvement(answer.involvement);
             self.census.note_same_epoch(from);
+            if self.is_recovering() {
+                let own = (turn.directory.host, own_unstarted);
+                self.census.unstarted.extend([(from, answer.unstarted), own]);
+            }
             if self.census.lacking(self.roster(), turn.directory) == 0 {
                 self.census.ask_at = None;
                 self.resume_move(turn.now);
@@ -162,6 +198,9 @@ impl Group {
 
     /// True once it is complete, or if none is needed. Until then it is called again whenever `ask_at` comes.
     pub(super) fn take_census(&mut self, turn: &mut Turn) -> bool {
+        if !self.is_recovering() {
+            self.census.unstarted.clear();
+        }
         let is_complete = self.do_members_suffice(turn.directory)
             || turn.directory.disks_are_never_restored
             || self.census.lacking(self.roster(), turn.directory) == 0;

@@ -14,7 +14,7 @@ use amalgam_wire::{
 
 use super::{Indexer, Store, founding, recovery::replay};
 use crate::{
-    Config, Fatal, Outbox, Output, Time,
+    Config, Fatal, Outbox, Output, State, Time,
     ledger::Ledger,
     log::{Start, Storage},
     replica::{
@@ -46,6 +46,8 @@ pub struct Rescued {
     pub index: u64,
     /// Enough replicas were found to have every commit between them, unless a disk has gone back in time.
     pub is_whole: bool,
+    /// The hosts that are missing were enough to reopen or refound it without these replicas, and to commit more.
+    pub may_be_left_out: bool,
     /// The servers of which no disk has every record. Each keeps only those before its first gap.
     pub incomplete_servers: Vec<String>,
     /// The hosts whose replicas are longer, but lack records that no other disk has.
@@ -163,7 +165,15 @@ impl<S: Storage> Rescue<S> {
         let is_longer = |(_, it): &&Found| it.applied > store.applied;
         let passed_over = replicas[..place].iter().filter(is_longer).map(|it| it.1.promises.host);
         let passed_over = Vec::from_iter(passed_over);
+        let (map, found) = (&self.disks[0].directory.map, self.disks.len());
+        let is_missing = |&host: &HostId| {
+            map.state(host) != Some(State::Removed)
+                && self.disks.iter().all(|it| it.directory.host != host)
+        };
         Some(Rescued {
+            // Both commands need most of the fleet, by a margin of two.
+            may_be_left_out: roster.members.iter().any(is_missing)
+                && (0..map.hosts()).filter(is_missing).count() >= found + 2,
             from: store.promises.host,
             index: store.applied.index,
             is_whole: has_enough && passed_over.is_empty() && incomplete_servers.is_empty(),

@@ -15,6 +15,7 @@ use prost::Message;
 
 use super::{Branch, State, Subordinate};
 use crate::{
+    comparison::Comparison,
     context::Context,
     fencing,
     servers::ServerId,
@@ -179,6 +180,13 @@ impl Branch {
             }
         }
         self.ballots.limit_redo(&cx.config);
+        if let Some((one, other)) = self.ballots.uncompared_pair(host, cx.comparison.uncompared()) {
+            let why = format!(
+                "host {one} has restarted, and has yet to compare its log with host {other}"
+            );
+            result = result.and(Err(Abort::new(Reason::Failure, &why)));
+            Comparison::mediate(cx, one, other);
+        }
         result
             .and(self.closed_term(cx.news.table()).map_or(Ok(()), |host| Err(lost_its_part(host))))
     }
@@ -296,6 +304,7 @@ impl Branch {
             last_calls: self.participants.last_calls(&cx.servers),
             taken: self.accounts.taken.clone(),
             confirmed: self.accounts.confirmed.clone(),
+            uncompared: cx.comparison.uncompared().iter().copied().collect(),
             ..Ballot::default()
         };
         match self.records.redo().filter(|_| basis == Basis::Memory) {
