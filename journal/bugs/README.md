@@ -849,8 +849,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A function's local setting lasts for the proxy's session if a later statement calls another function with a SET of it that never runs, so the next transaction sees another tenant's rows](unrun-set-makes-a-local-setting-last.md) | fixed |
 |  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent](variable-name-hides-a-wrong-currval.md) | fixed |
 |  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | fixed |
-|  | [A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there](java-cluster-restored-just-behind-its-database.md) | **open** |
-|  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | **open** |
+|  | [A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there](java-cluster-restored-just-behind-its-database.md) | fixed |
+|  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | fixed |
 |  | [In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot](java-set-transaction-fails-after-another-set.md) | **open** |
 |  | [The Java test of dropped votes fails on a loaded machine](java-vote-test-ran-out-of-time.md) | fixed |
 |  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | **open** |
@@ -878,6 +878,20 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | **open** |
 |  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | **open** |
 |  | [With requests and `stream=True`, `tx.request` garbles a chunked response, so the owner reads an empty body or gets an error](streamed-chunked-response-is-misread.md) | **open** |
+|  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | **open** |
+|  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | **open** |
+|  | [After a daemon's crash in a Python checkpoint, the next step has the committed step's id, so `resolve` calls work committed that never ran](heir-keeps-a-committed-id.md) | **open** |
+|  | [Recovery can lose the commit of a MariaDB connection that a Java program has enlisted itself](java-enlisted-commit-lost-as-its-session-closes.md) | fixed |
+|  | [A Java pool serves a database while its dump is still being loaded, so transactions miss confirmed commits, and commit](java-half-loaded-dump-is-served.md) | **open** |
+|  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch, so a failover leaves half of it](java-local-synchronous-commit-skips-the-standby.md) | **open** |
+|  | [A Java pool for a database other than MariaDB, MySQL and PostgreSQL does not notice a lost commit](java-other-database-loses-a-commit-unnoticed.md) | fixed |
+|  | [The Node client's `transact` runs its work again after that work has committed, so it takes effect twice](node-transact-repeats-a-commit.md) | **open** |
+|  | [A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | **open** |
+|  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events](paused-relay-delivers-beside-its-successor.md) | **open** |
+|  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | **open** |
+|  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | **open** |
+|  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | **open** |
+|  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
