@@ -90,3 +90,9 @@ The million clean seeds ran before the last three of those changes to that one a
 Elections are one step, and guardians are machines of their own. A leading guardian's poll, before it answers a fence, is taken to be exact.
 News travels whole, not as changes. There are no bad disks, changes of members, checkpoints, calls during a `Prepare`, heirs,
 vetoes, tokens or deadlines, and no volatile state that a restart may lose.
+
+## What other models cover
+Three exhaustive models were deleted when this one came, although it lacks chains, mixed kinds of vote and forgetting.
+- `ballots` is back. Its nine rules were compared with `txn/ballots.rs` and `txn/branch/`, and only a name had changed.
+- `forgetting` is new, and has the six rules by which a commit with a vote from memory may be forgotten. Each has a counter-example.
+- `fence` and `era` stay deleted. They modelled trust, its withdrawal and eras, which the product no longer has.

@@ -7,12 +7,14 @@
 //! the state counts and the counter-examples.
 #![cfg(test)]
 
+mod ballots;
 mod commit;
 mod completion;
 mod counting;
 mod deadlock;
 mod failover;
 mod following;
+mod forgetting;
 mod gate;
 mod handover;
 mod one_force;

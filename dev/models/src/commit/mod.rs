@@ -1,7 +1,7 @@
 //! Commit with takeover, restarts and forgetting: what may happen, and what must hold.
 //!
 //! This is about how a decision is made and how branches learn of it, so all votes here are plain.
-//! [`crate::one_force`] has the votes that come with returns, but forgets nothing.
+//! [`crate::one_force`] and [`crate::forgetting`] have the votes that come with returns.
 
 mod protocol;
 
