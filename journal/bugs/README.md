@@ -892,6 +892,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | **open** |
 |  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | **open** |
 |  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | **open** |
+|  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
