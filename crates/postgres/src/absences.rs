@@ -22,8 +22,10 @@ const IS_OWN: &str = "(
     FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS now) = 'in progress'";
 
 /// Each with the role that looked for them, which a later one may not.
+pub type List = Vec<(Arc<Table>, Keys, String)>;
+
 #[derive(Default)]
-pub struct Absences(Mutex<Vec<(Arc<Table>, Keys, String)>>);
+pub struct Absences(pub Mutex<List>);
 
 pub fn conflict() -> Trouble {
     let why = "a session that bypasses the adapter has made a row whose key it had found absent";

@@ -3,32 +3,18 @@
 //! They share its locks, so nothing makes one wait for another, and to take turns would deadlock a call that comes
 //! back. So a call is vetoed if it changes a row that another has changed since it read that.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use amalgam::{Caller, Reason};
 
 use crate::{
-    connection::{Connection, Trouble},
+    code::names_in,
+    connection::Trouble,
     keys::Keys,
+    lexer::lex,
+    query::{Done, Query},
     reach::Reach,
 };
-
-const WRITES: &str = "
-    SELECT coalesce(pg_partition_root(oid)::oid, oid), sum(changed)::bigint, sum(inserted)::bigint
-    FROM (SELECT oid, pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) AS changed,
-                 pg_stat_get_xact_tuples_inserted(oid) AS inserted
-          FROM pg_class WHERE oid >= 16384 AND relkind = 'r') AS counts
-    WHERE changed + inserted > 0 GROUP BY 1";
-
-/// PostgreSQL's counts of the rows that a session has changed and inserted, by table.
-pub struct Writes(HashMap<u32, (i64, i64)>);
-
-impl Writes {
-    pub async fn count(connection: &Connection) -> Result<Self, Trouble> {
-        let rows = connection.query(WRITES, &[]).await?;
-        Ok(Self(rows.iter().map(|row| (row.get(0), (row.get(1), row.get(2)))).collect()))
-    }
-}
 
 /// The rows that one statement may have touched.
 #[derive(Default)]
@@ -37,6 +23,10 @@ pub struct Touched {
     /// Updated or deleted.
     pub changed: Reach,
     pub inserted: Reach,
+    /// How many rows it has updated or deleted, by table, if they were counted.
+    pub changes: HashMap<u32, i64>,
+    /// All that it has changed or inserted, which is never narrowed.
+    pub written: Reach,
 }
 
 /// A part's calls that have run a statement, by their numbers.
@@ -45,37 +35,62 @@ pub struct Calls(HashMap<u64, Call>);
 
 struct Call {
     caller: Caller,
-    read: Reach,
+    reads: HashMap<Columns, Read>,
+}
+
+/// The names in a statement's result. Nothing if that may have any column.
+type Columns = Option<BTreeSet<String>>;
+
+#[derive(Default)]
+struct Read {
+    rows: Reach,
     /// What other calls have written there since.
     overtaken: Vec<Reach>,
 }
 
 impl Touched {
-    /// Adds the tables that were written between two counts.
-    pub fn add_writes(&mut self, before: &Writes, after: &Writes) {
-        for (&table, &(changed, inserted)) in &after.0 {
-            let former = before.0.get(&table).copied().unwrap_or_default();
-            if changed != former.0 {
-                self.changed.add(table, None);
-            }
-            if inserted != former.1 {
-                self.inserted.add(table, None);
-            }
-        }
-    }
-
-    /// In this table, it was only the rows with these keys.
+    /// In this table, it was only the rows with these keys, unless it has changed more rows than that.
     pub fn narrow(&mut self, table: u32, keys: &Keys) {
-        for reach in [&mut self.read, &mut self.changed, &mut self.inserted] {
-            reach.narrow(table, keys);
+        if self.changes.get(&table).is_none_or(|&it| it <= keys.values.len() as i64) {
+            for reach in [&mut self.read, &mut self.changed, &mut self.inserted] {
+                reach.narrow(table, keys);
+            }
         }
     }
+}
+
+/// The part of its text that lists its result, if it returns rows. That is empty if there is no one such part.
+fn result_list<'a>(query: Query<'a>) -> Option<&'a str> {
+    let is_write = query.begins_with(&["insert", "update", "delete", "merge"]);
+    let mut rest = lex(query.text).skip_while(|it| is_write && !it.is("returning"));
+    let (first, mut depth) = (rest.next()?, 0);
+    let end = rest.find(|it| {
+        depth += i32::from(it.is("(")) - i32::from(it.is(")"));
+        depth == 0 && it.is("from")
+    });
+    let is_plain = is_write || first.is("select") && !rest.any(|it| it.is("select"));
+    let list = first.start + first.source.len()..end.map_or(query.text.len(), |it| it.start);
+    Some(if is_plain { &query.text[list] } else { "" })
+}
+
+fn has_all_columns(list: &str) -> bool {
+    list.split(',').any(|it| it.trim_end().ends_with('*'))
+}
+
+/// A name before a dot or a bracket, or after `AS` or `::`, is no column.
+fn columns_in(list: &str) -> Columns {
+    let lexemes = Vec::from_iter(lex(",").chain(lex(list)).chain(lex(",")));
+    let columns = lexemes
+        .windows(3)
+        .filter(|it| !(it[0].is("as") || it[0].is("::") || it[2].is(".") || it[2].is("(")));
+    let names = BTreeSet::from_iter(columns.flat_map(|it| names_in(it[1].source)));
+    (!names.is_empty() && !has_all_columns(list)).then_some(names)
 }
 
 impl Calls {
     pub fn enter(&mut self, number: u64, caller: &Caller) {
         self.0.retain(|_, call| !call.caller.is_over());
-        let new = || Call { caller: caller.clone(), read: Reach::default(), overtaken: Vec::new() };
+        let new = || Call { caller: caller.clone(), reads: HashMap::new() };
         self.0.entry(number).or_insert_with(new);
     }
 
@@ -86,34 +101,39 @@ impl Calls {
 
     /// Whether a write may matter to another call, or undo what one has written that has ended since.
     pub fn may_conflict(&self) -> bool {
-        self.overlap() || self.0.values().any(|it| !it.overtaken.is_empty())
+        self.overlap()
+            || self.0.values().flat_map(|it| it.reads.values()).any(|it| !it.overtaken.is_empty())
     }
 
-    pub fn is_running(&self, number: u64) -> bool {
-        self.0.contains_key(&number)
-    }
-
-    /// A statement that `returns_rows` has read all that it touched.
-    pub fn note(
-        &mut self,
-        number: u64,
-        touched: &Touched,
-        returns_rows: bool,
-    ) -> Result<(), Trouble> {
-        let Touched { read, changed, inserted } = touched;
-        for (&other, call) in &mut self.0 {
-            if other != number {
-                let written = [changed, inserted].into_iter().filter(|it| it.overlaps(&call.read));
-                call.overtaken.extend(written.cloned());
-            } else if call.overtaken.iter().any(|it| it.overlaps(changed)) {
-                let why = "a call wrote a row that another call of its transaction may have changed since \
-                           it was read. Make such calls one after the other, or read the row again by its key";
-                return Err(Trouble::Refused(Reason::Vetoed, why.into()));
-            } else if returns_rows {
-                call.overtaken.retain(|it| !read.names_all_of(it));
-                [read, changed, inserted].into_iter().for_each(|it| call.read.merge(it));
+    /// A statement that returns rows has read all that it touched.
+    pub fn note(&mut self, number: u64, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
+        let Touched { read, changed, inserted, .. } = &done.touched;
+        let others = self.0.iter_mut().filter(|it| *it.0 != number);
+        for earlier in others.flat_map(|it| it.1.reads.values_mut()) {
+            let written = [changed, inserted].into_iter().filter(|it| it.overlaps(&earlier.rows));
+            earlier.overtaken.extend(written.cloned());
+        }
+        let Some(Call { reads, .. }) = self.0.get_mut(&number) else { return Ok(()) };
+        if reads.values().flat_map(|it| &it.overtaken).any(|it| it.overlaps(changed)) {
+            let why = "a call wrote a row that another call of its transaction may have changed since it was \
+                       read. Make such calls one after the other, or read the same columns again by the row's key";
+            return Err(Trouble::Refused(Reason::Vetoed, why.into()));
+        }
+        let Some(list) = result_list(query) else { return Ok(()) };
+        let columns = columns_in(list);
+        for (seen, earlier) in reads.iter_mut().filter(|it| !it.1.overtaken.is_empty()) {
+            let is_as_wide = has_all_columns(list)
+                || seen
+                    .as_ref()
+                    .zip(columns.as_ref())
+                    .is_some_and(|(seen, now)| seen.is_subset(now));
+            // A row that its condition passes over is not read again.
+            if is_as_wide && read.size() == Some(done.count) {
+                earlier.overtaken.retain(|it| !read.names_all_of(it));
             }
         }
+        let rows = &mut reads.entry(columns).or_default().rows;
+        [read, changed, inserted].into_iter().for_each(|it| rows.merge(it));
         Ok(())
     }
 }

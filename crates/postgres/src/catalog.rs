@@ -9,9 +9,9 @@ use crate::{
     values::{Class, literal},
 };
 
-/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`, or that change
-/// the session: `setseed`, `set_config` and its advisory locks. The catalog notes no dependence on those.
-const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690|1599|2078|288[0-36-9]) '";
+/// In parsed code, a call of one of PostgreSQL's own functions that read tables, such as `query_to_xml`, or that use
+/// the session: `currval`, `lastval`, `setseed`, `set_config` and its advisory locks. The catalog notes no dependence on those.
+const READS: &str = "':funcid (292[3-9]|293[0-8]|3685|3689|3690|1575|1599|2078|2559|288[0-36-9]) '";
 
 /// The text does not show where an operator, a cast or a domain's check is used, so one that may read
 /// leaves no statement plain. Language 13 is C, in which extensions write theirs.

@@ -68,6 +68,8 @@ const GREETING: &str = "
            current_setting('track_counts')::bool AS counts_scans,
            CASE WHEN NOT pg_is_in_recovery()
                 THEN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int::oid END AS timeline,
+           concat(current_setting('recovery_target_name'), current_setting('recovery_target_time'),
+                  current_setting('recovery_target_lsn'), current_setting('recovery_target_xid')) AS target,
            pg_postmaster_start_time() AS server, pid, backend_start
     FROM pg_control_system(), pg_stat_get_activity(pg_backend_pid())";
 
@@ -174,6 +176,8 @@ pub struct Connection {
     pub backend: Backend,
     pub origin: String,
     pub timeline: u32,
+    /// The point to which its server was told to recover, if any.
+    pub target: String,
     pub file: File,
     /// Asks for the number of that file as it is now.
     file_query: String,
@@ -266,7 +270,7 @@ impl Address {
             )));
         }
         let timeline = row.get("timeline");
-        self.timelines.check(timeline)?;
+        self.timelines.check(timeline, row.get("target"))?;
         history::make_table(&client, self.needs_table.as_deref()).await?;
         let file = client.query_typed_one(FILE, &[]).await?;
         let file = File { table: file.get(0), node: file.get::<_, Option<_>>(1).unwrap_or(0) };
@@ -277,7 +281,7 @@ impl Address {
         let tenure = {
             let mut latest = lock(&latest_server);
             // A successor may have been accepted meanwhile.
-            self.timelines.check(timeline)?;
+            self.timelines.check(timeline, row.get("target"))?;
             latest.note(row.get("server"))
         };
         let statements = Mutex::default();
@@ -287,6 +291,7 @@ impl Address {
             backend,
             origin,
             timeline,
+            target: row.get("target"),
             file,
             file_query: format!(
                 "SELECT pg_catalog.pg_relation_filenode({}::oid)::text",

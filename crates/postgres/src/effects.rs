@@ -99,3 +99,22 @@ pub async fn may_have_notified(
 ) -> Result<bool, Trouble> {
     Ok(!connection.query(MAY_HAVE_NOTIFIED, &[&may_hide_sql]).await?.is_empty())
 }
+
+/// Whether a transaction that has an id may owe it to more than row locks. A write keeps a lock on its table, unless
+/// that is the catalog. A message for logical decoding has no table. `$1` says that a statement may have changed a row.
+const MAY_HAVE_WRITTEN: &str = "
+    SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation'
+       AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+       AND ($1 OR current_setting('transaction_isolation') <> 'read committed')
+    UNION ALL SELECT FROM pg_class WHERE $1 AND oid < 16384 AND relkind = 'r' AND 0 <
+        pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)
+    UNION ALL SELECT FROM pg_proc WHERE oid >= 16384
+       AND concat(prosrc, prosqlbody, proconfig) ~* 'emit_message|track_counts|:funcid 357[78] '
+    LIMIT 1";
+
+pub async fn may_have_written(
+    connection: &Connection,
+    may_have_changed_row: bool,
+) -> Result<bool, Trouble> {
+    Ok(!connection.query(MAY_HAVE_WRITTEN, &[&may_have_changed_row]).await?.is_empty())
+}

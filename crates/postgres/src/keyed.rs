@@ -12,6 +12,7 @@ use std::{
 };
 
 use amalgam::{TxnId, locks::Mode};
+use tokio_postgres::error::SqlState;
 
 use crate::{
     absences::{self, Absences},
@@ -33,13 +34,14 @@ use crate::{
 #[derive(Default)]
 pub struct Rows {
     /// As far as keys name them.
-    held: Mutex<HashMap<String, Mode>>,
+    pub held: Mutex<HashMap<String, Mode>>,
     wanted: Mutex<Option<Wanted>>,
     stall: Mutex<Option<Stall>>,
     /// The writer that its running statement lets pass.
     pub is_behind: Mutex<Option<TxnId>>,
     pub absences: Absences,
     pub reach: Mutex<Reach>,
+    pub written: Mutex<Reach>,
     /// See [`crate::stamps`].
     epoch: AtomicU64,
 }
@@ -248,8 +250,13 @@ impl Locking<'_> {
         let Some(mut done) = done else { return Ok(None) };
         let may_have_written = shape.verb != Verb::Select && done.count > 0;
         if may_have_written {
+            if shape.verb == Verb::Update && !creations.is_empty() {
+                // The row has another key now.
+                done.touched.written.add(table.root_id, None);
+            }
             self.wait(self.claimant().take(creations)).await?;
             lock(&self.part.written).insert(table.name.clone(), table.id);
+            done.touched.written.merge(&reach);
         }
         match &shape.insert {
             _ if !may_have_written => done.touched.read = reach,
@@ -265,6 +272,41 @@ impl Locking<'_> {
         }))
     }
 
+    /// Locks the rows to which a statement that has been undone owes this error. False if keys do not name them all.
+    pub async fn lock_cause(
+        &self,
+        query: Query<'_>,
+        keyed: &Keyed<'_>,
+        error: &Trouble,
+    ) -> Result<bool, Trouble> {
+        let is_about_row =
+            error.is(&SqlState::CHECK_VIOLATION) || error.is(&SqlState::NOT_NULL_VIOLATION);
+        if !is_about_row && !error.is(&SqlState::UNIQUE_VIOLATION) {
+            return Ok(false);
+        }
+        let statement = query.parse(self.connection).await?;
+        let naming =
+            keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
+        let candidates = match &keyed.shape.insert {
+            None if is_about_row => Vec::from_iter(naming.sought()),
+            Some(it) if it.on_conflict == OnConflict::Fail && is_about_row => return Ok(true),
+            Some(it) if it.on_conflict == OnConflict::Fail && it.rows.len() == 1 => {
+                keyed.table.keys.iter().map(|it| keys_of(it, &naming.inserted())).collect()
+            }
+            _ => Vec::new(),
+        };
+        for keys in candidates.into_iter().filter(Keys::are_exact) {
+            let (mut missing, mut reach) = (keys.clone(), Reach::default());
+            reach.add(keyed.table.root_id, Some(keys));
+            self.lock_rows(naming, &mut missing).await?;
+            if missing.values.is_empty() {
+                lock(&self.part.savepoints).note_reached(&reach);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// For a statement that takes its own locks. It is only named to the detector.
     pub async fn run_on_row(
         &self,
@@ -277,6 +319,9 @@ impl Locking<'_> {
             keyed.naming(Arguments { values: query.parameters, types: Some(statement.params()) });
         let mut done = self.queue_for_row(naming, run, |done| done.count > 0).await?;
         naming.narrow(&mut done.touched);
+        if naming.shape.verb != Verb::Select && done.count > 0 {
+            done.touched.written.add(naming.table.root_id, naming.named());
+        }
         if let Some(keys) = naming.sought().filter(|it| it.values.len() as u64 == done.count) {
             self.part.rows.hold(naming.table, &keys, mode(naming.shape));
         }

@@ -105,8 +105,17 @@ impl<'a> Naming<'a> {
         if self.shape.insert.is_none() {
             return self.sought();
         }
+        if self.is_upsert() && self.arbiters().count() > 1 {
+            return None;
+        }
         let rows = self.inserted();
-        self.arbiters().chain(&self.table.keys).map(|it| keys_of(it, &rows)).find(Keys::are_exact)
+        // The row that an upsert finds has only the key at which they met.
+        let others = self.table.keys.iter().filter(|_| !self.is_upsert());
+        self.arbiters().chain(others).map(|it| keys_of(it, &rows)).find(Keys::are_exact)
+    }
+
+    fn is_upsert(self) -> bool {
+        self.shape.insert.as_ref().is_some_and(|it| it.on_conflict == OnConflict::DoUpdate)
     }
 
     /// Leaves of its table only the rows that it names.

@@ -7,14 +7,15 @@
 //! | --- | --- |
 //! | `sql`, `part`, `effects`, `reach` | run a part's statements, prepare it and finish it |
 //! | `calls`, `numbers` | keep its calls from losing each other's updates, and `lastval` from misleading them |
-//! | `locking` | locks what a statement reads, in one of the two ways below |
+//! | `locking`, `unlocked` | lock what a statement reads, in one of the two ways below, or leave it unlocked |
 //! | `lexer`, `parsed`, `shape`, `catalog`, `stamps`, `values`, `keys` | find out which keys a statement names |
 //! | `keyed`, `claims`, `absences` | lock those keys, whether or not a row has them |
+//! | `code`, `schema` | find all the code that a statement can reach, and lock the catalog if that reads it |
 //! | `scans`, `outsiders`, `tables` | find the tables that any other statement reads, and lock those |
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
 //! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
-//! | [`proxy`], `settings` | serve drivers in any language over PostgreSQL's own protocol |
+//! | [`proxy`], `settings`, `savepoints` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `restores`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
@@ -25,6 +26,7 @@ mod adapter;
 mod calls;
 mod catalog;
 mod claims;
+mod code;
 mod connection;
 mod control;
 mod dial;
@@ -54,7 +56,9 @@ mod report;
 mod restore_points;
 mod restores;
 mod rivals;
+mod savepoints;
 mod scans;
+mod schema;
 mod settings;
 mod shape;
 mod socket;
@@ -63,6 +67,7 @@ mod stamps;
 mod succession;
 mod tables;
 mod timelines;
+mod unlocked;
 mod values;
 mod watch;
 

@@ -15,18 +15,20 @@ use tokio_postgres::error::SqlState;
 
 use crate::{
     adapter::Adapter,
-    calls::Writes,
     catalog::Table,
     claims::{Claim, Claimant},
+    code::Code,
     connection::{Connection, Trouble},
     keyed::Keyed,
     lexer::{Lexeme, lex},
     lock, outsiders,
     part::Part,
     query::{Done, Prepared, Query},
+    reach::Reach,
     reasons::reason,
     scans::{self, Scans},
-    shape::{OnConflict, Shape, Strength, Verb},
+    schema::{self, CATALOG},
+    shape::{Shape, Strength, Verb},
     stamps::Known,
     tables::{Need, Tables},
     values::Arguments,
@@ -44,10 +46,7 @@ const DEFERRED: &str = "
         pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
         + pg_stat_get_xact_tuples_deleted(tgrelid)";
 /// The end of its savepoint undoes this.
-const READ_ONLY: &str = "SET LOCAL transaction_read_only = on";
-/// A savepoint gets one of its own, beside its transaction's, when it first writes.
-const IDS: &str =
-    "SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'";
+pub const READ_ONLY: &str = "SET LOCAL transaction_read_only = on";
 const OPEN: &str = "SAVEPOINT amalgam; SELECT FROM pg_cursors WHERE name <> '' LIMIT 1";
 /// Whether a cursor is open, and this text or any stored code may move it. Parsed code calls `cursor_to_xml` 2925.
 const MAY_MOVE_CURSOR: &str = r"
@@ -96,8 +95,13 @@ impl Locking<'_> {
         let Some(shape) = parsed.shape.as_ref().filter(is_allowed) else {
             return self.persist(query, Way::Scanning).await;
         };
+        if !shape.calls.is_empty() {
+            Box::pin(self.approach_catalog(query)).await?;
+        }
         let locking = Self { is_nowait: shape.is_nowait, ..*self };
         let mut is_caught_up = self.adapter.promises.is_caught_up();
+        // The error whose cause it has locked.
+        let mut explained = None;
         loop {
             let keyed = match self.open_keyed(query, shape).await? {
                 Some(keyed) if keyed.is_plain() => keyed,
@@ -123,6 +127,19 @@ impl Locking<'_> {
                     self.catch_up().await?;
                     is_caught_up = true;
                 }
+                Err(trouble)
+                    if is_open
+                        && query.is_in_savepoint()
+                        && reason(&trouble) == Reason::Vetoed
+                        && explained != Some(trouble.to_string()) =>
+                {
+                    self.undo_and_lock(query, &Tables::new()).await?;
+                    if explained.replace(trouble.to_string()).is_some()
+                        || !Box::pin(self.lock_cause(query, &keyed, &trouble)).await?
+                    {
+                        return self.persist(query, Way::Scanning).await;
+                    }
+                }
                 Err(trouble) => return Err(trouble),
             }
         }
@@ -132,6 +149,14 @@ impl Locking<'_> {
     pub async fn describe_statement(&self, text: &str, types: &[u32]) -> Result<Done, Trouble> {
         self.command("SAVEPOINT amalgam").await?;
         let answer = self.connection.raw.describe(text, types).await?;
+        self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
+        Ok(Done { answer, ..Done::default() })
+    }
+
+    /// Runs a query of the proxy's own, and frees the locks that it took.
+    pub async fn consult(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        self.command("SAVEPOINT amalgam").await?;
+        let answer = query.run(self.connection).await?.answer;
         self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
         Ok(Done { answer, ..Done::default() })
     }
@@ -183,96 +208,12 @@ impl Locking<'_> {
         }
     }
 
-    /// The same for an unlocked statement, whose table is described only for the detector's sake.
-    async fn recall<'s>(
-        &self,
-        query: Query<'_>,
-        shape: &'s Shape,
-    ) -> Result<Option<Keyed<'s>>, Trouble> {
-        let (connection, tables) = (self.connection, &self.connection.tables);
-        let known = match tables.get(query.text) {
-            Some(known) => known,
-            None => match self.describe(shape).await? {
-                Some(keyed) if keyed.is_plain() => Known::new(shape, keyed.table),
-                other => return Ok(other),
-            },
-        };
-        let stamp = known.read_stamp(connection, &[], self.part.rows.epoch()).await?;
-        self.part.rows.next_epoch();
-        match tables.confirm((query.text, shape), &known, stamp, connection).await? {
-            true => Ok(Some(Keyed::new(shape, known.table))),
-            false => self.describe(shape).await,
-        }
-    }
-
-    /// Adds no lock to those that the statement takes by itself. It still keeps off the keys that others have found absent.
-    pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
-        // Before any write, even `SET CONSTRAINTS` has no trigger to fire.
-        let is_idle = query.takes_no_snapshot() && !self.part.may_have_written();
-        if is_idle || query.is_setting() {
-            return self.run_setting(query).await;
-        }
-        let parsed = self.adapter.texts.parse(query.text);
-        let locks_a_row = |shape: &&Shape| match &shape.insert {
-            Some(insert) => insert.on_conflict == OnConflict::DoUpdate,
-            None => shape.sharing_text.is_none(),
-        };
-        let shape = parsed.shape.as_ref().or(parsed.old_values.as_ref()).filter(locks_a_row);
-        self.note_unkeyed();
-        self.numbers_for(query).await?;
-        if query.is_read_only() {
-            return self.run_read_only(query).await;
-        }
-        let keyed = match shape {
-            Some(shape) => self.recall(query, shape).await?,
-            None => None,
-        };
-        let run = async {
-            let mut done = query.run(self.connection).await?;
-            if query.begins_with(&["insert"]) && !query.mentions("conflict") {
-                done.touched.inserted.add_everything();
-            } else if query.has_write() {
-                done.touched.changed.add_everything();
-            } else {
-                done.touched.read.add_everything();
-            }
-            Ok(done)
-        };
-        let done = match keyed {
-            Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed, run).await?,
-            // Its code may write, although its text does not show that.
-            keyed if lock(&self.part.calls).may_conflict() && !query.has_write() => {
-                let before = Writes::count(self.connection).await?;
-                let mut done = self.naming_row(query, keyed, run).await?;
-                done.touched.add_writes(&before, &Writes::count(self.connection).await?);
-                done
-            }
-            keyed => self.naming_row(query, keyed, run).await?,
-        };
-        if query.mentions("application_name") {
-            self.command(&self.connection.own_settings()).await?;
-        }
-        if self.adapter.locks_reads {
-            let written = scans::written_tables(self.connection).await?;
-            self.wait(self.claimant().take(written.iter().map(|it| Claim::any(it)).collect()))
-                .await?;
-        }
-        Ok(done)
-    }
-
-    async fn run_read_only(&self, query: Query<'_>) -> Result<Done, Trouble> {
-        self.command(&format!("SAVEPOINT amalgam; {READ_ONLY}")).await?;
-        let done = query.run(self.connection).await?;
-        let ids = self.connection.texts(&format!("{IDS}; RELEASE amalgam")).await?;
-        Ok(Done { may_have_written: ids.len() > 1, ..done })
-    }
-
-    async fn describe<'s>(&self, shape: &'s Shape) -> Result<Option<Keyed<'s>>, Trouble> {
+    pub async fn describe<'s>(&self, shape: &'s Shape) -> Result<Option<Keyed<'s>>, Trouble> {
         Ok(Table::of(shape, self.connection).await?.map(|it| Keyed::new(shape, Arc::new(it))))
     }
 
     /// Runs a statement that is not keyed. If only triggers keep it from that, it still names the row that it locks first.
-    async fn naming_row(
+    pub async fn naming_row(
         &self,
         query: Query<'_>,
         keyed: Option<Keyed<'_>>,
@@ -287,7 +228,7 @@ impl Locking<'_> {
     }
 
     /// For a statement that may lock or change anything.
-    fn note_unkeyed(&self) {
+    pub fn note_unkeyed(&self) {
         self.part.rows.note_unkeyed();
         self.connection.note_code();
     }
@@ -298,11 +239,11 @@ impl Locking<'_> {
     }
 
     /// No query of the adapter's may follow this, since that would take the transaction's snapshot too soon.
-    async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
+    pub async fn run_setting(&self, query: Query<'_>) -> Result<Done, Trouble> {
         self.note_unkeyed();
         let done = match query.is_read_only() && query.begins_with(&["show"]) {
             true => self.run_read_only(query).await?,
-            false => query.run(self.connection).await?,
+            false => self.apart(query, query.run(self.connection)).await?,
         };
         Ok(Done { may_have_written: false, may_hide_code: false, ..done })
     }
@@ -342,13 +283,25 @@ impl Locking<'_> {
             return self.persist(CHECK_DEFERRED, Way::Own).await.map(drop);
         }
         // A trigger can defer the constraints again, and then what it writes leaves more to check.
-        while self.persist(CHECK_DEFERRED, Way::Scanning).await?.may_have_written {}
-        Ok(())
+        loop {
+            let done = self.persist(CHECK_DEFERRED, Way::Scanning).await?;
+            if !done.may_have_written {
+                return Ok(());
+            }
+            self.note_written(&done.touched.written).await?;
+        }
+    }
+
+    /// A statement has written these rows.
+    pub async fn note_written(&self, written: &Reach) -> Result<(), Trouble> {
+        lock(&self.part.rows.written).merge(written);
+        self.wait_for_undone(written).await
     }
 
     /// Each round but one locks another table, so they come to an end.
     async fn persist(&self, query: Query<'_>, mut way: Way) -> Result<Done, Trouble> {
         self.note_unkeyed();
+        self.approach_catalog(query).await?;
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             let numbers = self.numbers_for(query).await?;
@@ -433,10 +386,32 @@ impl Locking<'_> {
         }
         after.note_cursors(&before, &mut lock(&self.part.cursors));
         let (may_have_written, touched) =
-            (after.has_written_in_savepoint, after.touched_since(&before));
-        let done = done.map(|done| Done { may_have_written, touched, ..done });
-        let outside = &self.adapter.control;
-        let mut unlocked = after.unlocked_since(&before, query, self.connection, outside).await?;
+            (after.has_written_in_savepoint(&before), after.touched_since(&before));
+        let (outside, is_caught) =
+            (&self.adapter.control, done.is_err() && query.is_in_savepoint());
+        let mut unlocked =
+            after.unlocked_since(&before, (query, is_caught), self.connection, outside).await?;
+        let code = Code::after(query, self.connection).await?;
+        for (id, table) in outsiders::tables_in_reach(self.connection, &code, query).await? {
+            if !before.covers(id) {
+                unlocked.entry(table).or_insert(if may_have_written {
+                    Need::Write
+                } else {
+                    Need::Read
+                });
+            }
+        }
+        // Such an error says that a name is taken, or free, or that a right is missing.
+        let tells_of_catalog =
+            is_caught && matches!(&done, Err(Trouble::Sql(it)) if it.code().starts_with("42"));
+        if (tells_of_catalog
+            || schema::may_read(&code, query)
+            || after.has_read_sequence_since(&before))
+            && !self.claimant().has_absence_in(CATALOG)
+        {
+            unlocked.insert(CATALOG.into(), Need::Read);
+        }
+        let done = done.map(|done| Done { may_have_written, touched, code: Some(code), ..done });
         if let Some(need) = after.large_objects_since(&before)
             && !self.claimant().has_absence_in(scans::LARGE_OBJECTS)
         {

@@ -2,10 +2,12 @@
 //!
 //! Parallel workers are such processes, so a locking statement gets none. Code can still ask for
 //! them again, or open a second session with `dblink`. A statement that may run such code is vetoed.
+//! One that could reach it only by a computed name locks all tables.
 
 use amalgam::Reason;
 
 use crate::{
+    code::Code,
     connection::{Connection, Trouble},
     query::Query,
 };
@@ -64,4 +66,30 @@ pub async fn check(connection: &Connection, query: Query<'_>) -> Result<(), Trou
         row.get::<_, &str>(0)
     );
     Err(Trouble::Refused(Reason::Vetoed, why))
+}
+
+/// All that the role can lock, if `$1`, or if the database has a function that opens a session or asks for workers.
+const ALL_TABLES: &str = r"
+    SELECT oid, format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+    WHERE ($1 OR EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND (
+              probin ~ 'dblink|pg_background' OR concat(prosrc, ' ', proconfig) ~* '\mmax_parallel_workers\M(?!=0)')))
+      AND oid >= 16384 AND oid <> $2 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition
+      AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')";
+
+/// The tables that this code may read in another process without naming the way, each with its id.
+pub async fn tables_in_reach(
+    connection: &Connection,
+    code: &Code,
+    query: Query<'_>,
+) -> Result<Vec<(u32, String)>, Trouble> {
+    let may_start_workers = code.is_for_workers
+        && (code.is_dynamic() || code.has_any(&["set_config", "pg_settings"]))
+        && code
+            .strings(query.text)
+            .any(|it| ["parallel", "workers"].iter().any(|word| it.to_lowercase().contains(word)));
+    if !code.is_dynamic() && !may_start_workers {
+        return Ok(Vec::new());
+    }
+    let rows = connection.query(ALL_TABLES, &[&may_start_workers, &connection.file.table]).await?;
+    Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
 }

@@ -33,8 +33,9 @@ use crate::{
     raw::Step,
     report::Report,
     restores::Ids,
+    savepoints::Savepoints,
     scans::{Cursors, Scans, Views},
-    settings::Applied,
+    settings::{Afterwards, Applied},
     tables::Tables,
 };
 
@@ -58,8 +59,8 @@ pub struct Part {
     pub written: Mutex<Ids>,
     /// The proxy owns its transaction.
     pub is_unjoined: AtomicBool,
-    /// When a client of the proxy last left it, which its service may not have answered for yet.
-    pub left_at: Mutex<Option<Instant>>,
+    pub savepoints: Mutex<Savepoints>,
+    pub afterwards: Mutex<Afterwards>,
     /// True once its owner has asked to commit, and false if it has ended before that.
     pub is_asked: watch::Sender<Option<bool>>,
     calls_begun: AtomicU64,
@@ -85,6 +86,8 @@ struct State {
     may_notify: bool,
     /// One of its statements may have run SQL that it made as it went.
     may_hide_sql: bool,
+    /// One may have written in a way that leaves no lock and no count.
+    may_hide_write: bool,
     /// One of its statements may have run a function, a view or a rule.
     may_hide_code: bool,
     /// It may have left a check for the end. True if that may be a trigger of the user's.
@@ -116,7 +119,7 @@ impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
         let (rows, tables_asked, cursors, views, calls, numbers, applied, written) =
             Default::default();
-        let (is_unjoined, left_at, is_asked, calls_begun, state, loan, has_ended) =
+        let (is_unjoined, savepoints, afterwards, is_asked, calls_begun, state, loan, has_ended) =
             Default::default();
         Self {
             txn,
@@ -130,7 +133,8 @@ impl Part {
             applied,
             written,
             is_unjoined,
-            left_at,
+            savepoints,
+            afterwards,
             is_asked,
             calls_begun,
             state,
@@ -207,9 +211,11 @@ impl Part {
                 Some(loan) => loan,
                 none => {
                     let opens_as_keyed = action == Action::Run { locks_reads: true }
-                        && query
-                            .relayed
-                            .is_none_or(|it| it.settings.0.is_empty() && !it.is_read_only)
+                        && query.relayed.is_none_or(|it| {
+                            [it.settings].into_iter().chain(it.lasting).all(|it| it.0.is_empty())
+                                && !it.is_read_only
+                                && it.savepoints.is_empty()
+                        })
                         && adapter.texts.parse(query.text).shape.is_some();
                     let keyed = opens_as_keyed.then_some(query.text);
                     none.insert(Box::pin(self.begin(adapter, keyed, patience)).await?)
@@ -217,10 +223,12 @@ impl Part {
             };
             let locking = Locking { txn: call, ..self.locking(adapter, connection) };
             lock(&self.calls).enter(number, call);
-            lock(&self.numbers).begin_statement(number);
             if let Some(relayed) = query.relayed {
+                locking.release_savepoints(number, relayed.savepoints).await?;
                 locking.apply(number, relayed).await?;
+                locking.make_savepoints(relayed.savepoints).await?;
             }
+            locking.resume_numbers(number).await?;
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
                 Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
@@ -228,12 +236,19 @@ impl Part {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
                     locking.describe_statement(query.text, types).await
                 }
-                Action::Consult => Box::pin(query.run(connection))
-                    .await
-                    .map(|it| Done { answer: it.answer, ..Done::default() }),
+                Action::Consult => Box::pin(locking.consult(query)).await,
+                Action::RollBack => Box::pin(locking.roll_back()).await,
             };
             connection.note_statement();
-            let done = done?;
+            let done = match done.map_err(|it| lock(&self.numbers).explain(it)) {
+                Err(trouble) if query.is_in_savepoint() && action != Action::RollBack => {
+                    lock(&self.numbers).note_writer(number);
+                    // It may have drawn a number, which its error shows.
+                    lock(&self.state).may_hide_code = true;
+                    Box::pin(locking.survive(trouble)).await?
+                }
+                done => done?,
+            };
             // PostgreSQL's own check misses some writes, such as those to large objects before version 16.
             if query.is_read_only() && done.may_have_written {
                 return Err(Trouble::Sql(Report::new(
@@ -241,12 +256,24 @@ impl Part {
                     "cannot write in a read-only transaction",
                 )));
             }
-            lock(&self.calls).note(number, &done.touched, query.may_return_rows())?;
-            if done.may_have_written || done.may_hide_code {
+            lock(&self.calls).note(number, query, &done)?;
+            if done.may_have_written {
+                locking.note_written(&done.touched.written).await?;
+            }
+            if query.is_in_savepoint() && locks_reads {
+                let savepoints = &mut *lock(&self.savepoints);
+                [&done.touched.read, &done.touched.written]
+                    .into_iter()
+                    .for_each(|it| savepoints.note_reached(it));
+                savepoints.note_changed(&done.touched.written);
+            }
+            if done.may_have_written || done.may_hide_code || query.begins_with(&["insert"]) {
                 lock(&self.numbers).note_writer(number);
             }
             if done.may_hide_code {
                 lock(&self.applied).note_code(query);
+                lock(&self.state).may_hide_write |= query.begins_with(&["do"])
+                    || ["emit_message", "track_counts"].iter().any(|it| query.mentions(it));
                 lock(&self.state).may_hide_sql |=
                     query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
             }
@@ -356,14 +383,19 @@ impl Part {
     }
 
     /// Whether it may have changed anything. If it has notified, its vote will fail in any case.
-    /// Row locks can pass for a write: see `journal/bugs/postgres-reader-cannot-reject.md`.
     pub async fn has_written(&self, adapter: &Adapter) -> Result<bool, Abort> {
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return Ok(false) };
         if !self.may_have_written() {
             // It may have run no query yet, and one of ours would take its snapshot too soon.
             return self.check().map(|()| false);
         }
-        Ok(self.has_any(&self.attempt(adapter, self.effects(connection)).await?))
+        let effects = self.attempt(adapter, self.effects(connection)).await?;
+        let State { may_hide_code, may_hide_write, .. } = *lock(&self.state);
+        if !effects.has_id || !may_hide_code || may_hide_write {
+            return Ok(effects.has_id);
+        }
+        let may_have_changed_row = !lock(&self.rows.written).is_empty();
+        self.attempt(adapter, effects::may_have_written(connection, may_have_changed_row)).await
     }
 
     pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {
@@ -390,6 +422,7 @@ impl Part {
         self.attempt(adapter, adapter.restores.check_used(adapter, effects.used.iter())).await?;
         if !self.has_any(&effects) && !effects.has_used_sequence {
             self.attempt(adapter, self.let_go(adapter, connection)).await?;
+            self.ask_afterwards(adapter, connection).await?;
             lock(&self.state).activity.has_seat = false;
             adapter.pool.give_back(loan.take().expect("it has just been used")).await;
             return Ok(Vote::ReadOnly);
@@ -412,7 +445,20 @@ impl Part {
         lock(&self.state).is_prepared = true;
         // A connection to another server that was checked before this promise knows nothing of it.
         connection.check_server().map_err(|trouble| self.fail(adapter.place.explain(&trouble)))?;
+        self.ask_afterwards(adapter, connection).await?;
         Ok(Vote::Recoverable)
+    }
+
+    async fn ask_afterwards(
+        &self,
+        adapter: &Adapter,
+        connection: &Connection,
+    ) -> Result<(), Abort> {
+        let Some(query) = lock(&self.afterwards).query.take() else { return Ok(()) };
+        let rows = promptly(connection.texts(&query)).await;
+        lock(&self.afterwards).values =
+            rows.map_err(|it| self.fail(adapter.place.explain(&it)))?.concat();
+        Ok(())
     }
 
     /// Applies the outcome. If anything is amiss the connection is closed, never used again, and

@@ -7,9 +7,11 @@ use tokio_postgres::{Row, Statement, types::Type};
 
 use crate::{
     calls::Touched,
+    code::Code,
     connection::{Connection, Parameters, Trouble},
     lexer::lex,
     raw::{Answer, RawStatement, Relayed},
+    report::Report,
     sql::{first_word, words},
 };
 
@@ -35,6 +37,8 @@ pub enum Action {
     Describe,
     /// Run it as it is: it is the proxy's own, and reads no table.
     Consult,
+    /// Roll back to its client's innermost savepoint. It has no text.
+    RollBack,
 }
 
 /// A statement that PostgreSQL has parsed on one connection.
@@ -73,6 +77,10 @@ pub struct Done {
     /// If not, nothing that it has written can leave a check for the end.
     pub may_have_deferred: bool,
     pub touched: Touched,
+    /// All that it may have run, if that has been looked up.
+    pub code: Option<Code>,
+    /// It has failed within its client's savepoint, and has been undone.
+    pub error: Option<Report>,
 }
 
 impl Query<'_> {
@@ -98,8 +106,9 @@ impl Query<'_> {
             })
     }
 
-    pub fn may_return_rows(self) -> bool {
-        !self.begins_with(&WRITES) || self.mentions("returning")
+    /// Whether its client can catch its error, and go on.
+    pub fn is_in_savepoint(self) -> bool {
+        self.relayed.is_some_and(|it| !it.savepoints.is_empty())
     }
 
     pub fn is_impatient(self) -> bool {
@@ -208,7 +217,7 @@ impl Query<'_> {
                 may_have_written: true,
                 may_hide_code: true,
                 may_have_deferred: true,
-                touched: Touched::default(),
+                ..Done::default()
             })
         };
         // A change to a table can spoil a statement that was parsed before it.

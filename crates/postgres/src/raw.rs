@@ -23,7 +23,7 @@ use crate::{
     lock,
     report::Report,
     settings::{Renewed, Settings},
-    socket::RawSender,
+    socket::{RawSender, whole_message},
 };
 
 const STATEMENTS_MAX: usize = 512;
@@ -39,7 +39,10 @@ pub struct Relayed<'a> {
     pub result_formats: &'a [i16],
     pub settings: &'a Settings,
     pub renewed: &'a Renewed,
-    pub calls_set_config: bool,
+    /// Those that a commit leaves, if the proxy owns the transaction.
+    pub lasting: Option<&'a Settings>,
+    /// The ids of its savepoints, from the outermost on.
+    pub savepoints: &'a [u64],
     /// Its client has said so. PostgreSQL's transaction is not, since it could then lock no rows.
     pub is_read_only: bool,
 }
@@ -136,19 +139,31 @@ impl Answer {
 
     /// The values of the first row.
     pub fn first_row(&self) -> Option<Vec<Option<&[u8]>>> {
-        let mut rest = self.rows.get(5..)?;
-        let columns = 0..rest.try_get_u16().ok()?;
-        let value = |_| match usize::try_from(rest.try_get_i32().ok()?) {
-            Ok(length) => rest.split_off(..length).map(Some),
-            Err(_) => Some(None),
-        };
-        columns.map(value).collect()
+        values_of(&self.rows)
+    }
+
+    /// The first value of each row, as text.
+    pub fn first_column(&self) -> Vec<Option<String>> {
+        let mut rest = &self.rows[..];
+        let rows = std::iter::from_fn(|| values_of(rest.split_off(..whole_message(rest)?)?));
+        rows.map(|row| row[0].map(|it| String::from_utf8_lossy(it).into())).collect()
     }
 
     /// How many rows the last statement returned or changed.
     pub fn count(&self) -> u64 {
         self.tag.rsplit(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0)
     }
+}
+
+/// Those of the `DataRow` at the start of these messages.
+fn values_of(messages: &[u8]) -> Option<Vec<Option<&[u8]>>> {
+    let mut rest = messages.get(5..)?;
+    let columns = 0..rest.try_get_u16().ok()?;
+    let value = |_| match usize::try_from(rest.try_get_i32().ok()?) {
+        Ok(length) => rest.split_off(..length).map(Some),
+        Err(_) => Some(None),
+    };
+    columns.map(value).collect()
 }
 
 impl From<PgWireError> for Report {

@@ -53,6 +53,16 @@ impl Reach {
         !other.is_anywhere && other.tables.iter().all(is_named)
     }
 
+    pub fn ids(&self) -> Vec<u32> {
+        self.tables.keys().copied().collect()
+    }
+
+    /// How many rows it has, if keys name them all.
+    pub fn size(&self) -> Option<u64> {
+        let sizes = self.tables.values().map(|keys| Some(keys.as_ref()?.values.len() as u64));
+        sizes.sum::<Option<u64>>().filter(|_| !self.is_anywhere)
+    }
+
     /// If a part's is, its transaction in PostgreSQL may not even have begun.
     pub fn is_empty(&self) -> bool {
         !self.is_anywhere && self.tables.is_empty()

@@ -6,7 +6,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use amalgam::{TxnId, server::Log};
@@ -23,6 +26,8 @@ const FILE: &str = "file ";
 const TABLE: &str = "table ";
 /// Followed by the id of such a table that has a unique key.
 const KEYED: &str = "keyed ";
+/// Followed by the id of such a table, and whether it had rows at the last look.
+const FILLED: &str = "filled ";
 
 /// A dump makes its keys after all its rows, unless it is loaded in parallel or has only rows.
 const LOOK: &str = "
@@ -30,7 +35,9 @@ const LOOK: &str = "
            NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisunique) AS lacks_key,
            EXISTS (SELECT FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid, datname)
                    WHERE datname = current_database()
-                     AND (application_name = 'pg_restore' OR command = 'COPY FROM')) AS has_loader
+                     AND (application_name = 'pg_restore' OR command = 'COPY FROM')) AS has_loader,
+           EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'psql'
+                   AND query ~* '^(\\s|--[^\\n]*)*(copy|insert|alter|set|select pg_catalog|<insufficient)') AS has_script
     FROM pg_class t WHERE oid = to_regclass('public.amalgam_commits')";
 /// For each of these tables whose id and name no longer go together: what each of the two leads to now.
 const SURVEY: &str = "
@@ -43,6 +50,21 @@ const SURVEY: &str = "
     WHERE new_id IS DISTINCT FROM id";
 
 const HAVE_KEYS: &str = "SELECT indrelid FROM pg_index WHERE indrelid = ANY($1) AND indisunique";
+
+/// By the statistics, which take no lock, and which a crash erases.
+const ARE_FILLED: &str = "SELECT id, pg_stat_get_live_tuples(id) > 0 FROM unnest($1::oid[]) AS id
+                          WHERE pg_stat_get_live_tuples(id) + pg_stat_get_tuples_inserted(id) + pg_stat_get_tuples_deleted(id) > 0";
+
+/// `VACUUM FULL` gives the table of commits a new file too, but its rows are then older than that.
+const WAS_VACUUMED: &str = "
+    SELECT EXISTS (SELECT FROM public.amalgam_commits c, pg_class t
+                   WHERE t.oid = c.tableoid AND age(c.xmin) > age(t.xmin))
+       AND (SELECT count(DISTINCT xmin::text) > 1 FROM public.amalgam_commits)";
+const SHOWS_ALL_ROWS: &str = "
+    SELECT FROM pg_class t WHERE format('%s.%I', relnamespace::regnamespace, relname) = $1 AND relkind = 'r'
+       AND has_schema_privilege(relnamespace, 'USAGE') AND has_any_column_privilege(oid, 'SELECT')
+       AND NOT row_security_active(oid)
+       AND NOT EXISTS (SELECT FROM pg_locks WHERE relation = t.oid AND pid IS NULL)";
 
 /// Where the table of commits is kept.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +79,8 @@ pub type Ids = HashMap<String, u32>;
 pub struct Restores {
     log: Log,
     known: Mutex<Known>,
+    /// The operator has just accepted the tables as they are.
+    is_written_off: AtomicBool,
 }
 
 /// What the log says.
@@ -67,6 +91,8 @@ pub struct Known {
     /// By name: its id, and the commit that first wrote it.
     tables: HashMap<String, (u32, TxnId)>,
     keyed: HashSet<u32>,
+    /// Those that had rows at the last look.
+    filled: HashSet<u32>,
     /// What each transaction that has voted changes there, if it commits.
     undecided: HashMap<TxnId, Ids>,
 }
@@ -85,6 +111,11 @@ impl Known {
         if let Some(id) = record.strip_prefix(KEYED) {
             return id.parse().ok().map(|id| _ = self.keyed.insert(id));
         }
+        if let Some((id, is_filled)) = record.strip_prefix(FILLED).and_then(|it| it.split_once(' '))
+        {
+            self.note_filled(id.parse().ok()?, is_filled.parse().ok()?);
+            return Some(());
+        }
         let mut words = record.splitn(4, ' ').skip(1);
         let (id, second, rest) = (words.next()?.parse().ok()?, words.next()?, words.next()?);
         if record.starts_with(FILE) {
@@ -97,6 +128,11 @@ impl Known {
             false => self.put(rest, id, txn),
         }
         Some(())
+    }
+
+    /// True if that is news.
+    fn note_filled(&mut self, id: u32, is_filled: bool) -> bool {
+        if is_filled { self.filled.insert(id) } else { self.filled.remove(&id) }
     }
 
     fn put(&mut self, name: &str, id: u32, txn: TxnId) {
@@ -114,7 +150,7 @@ impl Known {
 
 impl Restores {
     pub fn new(log: Log, known: Known) -> Self {
-        Self { log, known: known.into() }
+        Self { log, known: known.into(), is_written_off: false.into() }
     }
 
     /// Fails if a dump is being loaded, or has been since this connection was made.
@@ -130,6 +166,8 @@ impl Restores {
             "public.amalgam_commits has no primary key, so a dump may be only partly loaded"
         } else if is_new && rows[0].get("has_loader") {
             "a dump is being loaded, by pg_restore or COPY"
+        } else if is_new && lock(&self.known).file.is_some() && rows[0].get("has_script") {
+            "psql may still be loading a dump. The service waits until that session has ended"
         } else {
             return Ok(());
         };
@@ -142,6 +180,9 @@ impl Restores {
         let (former, file) =
             (lock(&self.known).file.clone(), (connection.file, connection.origin.clone()));
         if former.as_ref() != Some(&file) {
+            if former.is_some() && !self.is_written_off.load(Relaxed) {
+                self.check_are_filled(connection).await?;
+            }
             if former.is_none_or(|it| (it.0.table, &it.1) != (file.0.table, &file.1)) {
                 let tables = self.survey(connection).await?;
                 self.check_are_loaded(connection, &tables).await?;
@@ -156,6 +197,37 @@ impl Restores {
         for id in have_keys(connection, unkeyed).await? {
             lock(&self.known).keyed.insert(id);
             self.write_keyed(id);
+        }
+        self.is_written_off.store(false, Relaxed);
+        for row in promptly(connection.query(ARE_FILLED, &[&self.tables().1])).await? {
+            if lock(&self.known).note_filled(row.get(0), row.get(1)) {
+                self.write_filled(row.get(0), row.get(1));
+            }
+        }
+        Ok(())
+    }
+
+    /// A dump fills each table in one transaction, and the table of commits may be the first.
+    async fn check_are_filled(&self, connection: &Connection) -> Result<(), Trouble> {
+        if promptly(connection.query(WAS_VACUUMED, &[])).await?[0].get(0) {
+            return Ok(());
+        }
+        let tables = lock(&self.known).tables.clone();
+        for (name, (id, txn)) in tables {
+            let is_filled = lock(&self.known).filled.contains(&id);
+            if is_filled
+                && !promptly(connection.query(SHOWS_ALL_ROWS, &[&name])).await?.is_empty()
+                && promptly(connection.texts(&format!("SELECT 1 FROM {name} LIMIT 1")))
+                    .await?
+                    .is_empty()
+            {
+                connection.end_tenure();
+                return Err(Trouble::Unfit(format!(
+                    "{name} has lost all its rows, so a dump may be only partly loaded. It may lack the commit of \
+                     {txn}, and later ones. Load all of the dump, or accept the table as it is with \
+                     Database::restored_without, or --restored-without"
+                )));
+            }
         }
         Ok(())
     }
@@ -235,6 +307,8 @@ impl Restores {
         is_given_up: impl Fn(TxnId) -> bool,
     ) -> Result<(), Trouble> {
         let tables = self.survey(connection).await?;
+        self.is_written_off
+            .store(lock(&self.known).tables.values().any(|it| is_given_up(it.1)), Relaxed);
         if tables.iter().any(|it| lock(&self.known).writer(it).is_some_and(&is_given_up)) {
             self.adopt(&tables);
         }
@@ -281,10 +355,11 @@ impl Restores {
 
     /// Logs it all again, for a checkpoint. But no copy may follow the record of a change that may yet commit.
     pub fn copy(&self) {
-        let Known { file, tables, keyed, undecided } = &*lock(&self.known);
+        let Known { file, tables, keyed, filled, undecided } = &*lock(&self.known);
         file.iter().for_each(|it| self.write_file(it));
         for (name, &table) in tables {
             keyed.get(&table.0).into_iter().for_each(|&id| self.write_keyed(id));
+            filled.get(&table.0).into_iter().for_each(|&id| self.write_filled(id, true));
             if !undecided.values().any(|it| it.contains_key(name)) {
                 self.write_table(None, name, table);
             }
@@ -296,6 +371,10 @@ impl Restores {
         for table in tables {
             if let Some(txn) = known.writer(table) {
                 self.put(known, &table.name, table.new_id.unwrap_or(0), txn);
+                if let Some(id) = table.new_id.filter(|_| known.filled.contains(&table.id)) {
+                    known.filled.insert(id);
+                    self.write_filled(id, true);
+                }
             }
         }
     }
@@ -319,6 +398,10 @@ impl Restores {
 
     fn write_keyed(&self, id: u32) {
         self.log.write(None, format!("{KEYED}{id}")).expect("an id is short");
+    }
+
+    fn write_filled(&self, id: u32, is_filled: bool) {
+        self.log.write(None, format!("{FILLED}{id} {is_filled}")).expect("an id is short");
     }
 
     fn write_file(&self, (File { table, node }, origin): &(File, String)) {

@@ -14,13 +14,19 @@ use crate::{
     control::Control,
     locking::HIDERS,
     query::Query,
+    reach::Reach,
+    schema::CATALOG,
     tables::{Need, Tables},
 };
 
 pub const LARGE_OBJECTS: &str = "pg_catalog.pg_largeobject";
+/// What stands for all large objects, and for the catalog, among the ids of tables.
+const LARGE_OBJECTS_ID: u32 = 2613;
+const CATALOG_ID: u32 = 1259;
 
 /// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own. What the
 /// transaction has dropped shows only by its lock, and has no name. Large objects are in two tables, each with an index.
+/// Their owners are in 1214, which no change to the catalog writes alone.
 const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
@@ -37,17 +43,23 @@ const LOOK: &str = "
         UNION ALL SELECT relation, 'r', '', '', relation, ARRAY[mode], 0, 0, 0, 0, 0 FROM held
         WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
           AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation))
-    SELECT whole.*, large_objects.*, pg_stat_get_xact_tuples_updated('pg_class'::regclass) AS class_updates,
-           current_setting('transaction_isolation') AS isolation, t.*, (
+    SELECT whole.*, own.*, pg_stat_get_xact_tuples_updated('pg_class'::regclass) AS class_updates,
+           current_setting('transaction_isolation') AS isolation,
+           (SELECT count(*) FROM held JOIN pg_sequence ON seqrelid = relation WHERE mode = 'AccessShareLock') AS sequences,
+           t.*, (
                SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
                WHERE oid = coalesce(pg_partition_root(t.oid), t.oid)) AS name
     FROM (SELECT count(*) AS ids, ARRAY(
               SELECT concat(extract(epoch FROM creation_time), ' ', name) FROM pg_cursors WHERE name <> '') AS cursors
           FROM held WHERE locktype = 'transactionid') AS whole
-    CROSS JOIN (SELECT sum(pg_stat_get_xact_numscans(id))::bigint AS object_scans,
-                       sum(pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id)
-                           + pg_stat_get_xact_tuples_deleted(id))::bigint AS object_writes
-                FROM unnest('{2613, 2683, 2995, 2996}'::oid[]) AS id) AS large_objects
+    CROSS JOIN (SELECT (SELECT sum(pg_stat_get_xact_numscans(id))::bigint
+                        FROM unnest('{2613, 2683, 2995, 2996}'::oid[]) AS id) AS object_scans,
+                       pg_stat_get_xact_tuples_inserted(2995) AS objects_made,
+                       (sum(writes) FILTER (WHERE oid IN (2613, 2995)))::bigint AS object_writes,
+                       (sum(writes) FILTER (WHERE oid NOT IN (2613, 2995, 1214)))::bigint AS catalog_writes
+                FROM pg_class, LATERAL (SELECT pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
+                                               + pg_stat_get_xact_tuples_deleted(oid)) AS counts (writes)
+                WHERE oid < 16384 AND relkind = 'r') AS own
     LEFT JOIN tables t ON scans > 0 OR inserts > 0 OR blocks > 0 OR modes <> '{}' OR kind = 'm'";
 /// Whether an insert may hide a read. A function may catch the error of a broken constraint, which languages
 /// 12 to 14 cannot. Or a function, view, rule, default, check or policy may read by address, or run SQL that is made
@@ -75,8 +87,9 @@ const WRITTEN: &str = "
     SELECT DISTINCT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_locks, pg_class t
     WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation >= 16384
       AND t.oid = coalesce(pg_partition_root(relation), relation) AND relkind IN ('r', 'p')
-    UNION SELECT 'pg_catalog.pg_largeobject' FROM unnest('{2613, 2995}'::oid[]) AS id WHERE 0 <
-        pg_stat_get_xact_tuples_inserted(id) + pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)";
+    UNION SELECT CASE WHEN oid IN (2613, 2995) THEN $1 ELSE $2 END FROM pg_class
+    WHERE oid < 16384 AND oid <> 1214 AND relkind = 'r' AND 0 <
+        pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)";
 
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
@@ -89,19 +102,29 @@ pub async fn is_covered(connection: &Connection, table: &str) -> Result<bool, Tr
 
 /// The tables that the transaction may have written.
 pub async fn written_tables(connection: &Connection) -> Result<Vec<String>, Trouble> {
-    Ok(connection.query(WRITTEN, &[]).await?.iter().map(|row| row.get(0)).collect())
+    Ok(connection
+        .query(WRITTEN, &[&LARGE_OBJECTS, &CATALOG])
+        .await?
+        .iter()
+        .map(|row| row.get(0))
+        .collect())
 }
 
 /// What a transaction has used so far.
 pub struct Scans {
     tables: HashMap<u32, Table>,
-    /// A savepoint gets an id of its own, beside its transaction's, when it first writes.
-    pub has_written_in_savepoint: bool,
+    /// Those of the transaction and its open savepoints.
+    ids: i64,
     /// Each by the time at which it was opened, a space, and its name.
     cursors: Vec<String>,
     object_scans: i64,
     object_writes: i64,
     class_updates: i64,
+    is_read_committed: bool,
+    objects_made: i64,
+    catalog_writes: i64,
+    /// How many it has read as if they were tables.
+    sequences: i64,
 }
 
 /// For each cursor, the tables that were locked when it took its snapshot. A later lock comes too late for it.
@@ -144,12 +167,17 @@ impl Table {
 
 impl Scans {
     pub async fn look(connection: &Connection) -> Result<Self, Trouble> {
-        let rows = connection.query(LOOK, &[]).await?;
-        if rows.iter().any(|row| row.get::<_, &str>("isolation") != "read committed") {
+        let scans = Self::look_at_any_level(connection).await?;
+        if !scans.is_read_committed {
             let why = "a lock cannot protect a snapshot that is older than it. Stay at READ \
                        COMMITTED, or use Sql::unlocked";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
+        Ok(scans)
+    }
+
+    pub async fn look_at_any_level(connection: &Connection) -> Result<Self, Trouble> {
+        let rows = connection.query(LOOK, &[]).await?;
         let tables = rows.iter().filter_map(|row| {
             let id = row.get::<_, Option<u32>>("oid").filter(|&it| it != connection.file.table)?;
             let table = Table {
@@ -167,13 +195,16 @@ impl Scans {
             };
             Some((id, table))
         });
-        let has_written_in_savepoint = rows.iter().any(|row| row.get::<_, i64>("ids") > 1);
         let cursors = rows.first().map_or_else(Vec::new, |row| row.get("cursors"));
         let (object_scans, object_writes) =
             (rows[0].get("object_scans"), rows[0].get("object_writes"));
         Ok(Self {
             tables: tables.collect(),
-            has_written_in_savepoint,
+            ids: rows[0].get("ids"),
+            is_read_committed: rows[0].get::<_, &str>("isolation") == "read committed",
+            objects_made: rows[0].get("objects_made"),
+            catalog_writes: rows[0].get("catalog_writes"),
+            sequences: rows[0].get("sequences"),
             cursors,
             object_scans,
             object_writes,
@@ -186,13 +217,31 @@ impl Scans {
         self.tables.get(&table).is_some_and(Table::is_covered)
     }
 
+    /// All those tables.
+    pub fn covered(&self) -> Reach {
+        let mut reach = Reach::default();
+        self.tables.values().filter(|it| it.is_covered()).for_each(|it| reach.add(it.root, None));
+        reach
+    }
+
+    /// A savepoint gets an id of its own when it first writes or locks a row. So does its transaction, if that had none.
+    pub fn has_written_in_savepoint(&self, before: &Self) -> bool {
+        self.ids > before.ids.max(1)
+    }
+
+    pub fn has_read_sequence_since(&self, before: &Self) -> bool {
+        self.sequences > before.sequences
+    }
+
     /// The tables in which a row may have got a key since `before`.
     pub fn changed_since(&self, before: &Self) -> impl Iterator<Item = &str> {
         let tables = self.tables.iter().filter_map(|(id, table)| {
             let counts = before.tables.get(id).map_or((0, 0), |it| (it.inserts, it.updates));
             table.name.as_deref().filter(|_| (table.inserts, table.updates) != counts)
         });
-        tables.chain((self.object_writes != before.object_writes).then_some(LARGE_OBJECTS))
+        tables
+            .chain((self.object_writes != before.object_writes).then_some(LARGE_OBJECTS))
+            .chain((self.catalog_writes != before.catalog_writes).then_some(CATALOG))
     }
 
     pub fn large_objects_since(&self, before: &Self) -> Option<Need> {
@@ -203,22 +252,37 @@ impl Scans {
 
     pub fn touched_since(&self, before: &Self) -> Touched {
         let (mut touched, unused) = (Touched::default(), Table::default());
+        let mut note = |id, [is_read, is_changed, is_inserted]: [bool; 3]| {
+            let Touched { read, changed, inserted, written, .. } = &mut touched;
+            let kinds = [
+                (read, is_read),
+                (changed, is_changed),
+                (inserted, is_inserted),
+                (written, is_changed || is_inserted),
+            ];
+            kinds.into_iter().filter(|it| it.1).for_each(|it| it.0.add(id, None));
+        };
+        let mut changes = HashMap::new();
         for (&id, table) in &self.tables {
             let before = before.tables.get(&id).unwrap_or(&unused);
-            for (reach, is_touched) in [
-                (&mut touched.read, table.scans != before.scans),
-                (
-                    &mut touched.changed,
-                    (table.updates, table.deletes) != (before.updates, before.deletes),
-                ),
-                (&mut touched.inserted, table.inserts != before.inserts),
-            ] {
-                if is_touched {
-                    reach.add(table.root, None);
-                }
-            }
+            let count = table.updates + table.deletes - before.updates - before.deletes;
+            let (is_inserted, is_altered) = (
+                table.inserts != before.inserts,
+                table.has("AccessExclusiveLock")
+                    && (table.version != before.version || !before.is_covered()),
+            );
+            let is_read =
+                table.scans != before.scans || table.blocks != before.blocks && !is_inserted;
+            note(table.root, [is_read, count != 0 || is_altered, is_inserted]);
+            *changes.entry(table.root).or_default() += count;
         }
-        touched
+        // Whoever makes a large object looks for it, and writes its pages.
+        let is_made = self.objects_made != before.objects_made;
+        let (is_read, is_written) =
+            (self.object_scans != before.object_scans, self.object_writes != before.object_writes);
+        note(LARGE_OBJECTS_ID, [is_read, is_written && !is_made, is_made]);
+        note(CATALOG_ID, [false, false, self.catalog_writes != before.catalog_writes]);
+        Touched { changes, ..touched }
     }
 
     /// Notes the views that have been read since `before`, and checks them all.
@@ -280,16 +344,17 @@ impl Scans {
         Some(table.name.as_deref().unwrap_or("a table"))
     }
 
-    /// The tables that this statement has read since `before`, and that others could write then.
+    /// The tables that this statement has read since `before`, and that others could write then. It `is_caught` if it has
+    /// failed, and its client can go on.
     pub async fn unlocked_since(
         &self,
         before: &Self,
-        query: Query<'_>,
+        (query, is_caught): (Query<'_>, bool),
         connection: &Connection,
         outside: &Control,
     ) -> Result<Tables, Trouble> {
         let may_hide_read =
-            query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
+            is_caught || query.begins_with(&["do"]) || HIDERS.iter().any(|it| query.mentions(it));
         let (mut unlocked, unused) = (Tables::new(), Table::default());
         for (id, table) in &self.tables {
             let before = before.tables.get(id).unwrap_or(&unused);

@@ -1,7 +1,7 @@
 //! The settings of a proxy's client. Its transactions run on any connection of the pool, so each of them
 //! makes these settings anew, for itself alone.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use amalgam::Reason;
 
@@ -9,13 +9,10 @@ use crate::{
     connection::Trouble, lock, locking::Locking, query::Query, raw::Relayed, values::literal,
 };
 
-/// The settings that decide what stored code does, each with its value, and what that comes to. They are three of
-/// PostgreSQL's, and those that any code names. Parsed code has numbers for `current_setting` and `set_config`. To print
-/// it locks tables, so that is undone.
-const IN_EFFECT: &str = r"
-    SAVEPOINT amalgam;
-    SELECT DISTINCT name, current_setting(name, true), CASE name
-               WHEN 'timezone' THEN extract(timezone FROM now())::text ELSE current_setting(name, true) END
+/// The settings that decide what stored code does. They are three of PostgreSQL's, and those that any code names. Parsed
+/// code has numbers for `current_setting` and `set_config`. To print it locks tables, so this must be undone.
+pub const NAMED: &str = r"
+    SELECT name
     FROM (SELECT unnest('{role, search_path, timezone}'::text[]) UNION SELECT lower(found[1]) FROM (
               SELECT CASE WHEN prosqlbody::text ~ ':funcid (2077|2078|3294) ' THEN pg_get_function_sqlbody(oid)
                           ELSE prosrc END FROM pg_proc WHERE oid >= 16384
@@ -27,8 +24,10 @@ const IN_EFFECT: &str = r"
               WHERE tree::text ~ ':funcid (2077|3294) ') AS code (text),
           regexp_matches(text, '(?:(?:current_setting|set_config)\s*\(\s*''+|\mset\s+local\s+)([\w.]+)', 'gi') AS found
     ) AS named (name)
-    WHERE name LIKE '%.%' OR name IN ('role', 'search_path', 'timezone');
-    ROLLBACK TO amalgam; RELEASE amalgam";
+    WHERE name LIKE '%.%' OR name IN ('role', 'search_path', 'timezone')";
+/// A setting's value, and what that comes to.
+const IN_EFFECT: &str = "current_setting(name, true),
+    CASE name WHEN 'timezone' THEN extract(timezone FROM now())::text ELSE current_setting(name, true) END";
 /// It grows with each row that may leave a trigger of the user's for the end.
 const QUEUED: &str = "
     SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(tgrelid) + pg_stat_get_xact_tuples_updated(tgrelid)
@@ -52,25 +51,35 @@ pub struct Renewed {
 }
 
 /// What a part's connection has been given.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Applied {
     settings: Settings,
+    /// Those that it has got for the session, beneath the others.
+    lasting: Settings,
     /// The call whose statement was the last.
     call: Option<u64>,
     calls: HashSet<u64>,
     /// The last has run code, so its settings may be others.
     has_run_code: bool,
-    /// How many of its statements may themselves have changed them, in ways that the proxy has not read back.
-    unseen: usize,
+    /// It may have made one that the proxy could not read back.
+    has_unseen: bool,
     /// An earlier call may have made constraints immediate.
     has_set_constraints: bool,
     /// What the deferred triggers must run under, and [`QUEUED`] when that was last noted.
     for_triggers: Option<(InEffect, i64)>,
-    /// What calls had in effect when another came between their statements. Nothing if that is not known.
-    displaced: HashMap<u64, Option<Settings>>,
+    /// The calls that had such a setting when another came between their statements.
+    displaced: HashSet<u64>,
+}
+
+/// A question for a part's session once its transaction there has ended, and the first column of the answer.
+#[derive(Default)]
+pub struct Afterwards {
+    pub query: Option<String>,
+    pub values: Vec<String>,
 }
 
 /// See [`IN_EFFECT`].
+#[derive(Clone)]
 struct InEffect {
     values: Settings,
     meanings: Settings,
@@ -90,16 +99,22 @@ impl Settings {
 
     /// The statement that brings a transaction from `former` to these, if they differ or any is `renewed`.
     pub fn statement(&self, former: &Self, renewed: &BTreeSet<String>) -> Option<String> {
-        let set = |name: &str, value: &str| {
-            format!("pg_catalog.set_config({}, {value}, true)", literal(name))
-        };
-        let dropped = former.0.keys().chain(renewed).filter(|name| !self.0.contains_key(*name));
-        let changed = self
-            .0
-            .iter()
-            .filter(|&(name, it)| former.0.get(name) != Some(it) || renewed.contains(name));
-        let calls = dropped.map(|name| set(name, "NULL"));
-        let calls = Vec::from_iter(calls.chain(changed.map(|(name, it)| set(name, &literal(it)))));
+        self.make(&(&self.differences(former) | renewed), true)
+    }
+
+    fn differences(&self, other: &Self) -> BTreeSet<String> {
+        let names = self.0.keys().chain(other.0.keys());
+        names.filter(|&it| self.0.get(it) != other.0.get(it)).cloned().collect()
+    }
+
+    /// Those that are not among these go back to their defaults first, since one may be a role with fewer rights.
+    fn make(&self, names: &BTreeSet<String>, is_local: bool) -> Option<String> {
+        let (dropped, given): (Vec<_>, Vec<_>) =
+            names.iter().partition(|&it| !self.0.contains_key(it));
+        let calls = Vec::from_iter(dropped.into_iter().chain(given).map(|name| {
+            let value = self.0.get(name).map_or("NULL".into(), |it| literal(it));
+            format!("pg_catalog.set_config({}, {value}, {is_local})", literal(name))
+        }));
         (!calls.is_empty()).then(|| format!("SELECT {}", calls.join(", ")))
     }
 }
@@ -113,18 +128,12 @@ impl Applied {
 
     pub fn note_code(&mut self, query: Query<'_>) {
         self.has_run_code = true;
-        self.unseen += usize::from(may_set(query));
         self.has_set_constraints |= query.mentions("constraints");
     }
 
-    pub fn note_seen(&mut self) {
-        self.unseen = self.unseen.saturating_sub(1);
+    pub fn note_unseen(&mut self) {
+        self.has_unseen = true;
     }
-}
-
-fn may_set(query: Query<'_>) -> bool {
-    query.begins_with(&["do"]) && ["set_config", "local"].iter().any(|it| query.mentions(it))
-        || query.relayed.is_some_and(|it| it.calls_set_config)
 }
 
 fn veto<T>(why: &str) -> Result<T, Trouble> {
@@ -142,10 +151,15 @@ impl Locking<'_> {
         let must_reset = is_new && applied.has_run_code;
         if let Some(former) = former.filter(|_| is_new) {
             Box::pin(self.note_triggers(&mut applied)).await?;
-            if must_reset && lock(&self.part.calls).is_running(former) {
-                let values = Box::pin(self.in_effect()).await?.values;
-                applied.displaced.insert(former, (applied.unseen == 0).then_some(values));
+            if std::mem::take(&mut applied.has_unseen) {
+                applied.displaced.insert(former);
             }
+        }
+        if applied.displaced.contains(&call) {
+            return veto(
+                "another call of its transaction came between its statements, and a setting with a computed \
+                 name may be lost. Use SET, or make such calls one after the other",
+            );
         }
         let mut script = Vec::new();
         if must_reset || renewed.is_all && applied.has_run_code {
@@ -158,24 +172,16 @@ impl Locking<'_> {
                 script.insert(0, Box::pin(connection.texts(DEFER_AGAIN)).await?.concat().concat());
             }
         }
-        let names = if applied.has_run_code { &renewed.names } else { &BTreeSet::new() };
-        script.extend(settings.statement(&applied.settings, names));
-        if is_new {
-            (applied.has_run_code, applied.unseen) = (false, 0);
+        let mut names = if applied.has_run_code { renewed.names.clone() } else { BTreeSet::new() };
+        if let Some(lasting) = relayed.lasting.filter(|&it| *it != applied.lasting) {
+            let changed =
+                lasting.differences(&std::mem::replace(&mut applied.lasting, lasting.clone()));
+            connection.note_code();
+            script.extend(lasting.make(&changed, false));
+            names.extend(changed);
         }
-        if let Some(values) = applied.displaced.remove(&call) {
-            let Some(mut values) = values else {
-                return veto(
-                    "another call of its transaction came between its statements, and its settings \
-                             may be lost. Use SET, or make such calls one after the other",
-                );
-            };
-            values.0.retain(|name, _| {
-                !renewed.names.contains(name) && (!renewed.is_all || name == "role")
-            });
-            script.push(values.restoration());
-            applied.has_run_code = true;
-        }
+        script.extend(settings.statement(&applied.settings, &names));
+        applied.has_run_code &= !is_new;
         applied.settings.clone_from(settings);
         *lock(&self.part.applied) = applied;
         if script.is_empty() {
@@ -220,7 +226,9 @@ impl Locking<'_> {
     }
 
     async fn in_effect(&self) -> Result<InEffect, Trouble> {
-        let rows = self.connection.texts(IN_EFFECT).await?;
+        let rows = self.connection.texts(&format!(
+            "SAVEPOINT amalgam; SELECT name, {IN_EFFECT} FROM ({NAMED}) AS named; ROLLBACK TO amalgam; RELEASE amalgam"
+        )).await?;
         let column = |at: usize| {
             Settings(rows.iter().map(|row| (row[0].clone(), row[at].clone())).collect())
         };

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     claims::Claim, connection::Trouble, lock, locking::Locking, part::Part, query::Query,
-    scans::LARGE_OBJECTS,
+    scans::LARGE_OBJECTS, schema::CATALOG,
 };
 
 const METRIC: &str = "amalgam_postgres_table_locks_total";
@@ -59,8 +59,8 @@ impl Locking<'_> {
         let mut opening = "ROLLBACK TO amalgam";
         for (table, &need) in tables {
             let take = match need {
-                // Only a superuser may lock their table, so all of them go by one key that no row has.
-                _ if table == LARGE_OBJECTS => {
+                // Only a superuser may lock these, so each goes by one key that no row has.
+                _ if [LARGE_OBJECTS, CATALOG].contains(&&**table) => {
                     self.command(opening).await?;
                     let all = Claim::absence(table, std::iter::empty(), need == Need::Write);
                     self.claim_absences(vec![all]).await?;

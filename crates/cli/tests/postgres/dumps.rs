@@ -157,3 +157,29 @@ async fn a_load_that_was_interrupted_after_the_table_of_commits_is_refused() {
         .await;
     assert_serves_nothing(&fleet, &get(0)).await;
 }
+
+#[tokio::test]
+async fn a_table_is_not_served_before_a_load_has_filled_it() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.alter("CREATE TABLE notes (n int)").await;
+    fleet.commit(&format!("{}\nINSERT INTO notes VALUES (7), (8)", bump(0))).await.unwrap();
+    fleet.commit("CREATE TABLE unused ()").await.unwrap();
+    fleet.settle().await;
+    // A start notes which tables have rows, as the janitor does every second.
+    fleet.alter("ANALYZE notes").await;
+    fleet.stop_service(1).await;
+    fleet.start_service(1);
+    dump(&fleet).await;
+    let count = "SELECT count(*)::text FROM notes";
+    // It was interrupted before a table that has no key.
+    fleet.alter(&(restore(TABLES[0]) + "DROP TABLE notes; CREATE TABLE notes (n int)")).await;
+    assert_serves_nothing(&fleet, count).await;
+    // It has only rows, and inserts them one by one.
+    let loader = fleet.bypass(1).await;
+    loader.batch_execute("SET application_name = psql").await.unwrap();
+    loader.batch_execute("INSERT INTO notes VALUES (7)").await.unwrap();
+    assert_serves_nothing(&fleet, count).await;
+    loader.batch_execute("INSERT INTO notes VALUES (8)").await.unwrap();
+    drop(loader);
+    eventually(async || fleet.commit(count).await == Ok("2".into())).await;
+}

@@ -5,7 +5,6 @@ use amalgam::Reason;
 use crate::{
     failover::bump_both,
     fleet::{Fleet, assert_broken, bump, first_abort, get, sql, tea},
-    isolation::is_free,
 };
 
 // Known issue: journal/bugs/postgres-refilled-table-goes-unnoticed.md
@@ -17,36 +16,6 @@ async fn a_table_that_was_emptied_and_filled_from_an_older_dump_is_refused() {
     bump_both(&fleet).await;
     fleet.alter("TRUNCATE cells; INSERT INTO cells TABLE dump").await;
     assert_ne!(fleet.try_read(1, 0).await, Ok("0".into()), "it served the old row");
-}
-
-// Known issue: journal/bugs/postgres-catalog-is-not-locked.md
-#[tokio::test]
-#[should_panic(expected = "it saw both sides of a commit")]
-async fn a_reader_of_the_catalog_sees_no_mix() {
-    let fleet = Fleet::start(2).await;
-    let (reader, count) = (fleet.begin().await, "SELECT count(*)::text FROM pg_tables");
-    let before = sql(&reader, 1, count).await.unwrap();
-    _ = fleet.commit("SET LOCAL lock_timeout = '1s'\nCREATE TABLE notes ()").await;
-    assert_eq!(sql(&reader, 1, count).await.unwrap(), before, "it saw both sides of a commit");
-}
-
-// Known issue: journal/bugs/postgres-computed-dblink-reads-unlocked.md
-#[tokio::test]
-#[should_panic(expected = "its read is not locked")]
-async fn a_second_session_behind_a_computed_name_is_vetoed() {
-    let fleet = Fleet::start(2).await;
-    let admin = "CREATE EXTENSION dblink; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO clerk";
-    fleet.session(1, "postgres").await.batch_execute(admin).await.unwrap();
-    let read = format!(
-        "DO $a$BEGIN EXECUTE 'SELECT db' || 'link_connect_u($1)' USING $${}$$; \
-         EXECUTE 'SELECT n FROM db' || 'link(''TABLE cells'') AS t (id int, n bigint)'; END$a$",
-        fleet.address(1)
-    );
-    let txn = fleet.begin().await;
-    assert!(
-        sql(&txn, 1, &read).await.is_err() || !is_free(&fleet, &bump(0)).await,
-        "its read is not locked"
-    );
 }
 
 // Known issue: journal/bugs/postgres-doubt-holds-up-unlocked-reads.md

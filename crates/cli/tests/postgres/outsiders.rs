@@ -107,3 +107,20 @@ async fn a_statement_that_may_start_workers_or_a_session_by_itself_is_vetoed() {
         session.batch_execute("DROP SCHEMA odd CASCADE").await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_second_session_behind_a_computed_name_is_vetoed() {
+    let fleet = Fleet::start(2).await;
+    let admin = "CREATE EXTENSION dblink; GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA public TO clerk";
+    fleet.session(1, "postgres").await.batch_execute(admin).await.unwrap();
+    let read = format!(
+        "DO $a$BEGIN EXECUTE 'SELECT db' || 'link_connect_u($1)' USING $${}$$; \
+         EXECUTE 'SELECT n FROM db' || 'link(''TABLE cells'') AS t (id int, n bigint)'; END$a$",
+        fleet.address(1)
+    );
+    let txn = fleet.begin().await;
+    assert!(
+        sql(&txn, 1, &read).await.is_err() || !is_free(&fleet, &bump(0)).await,
+        "its read is not locked"
+    );
+}

@@ -120,9 +120,7 @@ async fn a_restore_drill_cannot_take_over_the_database_of_a_service_that_is_down
     assert_a_drill_is_refused(&fleet).await;
 }
 
-// Known issue: journal/bugs/drill-takes-a-promoted-live-database.md
 #[tokio::test]
-#[should_panic(expected = "the drill has used the live database: Ok")]
 async fn a_restore_drill_cannot_take_over_a_database_that_was_promoted_since_the_cut() {
     let mut fleet = Fleet::start(2).await;
     order(&fleet.hosts[0]).await;

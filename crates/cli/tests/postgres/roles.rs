@@ -117,7 +117,7 @@ async fn a_table_of_commits_that_a_stranger_has_made_is_refused() {
     assert_eq!(fleet.read(1, 0).await, 0);
 }
 
-/// The role outlives the reader, and the writer's keyed statement gives no sign of it.
+/// All these transactions have one connection.
 #[tokio::test]
 async fn a_role_that_an_earlier_transaction_set_for_the_session_does_not_prepare() {
     let fleet = Fleet::start(1).await;
@@ -127,6 +127,7 @@ async fn a_role_that_an_earlier_transaction_set_for_the_session_does_not_prepare
         let txn = fleet.begin().await;
         sql(&txn, 1, lines).await.unwrap();
         txn.commit().await.unwrap();
+        assert_eq!(fleet.commit("SHOW role").await.unwrap(), "none", "after {lines}");
     }
     assert_eq!(fleet.read(1, 0).await, 3);
 }

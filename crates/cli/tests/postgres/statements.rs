@@ -248,9 +248,7 @@ async fn a_notification_is_vetoed_wherever_it_hides() {
 }
 
 /// Row locks give a transaction an id, as a write does. Its connection has just been a writer's.
-// Known issue: journal/bugs/postgres-reader-cannot-reject.md
 #[tokio::test]
-#[should_panic(expected = "it could not reject after SELECT FROM cells WHERE n >= 0 FOR UPDATE")]
 async fn a_handler_that_has_only_locked_rows_may_reject() {
     let fleet = Fleet::start(1).await;
     let take = "SELECT FROM cells WHERE n >= 0 FOR UPDATE";

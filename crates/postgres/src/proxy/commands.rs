@@ -22,8 +22,11 @@ pub enum Command {
     SetCharacteristics(Modes),
     Commit,
     Rollback,
-    /// With its tag. Any error aborts the whole transaction, so a savepoint is of no use. And nobody listens.
-    Ignored(&'static str),
+    Savepoint(String),
+    Release(String),
+    RollBackTo(String),
+    /// Nobody listens.
+    Unlisten,
     /// `clause` is what follows `SET`, or nothing for the default.
     Set {
         name: String,
@@ -61,7 +64,6 @@ pub enum Argument {
     Parameter,
 }
 
-pub const ROLLBACK_TO: &str = "rolling back to a savepoint";
 /// The first words of all commands but calls.
 const VERBS: [&str; 18] = [
     "abort",
@@ -150,6 +152,7 @@ impl Command {
                 "cannot insert multiple commands into a prepared statement",
             ));
         }
+        let last_name = || lexemes[texts.len() - 1].name().into_owned();
         Ok(match texts[..] {
             [] => Self::Empty,
             ["begin", ref modes @ ..] | ["start", "transaction", ref modes @ ..] => {
@@ -159,20 +162,23 @@ impl Command {
             ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => {
                 Self::Rollback
             }
-            ["rollback", ..] if texts.contains(&"to") => {
-                return unsupported(ROLLBACK_TO);
+            ["rollback", "to", ref rest @ ..]
+            | ["rollback", "work" | "transaction", "to", ref rest @ ..]
+                if matches!(rest, [_] | ["savepoint", _]) =>
+            {
+                Self::RollBackTo(last_name())
             }
             ["commit" | "end" | "rollback" | "abort", ..] | ["prepare", "transaction", ..] => {
                 return unsupported("chained or prepared transactions");
             }
-            ["savepoint", _] => Self::Ignored("SAVEPOINT"),
-            ["unlisten", _] => Self::Ignored("UNLISTEN"),
-            ["release", _] | ["release", "savepoint", _] => Self::Ignored("RELEASE"),
+            ["savepoint", _] => Self::Savepoint(last_name()),
+            ["unlisten", _] => Self::Unlisten,
+            ["release", _] | ["release", "savepoint", _] => Self::Release(last_name()),
             ["copy" | "listen" | "prepare" | "execute", ..] => {
                 return unsupported(&texts[0].to_uppercase());
             }
             ["deallocate", name] | ["deallocate", "prepare", name] => {
-                Self::Deallocate((name != "all").then(|| lexemes[texts.len() - 1].name().into()))
+                Self::Deallocate((name != "all").then(last_name))
             }
             ["discard", "all"] => Self::DiscardAll,
             ["close", "all"] => Self::CloseAll,

@@ -12,6 +12,7 @@ use std::{
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
 
+use super::origin::Origin;
 use crate::socket::Stream;
 
 /// A client whose machine has gone would otherwise keep its place for ever.
@@ -49,22 +50,27 @@ impl Listener {
         Ok(Self(Kind::Unix { socket, password, user }))
     }
 
-    pub(super) async fn accept(&self) -> io::Result<(Box<dyn Stream>, Pass)> {
+    pub(super) async fn accept(&self) -> io::Result<(Box<dyn Stream>, Pass, Origin)> {
         match &self.0 {
             Kind::Tcp { socket, password } => {
-                let (stream, _) = socket.accept().await?;
+                let (stream, peer) = socket.accept().await?;
                 stream.set_nodelay(true)?;
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-                Ok((Box::new(stream), Pass::Password(password.clone())))
+                Ok((
+                    Box::new(stream),
+                    Pass::Password(password.clone()),
+                    Origin::tcp(peer, socket.local_addr()?.port()),
+                ))
             }
             Kind::Unix { socket, password, user } => {
                 let (stream, _) = socket.accept().await?;
+                let peer = stream.peer_cred()?;
                 let pass = match password {
                     Some(password) => Pass::Password(password.clone()),
-                    None if [0, *user].contains(&stream.peer_cred()?.uid()) => Pass::Granted,
+                    None if [0, *user].contains(&peer.uid()) => Pass::Granted,
                     None => Pass::Denied,
                 };
-                Ok((Box::new(stream), pass))
+                Ok((Box::new(stream), pass, Origin::unix(peer.uid(), peer.pid())))
             }
         }
     }

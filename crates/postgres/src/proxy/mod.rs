@@ -9,15 +9,17 @@
 //! | --- | --- |
 //! | `listener`, `client`, `login` | accept a client, frame its messages, and let it in |
 //! | `protocol` | the simple and the extended query protocols: statements, portals and `Sync` |
-//! | `commands`, `session` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
+//! | `commands`, `session`, `blocks` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
 //! | `variables`, `set_config`, `read_back` | check and keep a client's settings |
 //! | `work` | the call in which a client's statements run |
-//! | `unjoined` | keeps the rest of a request from committing by itself |
+//! | `unjoined`, `origin` | keep the rest of a request from committing by itself |
 
+mod blocks;
 mod client;
 mod commands;
 mod listener;
 mod login;
+mod origin;
 mod protocol;
 mod read_back;
 mod session;
@@ -41,7 +43,7 @@ use tokio::{
 };
 
 pub use self::listener::{Listener, bind_unix};
-use self::{client::Client, listener::Pass, protocol::Conversation};
+use self::{client::Client, listener::Pass, origin::Origin, protocol::Conversation};
 use crate::{
     Database, Door, Postgres,
     adapter::{Adapter, Handler},
@@ -60,7 +62,7 @@ struct Proxy {
     /// Owns the transactions of clients that have joined none.
     owner: OnceCell<Host>,
     timeout: Duration,
-    joins: Mutex<unjoined::Ended>,
+    joins: Arc<unjoined::Ended>,
     /// There is a new one for each connection to the daemon.
     adapter: Mutex<Weak<Adapter>>,
     /// By the two numbers that a request to cancel must show.
@@ -114,10 +116,10 @@ async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
     let mut clients = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((stream, pass)) => {
+            Ok((stream, pass, origin)) => {
                 while clients.try_join_next().is_some() {}
                 let has_room = clients.len() < CLIENTS_MAX;
-                clients.spawn(attend(proxy.clone(), Client::new(stream), pass, has_room));
+                clients.spawn(attend(proxy.clone(), Client::new(stream), (pass, origin), has_room));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -127,8 +129,8 @@ async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
     }
 }
 
-async fn attend(proxy: Arc<Proxy>, mut client: Client, pass: Pass, has_room: bool) {
-    let ended = match login::admit(&proxy, &mut client, pass, has_room).await {
+async fn attend(proxy: Arc<Proxy>, mut client: Client, arrival: (Pass, Origin), has_room: bool) {
+    let ended = match login::admit(&proxy, &mut client, arrival, has_room).await {
         Ok(Some(session)) => Conversation::new(session, &mut client).run().await,
         other => other.map(drop),
     };

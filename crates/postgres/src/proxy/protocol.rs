@@ -111,6 +111,10 @@ impl<'a> Conversation<'a> {
         self.client.flush().await?;
         loop {
             let message = self.client.receive().await?;
+            self.session
+                .fatal
+                .take_if(|_| !matches!(message, Frontend::Sync(_)))
+                .map_or(Ok(()), Err)?;
             let (is_last, is_flush) = match message {
                 Frontend::Terminate(_) => return Ok(()),
                 Frontend::Sync(_) => (true, true),
@@ -292,6 +296,7 @@ impl<'a> Conversation<'a> {
             statement.command,
             Command::Commit
                 | Command::Rollback
+                | Command::RollBackTo(_)
                 | Command::Call { .. }
                 | Command::Begin(_)
                 | Command::Empty

@@ -1,183 +1,155 @@
 //! Reads back the settings that a client's statement has made in PostgreSQL, so that they last as they would there.
+//!
+//! PostgreSQL shows a setting's value at any time, but whether it lasts only once the transaction has ended. So the
+//! proxy takes it for local, or for lasting, only if all the code in reach agrees. Otherwise its scope is *unknown*.
+//! That is asked after the commit if the proxy owns the transaction. A joined one goes on, so its `COMMIT` is refused.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use super::{
     client::Client,
     commands::unsupported,
     session::{Binding, Session, Statement},
-    set_config::{self, Lasting, SetConfig},
-    variables::Variables,
+    set_config::{Setter, dotted_names},
+    variables::{FIXED, Scope},
 };
-use crate::{
-    catalog,
-    lexer::{Kind, lex},
-    lock,
-    raw::Answer,
-    report::Report,
-    values::literal,
-};
+use crate::{code::Code, lock, raw::Answer, report::Report, settings::NAMED, values::literal};
+
+/// The adapter makes these for itself.
+const OWN: [&str; 7] = [
+    "amalgam.numbers",
+    "application_name",
+    "client_connection_check_interval",
+    "client_min_messages",
+    "default_transaction_isolation",
+    "max_parallel_workers",
+    "max_parallel_workers_per_gather",
+];
 
 impl Session {
-    /// Runs a statement, and keeps what its `DO` block, or a function that it names, has set for the session.
+    /// Runs a statement, and makes what it has set the client's own, as if that had said `SET`.
     pub(super) async fn run_code(
         &mut self,
         statement: &Statement,
         binding: &Binding,
         client: &mut Client,
     ) -> Result<Answer, Report> {
-        let mut earlier = None;
-        if self.variables.has_run_code {
-            let lasting = Box::pin(self.lasting(&statement.text, client)).await?;
-            let values = Box::pin(self.read_settings(&lasting.names(), client)).await?;
-            earlier = Some((lasting, values));
-        }
         let done = self.run(statement, binding, client).await?;
-        if done.may_hide_code {
-            self.variables.has_run_code = true;
-            let (lasting, before) = match earlier {
-                Some(earlier) => earlier,
-                None => (Box::pin(self.lasting(&statement.text, client)).await?, Vec::new()),
-            };
-            Box::pin(self.keep_changed(&lasting, &before, client)).await?;
+        if let Some(code) = &done.code {
+            Box::pin(self.read_back(code, statement, binding, client)).await?;
         }
         Ok(done.answer)
     }
 
-    /// Keeps those that differ from `before`, or from the client's own values if that is empty.
-    async fn keep_changed(
+    async fn read_back(
         &mut self,
-        lasting: &Lasting,
-        before: &[Option<String>],
+        code: &Code,
+        statement: &Statement,
+        binding: &Binding,
         client: &mut Client,
     ) -> Result<(), Report> {
-        let names = lasting.names();
-        let after = self.read_settings(&names, client).await?;
-        for (place, (name, value)) in names.iter().zip(after).enumerate() {
-            let former = match before.get(place) {
-                Some(former) => former.clone().unwrap_or_default(),
-                None => self.variables.value(&self.proxy, name, true).await?,
-            };
-            let text = value.as_deref().unwrap_or_default();
-            if text == former {
-                continue;
-            }
-            if lasting.reset.contains(name)
-                && text == Variables::default_value(&self.proxy, name).await?
-            {
-                self.variables.set(&self.proxy, name, None, false).await?;
-            } else if lasting.set.contains(name) {
-                self.keep(name, value, false).await?;
-            }
+        let strings = || {
+            let values =
+                binding.values.iter().filter_map(|it| str::from_utf8(it.bytes.as_ref()?).ok());
+            code.strings(&statement.text).chain(values.map(str::to_owned))
+        };
+        let setters = Setter::all(code, statement, binding, strings())?;
+        let has_computed = setters.iter().any(|it| it.name.is_none());
+        let mut names = BTreeSet::from_iter(setters.iter().filter_map(|it| it.name.clone()));
+        if has_computed
+            || code.is_opaque()
+            || code.has_any(&["pg_settings"])
+            || names.contains("all")
+        {
+            names.extend(strings().flat_map(|it| dotted_names(&it)));
+            names.extend(self.variables.settings().0.keys().cloned());
+            let listed = format!(
+                "{NAMED} UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'"
+            );
+            names.extend(self.consult(listed, client).await?.first_column().into_iter().flatten());
+        }
+        let is_ours = |name: &str| OWN.contains(&name) || FIXED.contains(&name);
+        names.retain(|name| {
+            !is_ours(name) || setters.iter().any(|it| it.is_sure && it.name.as_ref() == Some(name))
+        });
+        if names.is_empty() {
+            return Ok(());
+        }
+        let has_changed =
+            self.keep_changes(&Vec::from_iter(names.clone()), &setters, client).await?;
+        // PostgreSQL lists no setting of the user's own, so one whose name was put together may have been missed.
+        let joins_strings = || {
+            code.has_any(&["concat", "concat_ws", "format"])
+                || code.sources.iter().chain([&statement.text]).any(|it| it.contains("||"))
+        };
+        if has_computed && (!has_changed || joins_strings()) {
+            self.variables.known_names.get_or_insert(names);
+            self.work.iter().for_each(|it| lock(&it.sql.part.applied).note_unseen());
         }
         Ok(())
     }
 
-    async fn lasting(&mut self, text: &str, client: &mut Client) -> Result<Lasting, Report> {
-        let sources = self.sources(text, client).await?;
-        Ok(set_config::lasting_in(&sources.join("\n;")).unwrap_or_default())
-    }
-
-    /// Of the block in this statement, or of the functions that it names and that may set something.
-    async fn sources(&mut self, text: &str, client: &mut Client) -> Result<Vec<String>, Report> {
-        if lex(text).next().is_some_and(|it| it.is("do")) {
-            return Ok(lex(text).filter_map(|it| it.string()).collect());
-        }
-        let calls = lex(text)
-            .zip(lex(text).skip(1))
-            .filter(|(name, next)| next.is("(") && name.kind != Kind::Sign);
-        let names = BTreeSet::from_iter(calls.map(|it| it.0.name().into_owned()));
-        if names.is_empty() {
-            return Ok(Vec::new());
-        }
-        let query = format!(
-            "SELECT string_agg(quote_literal(prosrc), ',') FROM pg_catalog.pg_proc
-             WHERE proname = ANY({}) AND oid >= 16384 AND prosrc ~* 'set'",
-            catalog::names(names.iter())
-        );
-        let literals = self.first_row(query, client).await?.pop().flatten().unwrap_or_default();
-        Ok(lex(&literals).filter_map(|it| it.string()).collect())
-    }
-
-    async fn keep(
-        &mut self,
-        name: &str,
-        value: Option<String>,
-        is_local: bool,
-    ) -> Result<(), Report> {
-        if let Some(work) = &self.work {
-            lock(&work.sql.part.applied).note_setting(name, value.clone());
-        }
-        self.variables.keep(&self.proxy, name, value, is_local).await
-    }
-
-    /// Runs a statement with these calls, and makes the values that they set the client's own, as if it had said `SET`.
-    pub(super) async fn configure(
-        &mut self,
-        calls: &[SetConfig],
-        statement: &Statement,
-        binding: &Binding,
-        client: &mut Client,
-    ) -> Result<Answer, Report> {
-        let values = &binding.values[..];
-        let are_all_named = calls.iter().all(|it| it.name(values).is_some());
-        let (names, calls): (Vec<_>, Vec<_>) =
-            calls.iter().filter_map(|it| Some((it.name(values)?, it))).unzip();
-        let mut scopes = HashMap::new();
-        for (name, call) in names.iter().zip(&calls) {
-            if *scopes.entry(name).or_insert(call.is_local(values)) != call.is_local(values) {
-                return unsupported(
-                    "set_config for both the session and the transaction in one statement",
-                );
-            }
-        }
-        let before = match calls.iter().all(|it| it.is_sure) {
-            true => Vec::new(),
-            false => self.read_settings(&names, client).await?,
-        };
-        let answer = self.run(statement, binding, client).await?.answer;
-        self.variables.has_run_code = true;
-        let after = self.read_settings(&names, client).await?;
-        for (place, ((name, call), value)) in names.iter().zip(calls).zip(after).enumerate() {
-            let is_local = call.is_local(values);
-            if call.is_sure || value != before[place] {
-                self.keep(name, value, is_local).await?;
-            } else if !is_local
-                && self.variables.value(&self.proxy, name, false).await?
-                    != value.unwrap_or_default()
-            {
-                return unsupported(
-                    "set_config under a condition, for a setting that the transaction has changed. Use SET",
-                );
-            }
-        }
-        if let Some(work) = self.work.as_ref().filter(|_| are_all_named) {
-            lock(&work.sql.part.applied).note_seen();
-        }
-        Ok(answer)
-    }
-
-    async fn read_settings(
+    /// True if there were any.
+    async fn keep_changes(
         &mut self,
         names: &[String],
+        setters: &[Setter],
         client: &mut Client,
-    ) -> Result<Vec<Option<String>>, Report> {
-        if names.is_empty() {
-            return Ok(Vec::new());
+    ) -> Result<bool, Report> {
+        let after = self.consult(values_query(names), client).await?.first_column();
+        let before = self.variables.values(&self.proxy, names, Scope::Transaction).await?;
+        let mut has_changed = false;
+        for ((name, value), before) in names.iter().zip(after).zip(before) {
+            let (text, one) = (value.clone().unwrap_or_default(), std::slice::from_ref(name));
+            let any = |holds: fn(&Setter) -> bool| {
+                setters.iter().any(|it| {
+                    it.name.as_ref().is_none_or(|it| it == name || it == "all" && name != "role")
+                        && holds(it)
+                })
+            };
+            let (may_be_local, may_last) =
+                (any(|it| it.is_local != Some(false)), any(|it| it.is_local != Some(true)));
+            let is_sure = any(|it| it.is_sure && it.name.is_some());
+            let is_set = is_sure || text != before;
+            let was_known = self.variables.known_names.as_ref().is_none_or(|it| it.contains(name));
+            let lasts = may_last
+                && !may_be_local
+                && (is_sure
+                    || is_set && was_known
+                    || self.variables.values(&self.proxy, one, Scope::Session).await? == [&*text]);
+            if is_set {
+                has_changed = true;
+                self.work
+                    .iter()
+                    .for_each(|it| lock(&it.sql.part.applied).note_setting(name, value.clone()));
+                let may_be_reset = any(|it| it.is_reset) || !may_last && !may_be_local;
+                self.variables.adopt(&self.proxy, name, value, !lasts, may_be_reset).await?;
+            }
+            if !lasts && (may_last || is_set && !may_be_local) {
+                self.variables.of_unknown_scope.insert(name.clone());
+            }
         }
-        let columns = Vec::from_iter(
-            names.iter().map(|it| format!("pg_catalog.current_setting({}, true)", literal(it))),
-        );
-        self.first_row(format!("SELECT {}", columns.join(", ")), client).await
+        Ok(has_changed)
     }
 
-    async fn first_row(
-        &mut self,
-        query: String,
-        client: &mut Client,
-    ) -> Result<Vec<Option<String>>, Report> {
-        let answer = self.consult(query, client).await?;
-        let row = answer.first_row().unwrap_or_default().into_iter();
-        Ok(row.map(|it| it.map(|it| String::from_utf8_lossy(it).into())).collect())
+    /// Before a commit: sees to it that PostgreSQL is asked for the settings whose scope is unknown.
+    pub(super) fn ask_for_scopes(&self) -> Result<(), Report> {
+        let names = Vec::from_iter(self.variables.of_unknown_scope.iter().cloned());
+        let Some(work) = self.work.as_ref().filter(|_| !names.is_empty()) else { return Ok(()) };
+        // The adapter prepares under its own role.
+        if let Some(name) = names.iter().find(|it| work.is_joined() || *it == "role") {
+            return unsupported(&format!(
+                "code that may have set {name} either for the transaction or for the session. Use SET LOCAL there, \
+                 or SET or RESET it before the COMMIT"
+            ));
+        }
+        lock(&work.sql.part.afterwards).query = Some(values_query(&names));
+        Ok(())
     }
+}
+
+/// It gives a row for each of these settings, with its value.
+pub fn values_query(names: &[String]) -> String {
+    let names = Vec::from_iter(names.iter().map(|it| literal(it))).join(", ");
+    format!("SELECT pg_catalog.current_setting(pg_catalog.unnest(ARRAY[{names}]), true)")
 }

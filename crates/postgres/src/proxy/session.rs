@@ -14,15 +14,18 @@ use tokio_postgres::types::{ToSql, Type};
 
 use super::{
     Proxy,
+    blocks::{Failure, Savepoint},
     client::Client,
-    commands::{Argument, Command, Function, Modes, ROLLBACK_TO, unsupported},
-    unjoined::{self, LastJoin},
+    commands::{Argument, Command, Function, Modes, unsupported},
+    origin::Origin,
+    unjoined::{self, Joins},
     variables::{self, Variables},
     work::{Work, client_has_gone},
 };
 use crate::{
     Sql,
     connection::{Trouble, promptly},
+    lock,
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
     report::Report,
@@ -33,13 +36,13 @@ pub struct Session {
     pub variables: Variables,
     /// Idle outside a block, where statements form one transaction up to the next `ReadyForQuery`.
     pub status: TransactionStatus,
-    modes: Modes,
-    /// Its block has failed where PostgreSQL's would have gone on, so its driver may expect a commit.
-    is_spoiled: bool,
-    /// That was at a `ROLLBACK TO`. A driver may then roll back all, and take that for what its program had asked.
-    has_lost_savepoint: bool,
+    pub(super) modes: Modes,
+    pub(super) savepoints: Vec<Savepoint>,
+    pub(super) failure: Option<Failure>,
+    /// Why the connection must end: the proxy has lost track of its settings.
+    pub fatal: Option<Report>,
     pub(super) work: Option<Work>,
-    last_join: Option<LastJoin>,
+    joins: Joins,
     cancelled: Arc<Notify>,
 }
 
@@ -63,23 +66,39 @@ impl Statement {
     }
 }
 
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.joins.end();
+        self.joins.origin.note_closed();
+    }
+}
+
 impl Session {
-    pub(super) fn new(proxy: Arc<Proxy>, variables: Variables, cancelled: Arc<Notify>) -> Self {
+    pub(super) fn new(
+        proxy: Arc<Proxy>,
+        variables: Variables,
+        origin: Origin,
+        cancelled: Arc<Notify>,
+    ) -> Self {
         Self {
+            joins: Joins::new(origin, proxy.joins.clone()),
             proxy,
             variables,
             status: TransactionStatus::Idle,
             modes: Modes::default(),
-            is_spoiled: false,
-            has_lost_savepoint: false,
+            savepoints: Vec::new(),
+            failure: None,
+            fatal: None,
             work: None,
-            last_join: None,
             cancelled,
         }
     }
 
     pub fn check_not_failed(&self, command: &Command) -> Result<(), Report> {
-        let is_allowed = matches!(command, Command::Commit | Command::Rollback | Command::Empty);
+        let is_allowed = matches!(
+            command,
+            Command::Commit | Command::Rollback | Command::RollBackTo(_) | Command::Empty
+        );
         if self.status == TransactionStatus::Error && !is_allowed {
             let why =
                 "current transaction is aborted, commands ignored until end of transaction block";
@@ -147,9 +166,8 @@ impl Session {
         self.check_not_failed(&statement.command)?;
         let mut answer = Answer::default();
         let tag = match &statement.command {
-            Command::Sql => return self.run_code(statement, binding, client).await,
-            Command::Configure(calls) => {
-                return self.configure(calls, statement, binding, client).await;
+            Command::Sql | Command::Configure(_) => {
+                return self.run_code(statement, binding, client).await;
             }
             Command::CloseAll | Command::UnlockAll if self.work.is_some() => {
                 return self.run_code(statement, binding, client).await;
@@ -176,25 +194,29 @@ impl Session {
                 }
                 "SET"
             }
-            command @ (Command::Commit | Command::Rollback)
-                if self.has_lost_savepoint || self.is_spoiled && *command == Command::Commit =>
-            {
-                self.end(false);
-                let why = "nothing was committed: the transaction was rolled back at a statement that this \
-                           proxy does not support, such as ROLLBACK TO a savepoint";
-                return Err(Report::new("0A000", why));
-            }
             Command::Commit if self.status != TransactionStatus::Error => {
                 self.commit(client).await.map(|()| "COMMIT")?
             }
-            Command::Commit | Command::Rollback => {
-                if let Some(work) = self.work.take() {
-                    work.roll_back().await;
+            command @ (Command::Commit | Command::Rollback) => {
+                let failure = self.failure.take();
+                match (self.work.take(), &failure) {
+                    (Some(work), Some(Failure::Statement(it))) => {
+                        _ = work.abort(Error::veto(it)).await
+                    }
+                    (Some(work), _) => work.roll_back().await,
+                    (None, _) => {}
                 }
                 self.end(false);
-                "ROLLBACK"
+                failure
+                    .and_then(|it| it.at_the_end(*command == Command::Commit))
+                    .map_or(Ok("ROLLBACK"), Err)?
             }
-            Command::Ignored(tag) => tag,
+            Command::Savepoint(name) => self.make_savepoint(name).map(|()| "SAVEPOINT")?,
+            Command::Release(name) => self.release(name).map(|()| "RELEASE")?,
+            Command::RollBackTo(name) => {
+                Box::pin(self.roll_back_to(name, client)).await.map(|()| "ROLLBACK")?
+            }
+            Command::Unlisten => "UNLISTEN",
             Command::Set { name, clause, is_local } => {
                 self.variables.set(&self.proxy, name, clause.as_deref(), *is_local).await?;
                 "SET"
@@ -219,11 +241,14 @@ impl Session {
                 // It opens a block, so that after a failure here no statement commits by itself.
                 if *function == Function::Join {
                     self.status = TransactionStatus::Transaction;
-                    if let Some(last) = self.last_join.replace(LastJoin::default()) {
-                        last.forget(&self.proxy.joins);
-                    }
                 }
-                let result = self.call(*function, value_of(argument, binding)?, client).await?;
+                let result =
+                    async { self.call(*function, value_of(argument, binding)?, client).await }
+                        .await;
+                if *function == Function::Join {
+                    self.failure = result.as_ref().err().cloned().map(Failure::Transaction);
+                }
+                let result = result?;
                 return self.one_value(statement, &result, client).await;
             }
         };
@@ -286,26 +311,28 @@ impl Session {
         if self.status == TransactionStatus::Idle { self.commit(client).await } else { Ok(()) }
     }
 
-    /// Any error aborts the transaction. A block then stays failed until the client ends it.
+    /// An error aborts the transaction, unless the client has a savepoint to go back to. A block stays failed until then,
+    /// or until the client ends it.
     pub async fn fail(&mut self, report: &Report) {
-        self.last_join.iter_mut().for_each(LastJoin::note_error);
-        if let Some(work) = self.work.take() {
+        let kind =
+            if self.savepoints.is_empty() { Failure::Transaction } else { Failure::Statement };
+        if !matches!(
+            self.failure.get_or_insert_with(|| kind(report.clone())),
+            Failure::Statement(_)
+        ) && let Some(work) = self.work.take()
+        {
             work.abort(Error::veto(report)).await;
         }
         match self.status {
             TransactionStatus::Idle => self.end(false),
-            _ => {
-                self.status = TransactionStatus::Error;
-                self.is_spoiled |= report.code() == "0A000" && report.routine().is_none();
-                self.has_lost_savepoint |=
-                    self.is_spoiled && report.to_string().contains(ROLLBACK_TO);
-            }
+            _ => self.status = TransactionStatus::Error,
         }
     }
 
     async fn commit(&mut self, client: &mut Client) -> Result<(), Report> {
+        self.savepoints.clear();
         let mut committed = self.get_ready_to_commit(client).await;
-        if let Some(work) = self.work.take() {
+        if let Some(work) = self.work.take_if(|_| committed.is_ok()) {
             // A deferred constraint fails only now.
             let part = work.sql.part.clone();
             committed =
@@ -313,29 +340,29 @@ impl Session {
                     (Some(Reason::Vetoed), Some(report)) => report.with_severity("ERROR"),
                     _ => error.into(),
                 });
+            let values = std::mem::take(&mut lock(&part.afterwards).values);
+            if committed.is_ok() && !values.is_empty() {
+                self.fatal = Box::pin(self.variables.settle(&self.proxy, values)).await.err();
+            }
         }
         self.end(committed.is_ok());
         committed
     }
 
-    /// If this fails, the transaction has aborted.
     async fn get_ready_to_commit(&mut self, client: &mut Client) -> Result<(), Report> {
+        self.ask_for_scopes()?;
         let Some(work) = &self.work else { return Ok(()) };
         let (is_joined, allowed) = (work.is_joined(), self.variables.allows_unjoined_writes());
         if work.sql.part.has_deferred_trigger() {
             self.consult("SELECT".into(), client).await?;
         }
-        if is_joined || allowed.unwrap_or(self.last_join.is_none()) {
+        if is_joined || allowed.unwrap_or_else(|| self.joins.are_all_over()) {
             return Ok(());
         }
-        let (last_join, proxy) =
-            (self.last_join.clone().filter(|_| allowed.is_none()), self.proxy.clone());
+        let joins = self.joins.clone();
         let check = |sql: Sql| async move {
             let is_refused = sql.part.has_written(&sql.adapter).await?
-                && match last_join {
-                    Some(it) => it.may_go_on(&sql.adapter, &proxy.joins).await,
-                    None => true,
-                };
+                && (allowed.is_some() || joins.may_go_on().await);
             if is_refused { Err(sql.part.fail(unjoined::refusal()).into()) } else { Ok(()) }
         };
         self.attempt(client, check).await
@@ -346,11 +373,10 @@ impl Session {
     }
 
     fn end(&mut self, is_committed: bool) {
-        (self.status, self.modes, self.is_spoiled) =
-            (TransactionStatus::Idle, Modes::default(), false);
+        (self.status, self.modes, self.failure) = (TransactionStatus::Idle, Modes::default(), None);
+        self.savepoints.clear();
         self.variables.end_transaction(is_committed);
-        self.last_join.iter_mut().for_each(|it| it.end(&self.proxy.joins));
-        self.has_lost_savepoint = false;
+        self.joins.end();
     }
 
     async fn call(
@@ -365,7 +391,7 @@ impl Session {
             }
             (Function::Join, false) => {
                 let work = Work::join(&self.proxy, String::from_utf8_lossy(value).into()).await?;
-                self.last_join = Some(LastJoin::of(work.sql.part.clone()));
+                self.joins.begin(work.sql.part.clone());
                 Ok(self.work.insert(work).sql.id().to_string())
             }
             (Function::Lock, _) => self
@@ -404,9 +430,9 @@ impl Session {
         Ok(self.relay(&statement, &Binding::default(), Action::Consult, client).await?.answer)
     }
 
-    async fn relay(
+    pub(super) async fn relay(
         &mut self,
-        Statement { text, types, command }: &Statement,
+        Statement { text, types, .. }: &Statement,
         Binding { values, result_formats }: &Binding,
         action: Action,
         client: &mut Client,
@@ -414,8 +440,9 @@ impl Session {
         let settings = &self.variables.settings().clone();
         let (renewed, is_read_only) =
             (&std::mem::take(&mut self.variables.renewed), self.is_read_only());
-        let calls_set_config =
-            matches!(command, Command::Configure(_)) && action != Action::Describe;
+        let is_joined = self.work.as_ref().is_some_and(Work::is_joined);
+        let lasting = (!is_joined).then(|| self.variables.lasting().clone());
+        let savepoints = &Vec::from_iter(self.savepoints.iter().map(|it| it.id));
         let parameters = &Vec::from_iter(values.iter().map(|it| it as &(dyn ToSql + Sync)));
         let query = Query {
             text,
@@ -426,11 +453,14 @@ impl Session {
                 result_formats,
                 settings,
                 renewed,
-                calls_set_config,
+                lasting: lasting.as_ref(),
+                savepoints,
                 is_read_only,
             }),
         };
-        self.attempt(client, |sql| async move { sql.perform(query, action).await }).await
+        let mut done =
+            self.attempt(client, |sql| async move { sql.perform(query, action).await }).await?;
+        done.error.take().map_or(Ok(done), |it| Err(it.with_severity("ERROR")))
     }
 
     /// Does something in the transaction, which begins now if it has not. The client may cancel that, or hang up.
@@ -439,27 +469,26 @@ impl Session {
         client: &mut Client,
         step: impl FnOnce(Sql) -> F,
     ) -> Result<T, Report> {
-        let cancelled = self.cancelled.notified();
+        let cancelled = self.cancelled.clone().notified_owned();
         let work = match self.work.take() {
             Some(work) => work,
             None => Work::own(&self.proxy).await?,
         };
         if let Err(error) = work.check() {
-            return Err(work.abort(error).await);
+            return Err(self.abort(work, error).await);
         }
         let done = {
             // It is dropped only after the part has failed, or its reason would come first.
             let step = std::pin::pin!(step(work.sql.clone()));
             let fail = |abort| Err(work.sql.part.fail(abort).into());
-            let last_join = self.last_join.as_ref().filter(|_| {
-                !work.is_joined() && self.variables.allows_unjoined_writes() != Some(true)
-            });
-            let sql = &work.sql;
-            let stuck = async move { Some(Box::pin(last_join?.is_in_the_way_of(sql)).await) };
+            let may_be_stuck =
+                !work.is_joined() && self.variables.allows_unjoined_writes() != Some(true);
+            let (joins, sql) = (&self.joins, &work.sql);
+            let stuck = async move { Box::pin(joins.is_in_the_way_of(sql)).await };
             tokio::select! {
                 biased;
                 done = step => done,
-                Some(abort) = stuck => fail(abort),
+                abort = stuck, if may_be_stuck => fail(abort),
                 () = client.hung_up() => fail(client_has_gone()),
                 () = cancelled => fail(Abort::new(Reason::Timeout, "canceling statement due to user request")),
             }
@@ -469,8 +498,14 @@ impl Session {
                 self.work = Some(work);
                 Ok(done)
             }
-            Err(error) => Err(work.abort(error).await),
+            Err(error) => Err(self.abort(work, error).await),
         }
+    }
+
+    async fn abort(&mut self, work: Work, error: Error) -> Report {
+        let report = work.abort(error).await;
+        self.failure = Some(Failure::Transaction(report.clone()));
+        report
     }
 }
 

@@ -1,12 +1,11 @@
-//! Finds a statement's calls of `set_config`, so that the proxy can treat each like a `SET`.
-
-use std::collections::BTreeSet;
+//! Finds all that may make a setting, in a statement and in the code that it can reach.
 
 use super::{
-    commands::{operand, setting, unsupported},
-    variables::FIXED,
+    commands::{Command, operand, setting, unsupported},
+    session::{Binding, Statement},
 };
 use crate::{
+    code::Code,
     lexer::{Kind, Lexeme, lex},
     raw::Parameter,
     report::Report,
@@ -19,9 +18,11 @@ const CONDITIONS: [&str; 6] = ["from", "where", "having", "limit", "fetch", "int
 pub struct SetConfig {
     /// Nothing if it is computed.
     name: Option<Operand>,
-    is_local: Operand,
+    /// Nothing if it is computed.
+    is_local: Option<Operand>,
+    may_be_null: bool,
     /// It has run if its statement has.
-    pub is_sure: bool,
+    is_sure: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -32,7 +33,16 @@ enum Operand {
 }
 
 impl SetConfig {
+    /// Those of a client's own statement.
     pub fn all_in(lexemes: &[Lexeme]) -> Result<Vec<Self>, Report> {
+        let calls = Self::find(lexemes);
+        if calls.iter().any(|it| it.is_local.is_none()) {
+            return unsupported("set_config with a computed third argument");
+        }
+        Ok(calls)
+    }
+
+    fn find(lexemes: &[Lexeme]) -> Vec<Self> {
         let is_bare = lexemes[0].is("select")
             && !lexemes.iter().any(|it| CONDITIONS.iter().any(|word| it.is(word)));
         let (mut calls, mut depth) = (Vec::new(), 0);
@@ -45,76 +55,112 @@ impl SetConfig {
                 lexemes[..start].iter().rfind(|it| !it.is(".") && it.name() != "pg_catalog");
             let is_sure =
                 is_bare && depth == 0 && before.is_some_and(|it| it.is("select") || it.is(","));
-            let [name, _, is_local] = arguments(&lexemes[start + 2..])[..] else { continue };
-            match (Operand::of(name), Operand::of(is_local)) {
-                (name, Some(is_local)) if name.is_some() || is_local.is_true(&[]) => {
-                    calls.push(Self { name, is_local, is_sure })
-                }
-                _ => {
-                    return unsupported(
-                        "set_config for a whole session with a computed name, or with a computed third argument",
-                    );
+            let [name, value, is_local] = arguments(&lexemes[start + 2..])[..] else { continue };
+            let may_be_null = value.iter().any(|it| it.is("null"));
+            calls.push(Self {
+                name: Operand::of(name),
+                is_local: Operand::of(is_local),
+                may_be_null,
+                is_sure,
+            });
+        }
+        calls
+    }
+
+    /// A function's parameters have no `values`.
+    fn setter(&self, values: Option<&[Parameter]>) -> Setter {
+        let is_known = |it: &&Operand| values.is_some() || matches!(it, Operand::Constant(_));
+        let given = values.unwrap_or_default();
+        Setter {
+            name: self.name.as_ref().filter(is_known).map(|it| it.text(given)),
+            is_local: self.is_local.as_ref().filter(is_known).map(|it| it.is_true(given)),
+            is_reset: self.may_be_null,
+            is_sure: self.is_sure && values.is_some(),
+        }
+    }
+}
+
+/// A `SET`, a `RESET` or a call of `set_config`. What it computes is left out.
+pub struct Setter {
+    pub name: Option<String>,
+    pub is_local: Option<bool>,
+    pub is_reset: bool,
+    /// It has run if its statement has.
+    pub is_sure: bool,
+}
+
+impl Setter {
+    /// Those that a statement can reach. Dynamic SQL may be made of any of these `strings`.
+    pub fn all(
+        code: &Code,
+        statement: &Statement,
+        binding: &Binding,
+        strings: impl Iterator<Item = String>,
+    ) -> Result<Vec<Self>, Report> {
+        let mut all = Vec::from_iter(code.sources.iter().flat_map(|it| Self::in_source(it, true)));
+        if let Command::Configure(calls) = &statement.command {
+            all.extend(calls.iter().map(|it| it.setter(Some(&binding.values))));
+        }
+        if code.is_dynamic() {
+            all.extend(strings.flat_map(|it| Self::in_source(&it, false)));
+            all.extend(
+                code.sources
+                    .iter()
+                    .flat_map(|it| executed(it))
+                    .flat_map(|it| Self::in_source(&it, true)),
+            );
+        }
+        if all.iter().any(|it| it.name.is_none() && it.is_local != Some(true)) {
+            return unsupported(
+                "code that may make a setting for the whole session under a computed name. Make it local, or use SET",
+            );
+        }
+        Ok(all)
+    }
+
+    /// Unless the source `is_a_start` of a statement, its `SET` may be a piece of an `UPDATE`.
+    fn in_source(source: &str, is_a_start: bool) -> Vec<Self> {
+        let lexemes = Vec::from_iter(lex(";").chain(lex(source)));
+        let mut all = Vec::from_iter(SetConfig::find(&lexemes).iter().map(|it| it.setter(None)));
+        let is_any = |it: &Lexeme, words: &[&str]| words.iter().any(|word| it.is(word));
+        for statement in lexemes.split(|it| is_any(it, &[";", "begin", "then", "else", "loop"])) {
+            let [verb, clause @ ..] = statement else { continue };
+            let has_scope = clause.first().is_some_and(|it| is_any(it, &["session", "local"]))
+                && !clause.get(1).is_some_and(|it| is_any(it, &[".", "authorization"]));
+            if is_any(verb, &["set", "reset"]) {
+                let (name, is_default) = setting(&clause[usize::from(has_scope)..]);
+                let is_local = has_scope && clause[0].is("local");
+                let is_computed = name.is_empty() || name.ends_with('.') || name.contains('%');
+                if !is_computed
+                    || is_a_start
+                    || is_local
+                    || !name.starts_with('%') && name.contains('.')
+                {
+                    let (name, is_reset) =
+                        ((!is_computed).then_some(name), is_default || verb.is("reset"));
+                    all.push(Self { name, is_local: Some(is_local), is_reset, is_sure: false });
                 }
             }
         }
-        Ok(calls)
-    }
-
-    pub fn name(&self, values: &[Parameter]) -> Option<String> {
-        self.name.as_ref().map(|it| it.text(values))
-    }
-
-    pub fn is_local(&self, values: &[Parameter]) -> bool {
-        self.is_local.is_true(values)
+        all
     }
 }
 
-/// The names of the settings that code may set, and reset, for the whole session.
-#[derive(Default)]
-pub struct Lasting {
-    pub set: Vec<String>,
-    pub reset: Vec<String>,
+/// The strings with which the dynamic statements in this source begin.
+fn executed(source: &str) -> Vec<String> {
+    let lexemes = Vec::from_iter(
+        lex(source).filter(|it| !["(", "format", "concat"].iter().any(|word| it.is(word))),
+    );
+    lexemes.windows(2).filter(|it| it[0].is("execute")).filter_map(|it| it[1].string()).collect()
 }
 
-impl Lasting {
-    pub fn names(&self) -> Vec<String> {
-        let names = self.set.iter().chain(&self.reset).filter(|it| !FIXED.contains(&it.as_str()));
-        Vec::from_iter(BTreeSet::from_iter(names.cloned()))
-    }
-}
-
-/// Those of a function's source, as far as it spells their names out.
-/// Not those that it also makes for the transaction, whose values may be of either kind.
-pub fn lasting_in(source: &str) -> Option<Lasting> {
-    let lexemes = Vec::from_iter(lex(";").chain(lex(source)));
-    let (mut lasting, mut reset, mut local) = (Vec::new(), Vec::new(), Vec::new());
-    for call in SetConfig::all_in(&lexemes).ok()? {
-        let Some(Operand::Constant(name)) = &call.name else { return None };
-        let is_lasting = matches!(call.is_local, Operand::Constant(_)) && !call.is_local(&[]);
-        if is_lasting { &mut lasting } else { &mut local }.push(name.to_lowercase());
-    }
-    let is_any = |it: &Lexeme, words: &[&str]| words.iter().any(|word| it.is(word));
-    for statement in lexemes.split(|it| is_any(it, &[";", "begin", "then", "else", "loop"])) {
-        if let [verb, first, rest @ ..] = statement
-            && is_any(verb, &["set", "reset"])
-            && !is_any(first, &["constraints", "transaction"])
-        {
-            let has_scope =
-                is_any(first, &["session", "local"]) && !rest.first().is_some_and(|it| it.is("."));
-            let (name, is_default) = setting(if has_scope { rest } else { &statement[1..] });
-            if has_scope && first.is("local") {
-                local.push(name);
-            } else if is_default || verb.is("reset") {
-                reset.push(name);
-            } else {
-                lasting.push(name);
-            }
-        }
-    }
-    for names in [&mut lasting, &mut reset] {
-        names.retain(|it| !it.is_empty() && !local.contains(it));
-    }
-    Some(Lasting { set: lasting, reset })
+/// What may be the names of the user's own settings. A long text is taken for data.
+pub fn dotted_names(text: &str) -> Vec<String> {
+    let words = text.split(|it: char| !it.is_alphanumeric() && !"_.$".contains(it)).take(1000);
+    words
+        .filter(|it| it.contains('.') && it.starts_with(char::is_alphabetic))
+        .map(str::to_ascii_lowercase)
+        .collect()
 }
 
 /// Splits what follows a call's opening bracket.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::timeout;
 
-use super::Proxy;
+use super::{Proxy, read_back::values_query};
 use crate::{
     connection::{Trouble, promptly},
     patience::COURTESY,
@@ -58,8 +58,17 @@ pub struct Variables {
     /// The isolation level that the database or the login role has chosen.
     isolation: String,
     pub renewed: Renewed,
-    /// This transaction has run code, which may have made local settings that only PostgreSQL knows.
-    pub has_run_code: bool,
+    /// Code may have made these for the transaction, or for the session.
+    pub of_unknown_scope: BTreeSet<String>,
+    /// The only settings that are sure to be as noted here, if code may have made others unseen.
+    pub known_names: Option<BTreeSet<String>>,
+}
+
+pub enum Scope {
+    Transaction,
+    Session,
+    /// What code's `RESET` leaves in a pooled session, which knows nothing of the client's login.
+    Database,
 }
 
 #[derive(Clone, Default)]
@@ -97,20 +106,16 @@ impl Variables {
             }
         }
         let [at_login, committed, session, current] = [(); 4].map(|()| values.clone());
-        Ok(Self {
-            at_login,
-            committed,
-            session,
-            current,
-            told: BTreeMap::new(),
-            isolation,
-            renewed: Renewed::default(),
-            has_run_code: false,
-        })
+        Ok(Self { at_login, committed, session, current, isolation, ..Self::default() })
     }
 
     pub fn settings(&self) -> &Settings {
         &self.current.settings
+    }
+
+    /// Those that a commit leaves.
+    pub fn lasting(&self) -> &Settings {
+        &self.session.settings
     }
 
     pub fn locks_reads(&self) -> bool {
@@ -170,6 +175,9 @@ impl Variables {
         value: Option<String>,
         is_local: bool,
     ) -> Result<(), Report> {
+        if !is_local {
+            self.of_unknown_scope.remove(name);
+        }
         let scopes = [&mut self.current, &mut self.session];
         for values in scopes.into_iter().take(if is_local { 1 } else { 2 }) {
             values.put(name, value.clone())?;
@@ -183,24 +191,65 @@ impl Variables {
         Ok(())
     }
 
-    /// What a setting is in this transaction, or else after its commit. It is empty if it is unknown.
-    pub async fn value(&self, proxy: &Proxy, name: &str, is_local: bool) -> Result<String, Report> {
-        let values = if is_local { &self.current } else { &self.session };
-        values.clone().value(proxy, name).await
+    /// The same for one that code has left. The database's default stands for the login's, if it `may_be_reset`.
+    pub async fn adopt(
+        &mut self,
+        proxy: &Proxy,
+        name: &String,
+        mut value: Option<String>,
+        is_local: bool,
+        may_be_reset: bool,
+    ) -> Result<(), Report> {
+        let text = value.as_deref().unwrap_or_default();
+        if may_be_reset
+            && self.values(proxy, std::slice::from_ref(name), Scope::Database).await? == [text]
+        {
+            value = self.at_login.settings.0.get(name).cloned();
+        }
+        self.keep(proxy, name, value, is_local).await
     }
 
-    /// What code's `RESET` leaves in a pooled session, which knows nothing of the client's login.
-    pub async fn default_value(proxy: &Proxy, name: &str) -> Result<String, Report> {
-        Values::default().value(proxy, name).await
+    /// PostgreSQL has shown these values after the commit, for the settings whose scope was unknown.
+    pub async fn settle(&mut self, proxy: &Proxy, values: Vec<String>) -> Result<(), Report> {
+        let names = Vec::from_iter(std::mem::take(&mut self.of_unknown_scope));
+        let former = self.values(proxy, &names, Scope::Session).await?;
+        for ((name, value), former) in names.iter().zip(values).zip(former) {
+            if value != former {
+                self.adopt(proxy, name, Some(value), false, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What these settings are. One that is unknown is empty.
+    pub async fn values(
+        &self,
+        proxy: &Proxy,
+        names: &[String],
+        scope: Scope,
+    ) -> Result<Vec<String>, Report> {
+        let values = match scope {
+            Scope::Transaction => &self.current,
+            Scope::Session => &self.session,
+            Scope::Database => &Values::default(),
+        };
+        let rows = values.ask(proxy, &values_query(names)).await?;
+        Ok(rows[rows.len().saturating_sub(names.len())..].concat())
+    }
+
+    pub fn roll_back_to(&mut self, earlier: &Self) {
+        *self = Self { told: std::mem::take(&mut self.told), ..earlier.clone() };
     }
 
     pub fn reset_all(&mut self) {
+        self.of_unknown_scope.clear();
         self.renewed = Renewed { names: ["role".into()].into(), is_all: true };
         (self.session, self.current) = (self.at_login.clone(), self.at_login.clone());
     }
 
     /// As PostgreSQL's `RESET ALL`, which pools send when they take a connection back.
     pub fn reset_all_but_the_role(&mut self) {
+        self.of_unknown_scope.retain(|it| it == "role");
         self.renewed.is_all = true;
         for values in [&mut self.session, &mut self.current] {
             let role = values.settings.0.remove_entry("role");
@@ -211,7 +260,7 @@ impl Variables {
 
     pub fn end_transaction(&mut self, is_committed: bool) {
         self.renewed = Renewed::default();
-        self.has_run_code = false;
+        (self.of_unknown_scope, self.known_names) = Default::default();
         let lasting = if is_committed { &self.session } else { &self.committed };
         if [&self.committed, &self.session, &self.current]
             .iter()
@@ -243,9 +292,14 @@ fn current_setting(name: &str) -> String {
 }
 
 impl Values {
-    async fn value(mut self, proxy: &Proxy, name: &str) -> Result<String, Report> {
-        let get = format!("pg_catalog.current_setting({}, true)", literal(name));
-        Ok(self.look(proxy, "", &[&get]).await?.concat())
+    /// Makes these settings for a moment, and runs a script.
+    async fn ask(&self, proxy: &Proxy, script: &str) -> Result<Vec<Vec<String>>, Report> {
+        let settings = self.settings.statement(&Settings::default(), &BTreeSet::new());
+        let (adapter, script) =
+            (proxy.adapter()?, format!("{}; {script}", settings.unwrap_or_default()));
+        promptly(async { adapter.control.connection().await?.texts(&script).await })
+            .await
+            .map_err(report)
     }
 
     fn put(&mut self, name: &str, value: Option<String>) -> Result<(), Report> {
@@ -281,16 +335,11 @@ impl Values {
         statement: &str,
         expressions: &[&str],
     ) -> Result<Vec<String>, Report> {
-        let adapter = proxy.adapter()?;
         let columns = REPORTED.map(current_setting);
         let columns =
             Vec::from_iter(columns.iter().map(String::as_str).chain(expressions.iter().copied()));
-        let settings =
-            self.settings.statement(&Settings::default(), &BTreeSet::new()).unwrap_or_default();
-        let script = format!("{settings}; {statement}; SELECT {}", columns.join(", "));
-        let rows =
-            promptly(async { adapter.control.connection().await?.texts(&script).await }).await;
-        let mut rows = rows.map_err(report)?;
+        let mut rows =
+            self.ask(proxy, &format!("{statement}; SELECT {}", columns.join(", "))).await?;
         let row = rows.pop().filter(|it| it.len() == columns.len());
         self.reported = row.ok_or_else(|| Report::new("42601", "that is not one setting"))?;
         Ok(self.reported.split_off(REPORTED.len()))

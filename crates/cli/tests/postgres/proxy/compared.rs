@@ -5,7 +5,7 @@ use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
-    Proxy, ask,
+    Proxy, ask, joined,
     sessions::{expect, log_in, message},
 };
 use crate::{
@@ -30,7 +30,7 @@ pub async fn start() -> (Fleet, Proxy, [Client; 2]) {
 }
 
 /// Sends each line to both.
-async fn assert_alike(lines: &str) {
+pub async fn assert_alike(lines: &str) {
     let (_fleet, _proxy, [proxied, direct]) = start().await;
     let mut differences = Vec::new();
     for text in lines.lines() {
@@ -164,25 +164,8 @@ async fn a_text_is_read_as_postgres_reads_it() {
 #[tokio::test]
 async fn a_commit_fails_if_only_the_proxy_has_spoiled_its_block() {
     let (_fleet, proxy) = Proxy::start().await;
-    let client = proxy.connect().await;
-    for inner in ["SELECT 1", "SELECT 1 / 0"] {
-        ask(&client, &format!("BEGIN; {}; SAVEPOINT a; {inner}", bump(0))).await;
-        expect(
-            &client,
-            &[("ROLLBACK TO a", "error 0A000"), ("COMMIT", "error 0A000"), (&get(0), "0")],
-        )
-        .await;
-    }
-}
-
-#[tokio::test]
-async fn a_rollback_fails_if_its_client_had_meant_only_a_savepoint() {
-    let (_fleet, proxy) = Proxy::start().await;
-    let script = [
-        ("BEGIN; SAVEPOINT a; ROLLBACK TO a", "error 0A000"),
-        ("ROLLBACK", "error 0A000"),
-        (&get(0), "0"),
-    ];
+    let refused = format!("BEGIN; {}; LISTEN news", bump(0));
+    let script = [(&*refused, "error 0A000"), ("COMMIT", "error 0A000"), (&get(0), "0")];
     expect(&proxy.connect().await, &script).await;
 }
 
@@ -323,9 +306,7 @@ async fn a_function_may_set_or_reset_a_setting_of_the_session() {
     .await;
 }
 
-// Known issue: journal/bugs/setting-of-unknown-scope-is-dropped.md
 #[tokio::test]
-#[should_panic(expected = r#"[("SHOW app.a", ["ada", "bob"])]"#)]
 async fn a_setting_lasts_although_its_code_could_also_make_it_locally() {
     assert_alike(
         "SET app.a = ada
@@ -355,9 +336,71 @@ async fn a_name_or_a_comment_hides_no_wrong_currval() {
     assert_currval_is_right_or_vetoed("-- INSERT INTO tasks\n /* nextval() */ NULL").await;
 }
 
-// Known issue: journal/bugs/other-insert-hides-a-wrong-currval.md
 #[tokio::test]
-#[should_panic(expected = "its parent is 2")]
 async fn an_insert_into_another_table_hides_no_wrong_currval() {
     assert_currval_is_right_or_vetoed("INSERT INTO audit VALUES (1)").await;
+}
+
+#[tokio::test]
+async fn a_function_that_inserts_gets_no_wrong_lastval_of_its_caller() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "CREATE TABLE tasks (id serial, parent bigint); CREATE TABLE audit (n int);
+        CREATE FUNCTION parent() RETURNS bigint RETURN lastval();
+        CREATE FUNCTION step() RETURNS bigint LANGUAGE sql AS 'INSERT INTO audit VALUES (1);
+            WITH it AS (SELECT parent()) INSERT INTO tasks (parent) SELECT parent FROM it, cells LIMIT 1 RETURNING parent'";
+    fleet.alter(schema).await;
+    let parent =
+        ask(&proxy.connect().await, "INSERT INTO tasks (parent) VALUES (0); SELECT step()").await;
+    assert!(matches!(&*parent, "1" | "error 0A000"), "its parent is {parent}");
+}
+
+const SETTERS: &str = "
+    CREATE FUNCTION become(text) RETURNS text RETURN set_config('app.a', $1, false)
+    CREATE FUNCTION log_in(text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN become($1); END'
+    CREATE FUNCTION greet() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM log_in(NEW.name); RETURN NULL; END'
+    CREATE TABLE visits (name text); CREATE TRIGGER greet AFTER INSERT ON visits FOR EACH ROW EXECUTE FUNCTION greet()
+    CREATE VIEW door AS SELECT set_config('app.a', 'door', false)
+    CREATE FUNCTION switch(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SET app.a = %L', $1); END$$
+    CREATE FUNCTION choose(text, bool) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.a', $1, $2)$$";
+
+#[tokio::test]
+async fn a_setting_that_nested_or_dynamic_code_makes_lasts_or_is_refused() {
+    let (fleet, proxy) = &Proxy::start().await;
+    fleet.alter(&SETTERS.replace('\n', ";")).await;
+    let computed = "DO $$BEGIN PERFORM set_config('app.' || 'a', 'eve', false); END$$";
+    // What lasts in a transaction of the proxy's, and in a joined one. Nothing if it is refused.
+    for (text, own, in_join) in [
+        ("SELECT log_in('bob')", Some("bob"), Some("bob")),
+        ("INSERT INTO visits VALUES ('cy')", Some("cy"), Some("cy")),
+        ("TABLE door", Some("door"), Some("door")),
+        ("SELECT switch('di')", Some("di"), Some("di")),
+        ("SELECT choose('ed', false)", Some("ed"), None),
+        ("SELECT choose('ed', true)", Some("ada"), None),
+        ("SELECT choose('', false), choose('ed', true)", Some(""), None),
+        ("SET LOCAL app.a = flo; SELECT log_in('flo')", Some("flo"), None),
+        ("DO 'BEGIN RESET ALL; END'", Some(""), Some("")),
+        (computed, None, None),
+    ] {
+        for (is_joined, lasting) in [(false, own), (true, in_join)] {
+            let (client, call) = (proxy.connect().await, format!("{text}; COMMIT"));
+            let reads = if text.contains("RESET") { "unlocked" } else { "locked" };
+            ask(&client, &format!("SET app.a = ada; SET amalgam.reads = {reads}; COMMIT; BEGIN"))
+                .await;
+            let txn = fleet.begin().await;
+            let answer = match is_joined {
+                true => joined(&txn, &client, &call).await.unwrap_or("error 0A000".into()),
+                false => {
+                    ask(&client, &format!("SET LOCAL amalgam.unjoined_writes = allowed; {call}"))
+                        .await
+                }
+            };
+            _ = txn.commit().await;
+            assert_eq!(
+                answer.starts_with("error"),
+                lasting.is_none(),
+                "{text}, {is_joined}: {answer}"
+            );
+            expect(&client, &[("ROLLBACK", ""), ("SHOW app.a", lasting.unwrap_or("ada"))]).await;
+        }
+    }
 }

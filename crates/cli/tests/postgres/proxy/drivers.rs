@@ -104,7 +104,8 @@ async fn conforms(command: impl FnOnce(u16) -> Command) {
     let (carried, answer) = tokio::join!(carried, asked);
     assert_eq!((carried.unwrap_err().reason(), &*answer), (Some(Reason::Vetoed), "error 23514"));
 
-    assert_eq!(service.lock().await.ask("check").await, "checked");
+    // Another process is no part of that request, and may write without a join.
+    assert_eq!(Service::start(&mut command).lock().await.ask("check").await, "checked");
     survives_kills(&fleet, proxy, &services).await;
 }
 
@@ -209,6 +210,11 @@ async fn python_psycopg_commits_and_aborts_with_its_transaction_through_kills() 
 #[tokio::test]
 async fn python_sqlalchemy_commits_and_aborts_with_its_transaction_through_kills() {
     conforms_in_python("sqlalchemy").await;
+}
+
+#[tokio::test]
+async fn python_sqlalchemy_may_commit_twice_and_read_again_on_a_joined_connection() {
+    conforms_in_python("bound").await;
 }
 
 #[tokio::test]

@@ -130,7 +130,11 @@ async fn a_call_keeps_what_its_function_has_set_although_another_comes_between()
 }
 
 /// One call sends `first`. Another of its transaction then sends `between`, and the first goes on with `last`.
-async fn overlap(txn: &Caller, clients: &[Client; 2], [first, between, last]: [&str; 3]) -> String {
+pub async fn overlap(
+    txn: &Caller,
+    clients: &[Client; 2],
+    [first, between, last]: [&str; 3],
+) -> String {
     let (give, given) = tokio::sync::oneshot::channel();
     let call = txn.carry(
         |token| async {
@@ -244,9 +248,7 @@ async fn lastval_and_currval_give_no_number_of_a_trial_or_of_another_call() {
     assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, REFUSED);
 }
 
-// Known issue: journal/bugs/postgres-second-commit-on-a-new-connection.md
 #[tokio::test]
-#[should_panic(expected = "it committed by itself")]
 async fn a_requests_write_on_a_new_connection_does_not_commit_by_itself() {
     let (fleet, proxy) = &Proxy::start().await;
     let request = |token| async move {
@@ -273,13 +275,48 @@ async fn a_response_of_another_run_is_noticed_without_a_digest() {
     assert!(is_noticed, "it committed with a response that this run did not give");
 }
 
-// Known issue: journal/bugs/parallel-calls-lose-an-unnoticed-update.md
 #[tokio::test]
-#[should_panic(expected = "it overwrote the other call's update")]
 async fn a_call_that_reads_only_another_column_again_loses_no_update() {
     let (fleet, proxy) = Proxy::start().await;
     let clients = [proxy.connect().await, proxy.connect().await];
     let last = "SELECT id FROM cells WHERE id = 0; UPDATE cells SET n = 1 WHERE id = 0";
     let answer = overlap(&*fleet.begin().await, &clients, [&get(0), &bump(0), last]).await;
     assert_eq!(answer, REFUSED, "it overwrote the other call's update");
+}
+
+#[tokio::test]
+async fn calls_that_overlap_lose_no_update_that_is_made_in_another_way() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "SELECT lo_from_bytea(7, 'a'); CREATE TABLE posts (id int PRIMARY KEY);
+        CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE cells SET n = 5; RETURN NULL; END';
+        CREATE TRIGGER post AFTER INSERT ON posts FOR EACH ROW EXECUTE FUNCTION post()";
+    fleet.alter(schema).await;
+    let clients = [proxy.connect().await, proxy.connect().await];
+    let (set, put) = ("UPDATE cells SET n = 1 WHERE id = 0", "SELECT lo_put(7, 0, 'b')");
+    let make = "SELECT lo_from_bytea(0, 'a') > 0";
+    for (texts, answer) in [
+        (["SELECT lo_get(7)", put, put], REFUSED),
+        ([make, make, make], "t"),
+        ([&get(0), set, "TRUNCATE cells; INSERT INTO cells VALUES (0, 1)"], REFUSED),
+        (
+            [&get(0), "SET LOCAL amalgam.reads = unlocked; INSERT INTO posts VALUES (1)", set],
+            REFUSED,
+        ),
+        ([&get(0), set, &format!("{} AND n < 0; {set}", get(0))], REFUSED),
+        ([&get(0), set, &format!("SELECT c.n AS total, id FROM cells c WHERE id = 0; {set}")], "1"),
+    ] {
+        assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, answer, "{texts:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_goes_on_after_an_error_commits_nothing_on_any_connection_of_its_pool() {
+    let (fleet, proxy) = Proxy::start().await;
+    let pool = [proxy.connect().await, proxy.connect().await];
+    _ = joined(&*fleet.begin().await, &pool[0], "INSERT INTO cells VALUES (1, 1)").await;
+    for client in &pool {
+        expect(client, &[("ROLLBACK", ""), (&bump(1), REFUSED)]).await;
+    }
+    let migration = proxy.connect_with("application_name=migrate").await.unwrap();
+    expect(&migration, &[(&bump(1), ""), (&get(1), "1")]).await;
 }

@@ -5,6 +5,7 @@ mod drivers;
 mod gateway;
 mod joins;
 mod leftovers;
+mod savepoints;
 mod sessions;
 mod stalls;
 

@@ -98,7 +98,6 @@ async fn what_cannot_work_on_a_shared_connection_is_refused() {
         "LISTEN news",
         "PREPARE TRANSACTION 'mine'",
         "COMMIT AND CHAIN",
-        "SAVEPOINT a; ROLLBACK TO a",
         "SELECT pg_advisory_lock(1)",
         "SELECT set_config(lower('search_path'), 'a', false)",
         "SET synchronous_commit = off",

@@ -1,6 +1,7 @@
 """A service with no Amalgam SDK. `drivers.rs` says what it must do."""
 
 import asyncio
+import contextlib
 import datetime
 import decimal
 import sys
@@ -61,6 +62,12 @@ class Psycopg:
             except psycopg.errors.UniqueViolation as error:
                 violated = error.diag.constraint_name
             assert violated == "t_pkey"
+            db.rollback()
+            with db.transaction():
+                for key in [50, 1, 51]:
+                    with contextlib.suppress(psycopg.errors.UniqueViolation), db.transaction():
+                        db.execute("INSERT INTO t VALUES (%s)", [key])
+            assert db.execute("SELECT count(*) FROM t").fetchone() == (52,)
 
 
 class Base(orm.DeclarativeBase):
@@ -105,7 +112,22 @@ class SqlAlchemy:
             session.delete(notes[0])
             session.flush()
             session.rollback()
+            with contextlib.suppress(sa.exc.IntegrityError), session.begin_nested():
+                session.add(Note(cell_id=99))
             assert session.query(Note).count() == 3
+
+
+class Bound(SqlAlchemy):
+    """The manual's way, in which a session may commit twice and read its objects afterwards."""
+
+    def add(self, token, cell, amount):
+        with self.engine.begin() as connection, orm.Session(connection) as session:
+            connection.execute(sa.select(sa.func.amalgam_join(token)))
+            row = session.get(Cell, cell, with_for_update=True)
+            for step in [1, amount - 1]:
+                row.n += step
+                session.commit()
+            return row.n
 
 
 class Asyncpg:
@@ -138,7 +160,8 @@ class Asyncpg:
         self.run(work)
 
 
-service = {"psycopg": Psycopg, "sqlalchemy": SqlAlchemy, "asyncpg": Asyncpg}[driver]()
+services = {"psycopg": Psycopg, "sqlalchemy": SqlAlchemy, "bound": Bound, "asyncpg": Asyncpg}
+service = services[driver]()
 for line in sys.stdin:
     if line == "check\n":
         service.check()

@@ -1,0 +1,133 @@
+//! Runs a statement with only the locks that it takes by itself. It still keeps off the keys that others have found absent.
+
+use crate::{
+    claims::Claim,
+    code::Code,
+    connection::Trouble,
+    keyed::Keyed,
+    lock,
+    locking::{Locking, READ_ONLY},
+    query::{Done, Query},
+    scans::{self, Scans},
+    shape::{OnConflict, Shape},
+    stamps::Known,
+};
+
+/// A savepoint gets one of its own when it first writes.
+const IDS: &str =
+    "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'";
+
+impl Locking<'_> {
+    pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        // Before any write, even `SET CONSTRAINTS` has no trigger to fire.
+        let is_idle = query.takes_no_snapshot() && !self.part.may_have_written();
+        if is_idle || query.is_setting() {
+            return self.run_setting(query).await;
+        }
+        self.note_unkeyed();
+        self.check_numbers(query).await?;
+        let mut done = match query.is_read_only() {
+            true => self.run_read_only(query).await?,
+            false => self.apart(query, self.run_freely(query)).await?,
+        };
+        if query.relayed.is_some() {
+            done.code = Some(Code::after(query, self.connection).await?);
+        }
+        Ok(done)
+    }
+
+    /// Keeps an error from undoing more than this statement, if its client can go on.
+    pub async fn apart(
+        &self,
+        query: Query<'_>,
+        run: impl Future<Output = Result<Done, Trouble>>,
+    ) -> Result<Done, Trouble> {
+        if query.is_in_savepoint() {
+            self.command("SAVEPOINT amalgam").await?;
+        }
+        let done = run.await?;
+        if query.is_in_savepoint() {
+            self.command("RELEASE amalgam").await?;
+        }
+        Ok(done)
+    }
+
+    async fn run_freely(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        let parsed = self.adapter.texts.parse(query.text);
+        let locks_a_row = |shape: &&Shape| match &shape.insert {
+            Some(insert) => insert.on_conflict == OnConflict::DoUpdate,
+            None => shape.sharing_text.is_none(),
+        };
+        let keyed = match parsed.shape.as_ref().or(parsed.old_values.as_ref()).filter(locks_a_row) {
+            Some(shape) => self.recall(query, shape).await?,
+            None => None,
+        };
+        let is_plain = parsed.shape.is_some() && keyed.as_ref().is_some_and(Keyed::is_plain);
+        let run = async {
+            // Its code may write what its text does not show.
+            if !is_plain && lock(&self.part.calls).may_conflict() {
+                let before = Scans::look_at_any_level(self.connection).await?;
+                let done = query.run(self.connection).await?;
+                let touched =
+                    Scans::look_at_any_level(self.connection).await?.touched_since(&before);
+                return Ok(Done { touched, ..done });
+            }
+            let mut done = query.run(self.connection).await?;
+            if query.begins_with(&["insert"]) && !query.mentions("conflict") {
+                done.touched.inserted.add_everything();
+            } else if query.has_write() {
+                done.touched.changed.add_everything();
+            } else {
+                done.touched.read.add_everything();
+            }
+            Ok(done)
+        };
+        let mut done = match keyed {
+            Some(keyed) if keyed.is_plain() => self.run_on_row(query, &keyed, run).await?,
+            keyed => self.naming_row(query, keyed, run).await?,
+        };
+        if query.mentions("application_name") {
+            self.command(&self.connection.own_settings()).await?;
+        }
+        let mut may_hide_write = !is_plain;
+        if self.adapter.locks_reads {
+            let written = scans::written_tables(self.connection).await?;
+            may_hide_write &= !written.is_empty();
+            self.wait(self.claimant().take(written.iter().map(|it| Claim::any(it)).collect()))
+                .await?;
+        }
+        if may_hide_write {
+            done.touched.written.add_everything();
+        }
+        Ok(done)
+    }
+
+    pub async fn run_read_only(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        self.command(&format!("SAVEPOINT amalgam; {READ_ONLY}")).await?;
+        let done = query.run(self.connection).await?;
+        let ids = self.connection.texts(&format!("{IDS}; RELEASE amalgam; {IDS}")).await?;
+        Ok(Done { may_have_written: ids.first() != ids.last(), ..done })
+    }
+
+    /// Describes its table, which it does not lock first.
+    async fn recall<'s>(
+        &self,
+        query: Query<'_>,
+        shape: &'s Shape,
+    ) -> Result<Option<Keyed<'s>>, Trouble> {
+        let (connection, tables) = (self.connection, &self.connection.tables);
+        let known = match tables.get(query.text) {
+            Some(known) => known,
+            None => match self.describe(shape).await? {
+                Some(keyed) if keyed.is_plain() => Known::new(shape, keyed.table),
+                other => return Ok(other),
+            },
+        };
+        let stamp = known.read_stamp(connection, &[], self.part.rows.epoch()).await?;
+        self.part.rows.next_epoch();
+        match tables.confirm((query.text, shape), &known, stamp, connection).await? {
+            true => Ok(Some(Keyed::new(shape, known.table))),
+            false => self.describe(shape).await,
+        }
+    }
+}
