@@ -1,7 +1,8 @@
 //! Keeps calls of one transaction that overlap in time from losing each other's updates.
 //!
 //! They share its locks, so nothing makes one wait for another, and to take turns would deadlock a call that comes
-//! back. So a call is vetoed if it changes a row that another has changed since it read that.
+//! back. So a call is vetoed if it changes a row that another has changed since it read that. It is also
+//! vetoed if parallel calls have each outdated what the next has read, since no order of them would do that.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -44,8 +45,10 @@ type Columns = Option<BTreeSet<String>>;
 #[derive(Default)]
 struct Read {
     rows: Reach,
-    /// What other calls have written there since.
-    overtaken: Vec<Reach>,
+    /// Those that it has inserted, which no other insert can outdate.
+    own: Reach,
+    /// What other calls have written there since, each with that call's number.
+    overtaken: Vec<(u64, Reach)>,
 }
 
 impl Touched {
@@ -89,14 +92,34 @@ fn columns_in(list: &str) -> Columns {
 
 impl Calls {
     pub fn enter(&mut self, number: u64, caller: &Caller) {
-        self.0.retain(|_, call| !call.caller.is_over());
+        let running = self.0.iter().filter(|it| !it.1.caller.is_over()).map(|it| *it.0);
+        let needed = self.all_after(running.collect(), |_, _| true);
+        self.0.retain(|number, call| needed.contains(number) || !call.caller.is_over());
         let new = || Call { caller: caller.clone(), reads: HashMap::new() };
         self.0.entry(number).or_insert_with(new);
     }
 
+    /// The calls that have outdated a read of these, and those that have outdated one of theirs, and so on.
+    fn all_after(&self, mut readers: Vec<u64>, counts: impl Fn(u64, u64) -> bool) -> BTreeSet<u64> {
+        let mut found = BTreeSet::new();
+        while let Some(reader) = readers.pop() {
+            let reads = self.0.get(&reader).into_iter().flat_map(|it| it.reads.values());
+            // Unlocked reads need not fit together.
+            let reads = reads.filter(|it| !it.rows.is_anywhere);
+            let writers = reads.flat_map(|it| &it.overtaken).map(|it| it.0);
+            readers.extend(writers.filter(|&it| counts(reader, it) && found.insert(it)));
+        }
+        found
+    }
+
+    fn is_within(&self, inner: u64, outer: u64) -> bool {
+        let parent = |call: &u64| self.0.get(call)?.caller.parent_call();
+        std::iter::successors(Some(inner), parent).any(|it| it == outer)
+    }
+
     /// Whether any other is under way.
     pub fn overlap(&self) -> bool {
-        self.0.len() > 1
+        self.0.values().filter(|it| !it.caller.is_over()).count() > 1
     }
 
     /// Whether a write may matter to another call, or undo what one has written that has ended since.
@@ -111,10 +134,19 @@ impl Calls {
         let others = self.0.iter_mut().filter(|it| *it.0 != number);
         for earlier in others.flat_map(|it| it.1.reads.values_mut()) {
             let written = [changed, inserted].into_iter().filter(|it| it.overlaps(&earlier.rows));
-            earlier.overtaken.extend(written.cloned());
+            let written = written.chain(Some(changed).filter(|it| it.overlaps(&earlier.own)));
+            earlier.overtaken.extend(written.map(|it| (number, it.clone())));
+        }
+        let are_parallel = |one, other| !self.is_within(one, other) && !self.is_within(other, one);
+        if !done.touched.written.is_empty()
+            && self.all_after(vec![number], are_parallel).contains(&number)
+        {
+            let why = "parallel calls of its transaction have each written what another had read. Make such \
+                       calls one after the other";
+            return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
         let Some(Call { reads, .. }) = self.0.get_mut(&number) else { return Ok(()) };
-        if reads.values().flat_map(|it| &it.overtaken).any(|it| it.overlaps(changed)) {
+        if reads.values().flat_map(|it| &it.overtaken).any(|it| it.1.overlaps(changed)) {
             let why = "a call wrote a row that another call of its transaction may have changed since it was \
                        read. Make such calls one after the other, or read the same columns again by the row's key";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
@@ -129,11 +161,12 @@ impl Calls {
                     .is_some_and(|(seen, now)| seen.is_subset(now));
             // A row that its condition passes over is not read again.
             if is_as_wide && read.size() == Some(done.count) {
-                earlier.overtaken.retain(|it| !read.names_all_of(it));
+                earlier.overtaken.retain(|it| !read.names_all_of(&it.1));
             }
         }
-        let rows = &mut reads.entry(columns).or_default().rows;
-        [read, changed, inserted].into_iter().for_each(|it| rows.merge(it));
+        let Read { rows, own, .. } = reads.entry(columns).or_default();
+        [read, changed].into_iter().for_each(|it| rows.merge(it));
+        own.merge(inserted);
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::{
     collections::HashSet,
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
@@ -63,7 +63,6 @@ pub struct Part {
     pub afterwards: Mutex<Afterwards>,
     /// True once its owner has asked to commit, and false if it has ended before that.
     pub is_asked: watch::Sender<Option<bool>>,
-    calls_begun: AtomicU64,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
@@ -119,7 +118,7 @@ impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
         let (rows, tables_asked, cursors, views, calls, numbers, applied, written) =
             Default::default();
-        let (is_unjoined, savepoints, afterwards, is_asked, calls_begun, state, loan, has_ended) =
+        let (is_unjoined, savepoints, afterwards, is_asked, state, loan, has_ended) =
             Default::default();
         Self {
             txn,
@@ -136,15 +135,11 @@ impl Part {
             savepoints,
             afterwards,
             is_asked,
-            calls_begun,
+
             state,
             loan,
             has_ended,
         }
-    }
-
-    pub fn next_call(&self) -> u64 {
-        self.calls_begun.fetch_add(1, Relaxed)
     }
 
     /// One that refuses every statement.
@@ -183,10 +178,11 @@ impl Part {
     pub async fn run(
         &self,
         adapter: &Adapter,
-        (call, number): (&Caller, u64),
+        call: &Caller,
         query: Query<'_>,
         action: Action,
     ) -> Result<Done, Abort> {
+        let number = call.call_number().unwrap_or_default();
         let locks_reads = action != Action::Run { locks_reads: false };
         let locks_will_do = locks_reads && !adapter.promises.has_unguarded();
         let patience = query.relayed.map(|it| Patience::of(it.settings)).unwrap_or_default();

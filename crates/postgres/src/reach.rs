@@ -8,7 +8,7 @@ use crate::keys::Keys;
 
 #[derive(Clone, Default)]
 pub struct Reach {
-    is_anywhere: bool,
+    pub is_anywhere: bool,
     /// By id. Nothing for a table in which it may have any row.
     tables: HashMap<u32, Option<Keys>>,
 }

@@ -280,7 +280,7 @@ impl Scans {
         let is_made = self.objects_made != before.objects_made;
         let (is_read, is_written) =
             (self.object_scans != before.object_scans, self.object_writes != before.object_writes);
-        note(LARGE_OBJECTS_ID, [is_read, is_written && !is_made, is_made]);
+        note(LARGE_OBJECTS_ID, [is_read && !is_made, is_written && !is_made, is_made]);
         note(CATALOG_ID, [false, false, self.catalog_writes != before.catalog_writes]);
         Touched { changes, ..touched }
     }

@@ -26,8 +26,6 @@ const RESERVED: [&str; 9] =
 #[derive(Clone)]
 pub struct Sql {
     caller: Caller,
-    /// Tells its call from the part's others.
-    number: u64,
     pub(crate) adapter: Arc<Adapter>,
     pub(crate) part: Arc<Part>,
     locks_reads: bool,
@@ -35,7 +33,7 @@ pub struct Sql {
 
 impl Sql {
     pub(crate) fn new(caller: Caller, adapter: Arc<Adapter>, part: Arc<Part>) -> Self {
-        Self { caller, number: part.next_call(), locks_reads: adapter.locks_reads, adapter, part }
+        Self { caller, locks_reads: adapter.locks_reads, adapter, part }
     }
 
     /// The same transaction, for statements that take only the locks that PostgreSQL itself would.
@@ -107,7 +105,7 @@ impl Sql {
             return Err(self.veto("it ran SQL while votes were collected"));
         }
         self.ensure_not_sending()?;
-        Ok(self.part.run(&self.adapter, (&self.caller, self.number), query, action).await?)
+        Ok(self.part.run(&self.adapter, &self.caller, query, action).await?)
     }
 
     /// Aborts the transaction, whether or not the handler passes the error on.

@@ -204,3 +204,18 @@ async fn a_full_queue_for_a_name_is_overload_whatever_the_handler_answers() {
     let refused = tokio::try_join!(queue(), queue(), queue(), queue()).unwrap_err();
     assert_eq!(refused.reason(), Some(Reason::Overload), "{refused}");
 }
+
+#[tokio::test]
+async fn a_visit_is_one_call_however_often_it_is_turned_into_sql() {
+    let mut fleet = Fleet::start(2).await;
+    let (door, _) = serve(&mut fleet).await;
+    let txn = fleet.begin().await;
+    let owner = Caller::clone(&txn);
+    let work = async move |visit: Visit<Postgres>| {
+        Sql::from(visit.clone()).query(&get(0), &[]).await?;
+        owner.call(0, "web", bump(0)).await?;
+        Sql::from(visit).execute("UPDATE cells SET n = 1 WHERE id = 0", &[]).await
+    };
+    let error = door.join(&txn, work).await.unwrap_err().to_string();
+    assert!(error.contains("changed since it was read"), "{error}");
+}

@@ -356,6 +356,12 @@ impl Session {
         if work.sql.part.has_deferred_trigger() {
             self.consult("SELECT".into(), client).await?;
         }
+        if !is_joined && self.work.as_ref().is_some_and(|it| it.sql.part.has_deferred()) {
+            // Once it has asked to commit, they would have only as long as the votes.
+            let check =
+                |sql: Sql| async move { Ok(sql.part.run_deferred(&sql.adapter, &sql).await?) };
+            Box::pin(self.attempt(client, check)).await?;
+        }
         if is_joined || allowed.unwrap_or_else(|| self.joins.are_all_over()) {
             return Ok(());
         }

@@ -293,10 +293,21 @@ async fn calls_that_overlap_lose_no_update_that_is_made_in_another_way() {
     fleet.alter(schema).await;
     let clients = [proxy.connect().await, proxy.connect().await];
     let (set, put) = ("UPDATE cells SET n = 1 WHERE id = 0", "SELECT lo_put(7, 0, 'b')");
+    let days = "CREATE TABLE days (id int PRIMARY KEY, day date UNIQUE, n int);
+        INSERT INTO days VALUES (1, '2020-01-01'), (2, NULL);
+        CREATE FUNCTION up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE days SET n = 1 WHERE id = NEW.id - 1; RETURN NULL; END';
+        CREATE TRIGGER up AFTER UPDATE ON days FOR EACH ROW EXECUTE FUNCTION up()";
+    fleet.alter(days).await;
+    let (total, reset) = ("SELECT n FROM days WHERE id = 1", "UPDATE days SET n = 0 WHERE id = 1");
+    let upsert = "INSERT INTO days VALUES (9, '2020-01-01') ON CONFLICT (day) DO UPDATE SET n = 1";
     let make = "SELECT lo_from_bytea(0, 'a') > 0";
     for (texts, answer) in [
         (["SELECT lo_get(7)", put, put], REFUSED),
         ([make, make, make], "t"),
+        ([&get(0), &format!("{}; {set}", get(1)), &bump(1)], REFUSED),
+        ([&get(0), &format!("{}; {set}", get(2)), &bump(1)], ""),
+        ([total, upsert, reset], REFUSED),
+        ([total, "UPDATE days SET n = 1 WHERE id = 2", reset], REFUSED),
         ([&get(0), set, "TRUNCATE cells; INSERT INTO cells VALUES (0, 1)"], REFUSED),
         (
             [&get(0), "SET LOCAL amalgam.reads = unlocked; INSERT INTO posts VALUES (1)", set],

@@ -57,3 +57,13 @@ async fn a_bulk_insert_takes_little_memory() {
     let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
     assert!(peak.parse::<u64>().unwrap() < 200 << 10, "{peak} KiB");
 }
+
+#[tokio::test]
+async fn a_deferred_constraint_of_a_client_that_joins_nothing_waits_for_as_long_as_it_is_told_to() {
+    let (fleet, proxy) = Proxy::start().await;
+    fleet.alter("CREATE TABLE notes (cell int REFERENCES cells INITIALLY DEFERRED)").await;
+    let holder = proxy.connect().await;
+    ask(&holder, "BEGIN; SELECT n FROM cells WHERE id = 0 FOR UPDATE").await;
+    let insert = "SET lock_timeout = '5s'; INSERT INTO notes VALUES (0)";
+    assert_eq!(ask(&proxy.connect().await, insert).await, "error 55P03");
+}
