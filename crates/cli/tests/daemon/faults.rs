@@ -17,15 +17,29 @@ use crate::fixture::*;
 
 const ALL: [HostId; 4] = [0, 1, 2, 3];
 
+/// As many as `init` makes where there is room.
+fn six_replicas(rigged: bool) -> Fixture {
+    let hosts = Hosts::New { count: 6, replicas: Some(6) };
+    Fixture::start(6, |spec| Spec { hosts, rigged, ..spec })
+}
+
 #[test]
 fn acknowledged_commits_outlive_every_kind_of_kill() {
-    let cluster = Fixture::rigged(4);
+    kill_in_every_way(Fixture::rigged(4), &ALL);
+}
+
+#[test]
+fn acknowledged_commits_outlive_every_kind_of_kill_among_six_replicas() {
+    kill_in_every_way(six_replicas(true), &[0, 1, 2, 3, 4, 5]);
+}
+
+fn kill_in_every_way(cluster: Fixture, fleet: &[HostId]) {
     let kills = [
         (Fault::Kill, &ALL[..1]),
         (Fault::KillManager, &ALL[1..2]),
         (Fault::KillService(0), &ALL[2..3]),
         (Fault::Wipe, &ALL[3..]),
-        (Fault::PowerLoss, &ALL[..]),
+        (Fault::PowerLoss, fleet),
     ];
     for (deposits, (fault, hosts)) in (1..).zip(kills) {
         cluster.deposit(0, &ALL);
@@ -39,7 +53,15 @@ fn acknowledged_commits_outlive_every_kind_of_kill() {
 
 #[test]
 fn a_host_with_an_old_disk_catches_up_before_it_answers() {
-    let cluster = Fixture::plain(4);
+    return_with_an_old_disk(Fixture::plain(4));
+}
+
+#[test]
+fn a_host_with_an_old_disk_catches_up_among_six_replicas() {
+    return_with_an_old_disk(six_replicas(false));
+}
+
+fn return_with_an_old_disk(cluster: Fixture) {
     let log_holds = |word: &str| {
         let files = fs::read_dir(cluster.layout().log(1)).unwrap();
         let mut contents = files.map(|entry| fs::read(entry.unwrap().path()).unwrap());
@@ -87,7 +109,15 @@ fn an_old_disk_and_an_empty_one_say_whom_they_wait_for_and_lose_nothing() {
 
 #[test]
 fn the_others_carry_on_past_a_silent_host_and_it_rejoins() {
-    let cluster = Fixture::rigged(4);
+    silence_in_every_way(Fixture::rigged(4));
+}
+
+#[test]
+fn the_others_carry_on_past_a_silent_host_among_six_replicas() {
+    silence_in_every_way(six_replicas(true));
+}
+
+fn silence_in_every_way(cluster: Fixture) {
     let silences = [Fault::Cut { one_way: false }, Fault::Cut { one_way: true }, Fault::Pause];
     for (round, fault) in (1..).zip(silences) {
         cluster.during(fault, &[3], || {
@@ -101,7 +131,15 @@ fn the_others_carry_on_past_a_silent_host_and_it_rejoins() {
 
 #[test]
 fn an_old_copy_that_wakes_up_commits_nothing_and_stops() {
-    let cluster = Fixture::plain(4);
+    wake_an_old_copy(Fixture::plain(4));
+}
+
+#[test]
+fn an_old_copy_commits_nothing_among_six_replicas() {
+    wake_an_old_copy(six_replicas(false));
+}
+
+fn wake_an_old_copy(cluster: Fixture) {
     cluster.deposit(3, &[3]);
     let pause = cluster.apply(Fault::Pause, &[3]).unwrap();
 
