@@ -19,6 +19,8 @@ pub(super) enum Space {
     Result = b'r',
     /// The same keys in order of expiry.
     Expiry = b'x',
+    /// The running time of a store that was too full to save results.
+    Clock = b'c',
     /// An event that has not been delivered.
     Event = b'e',
     /// The receipt for an event that its receiver could still lose.

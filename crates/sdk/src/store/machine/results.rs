@@ -7,6 +7,7 @@
 //!
 //! A wall clock can jump, so a result expires only once the store's *running time* agrees. That is measured
 //! by a monotonic clock, and after a restart it goes on from the newest note. So it never runs ahead.
+//! A full store saves no result, so those whom it refuses have it write a note that holds only the time.
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ const FINGERPRINT_BYTES: usize = 32;
 const SWEPT_MAX: usize = 4;
 /// A sweep stops at so many bytes of keys, so that its record is one that a full store still takes.
 const SWEPT_KEY_BYTES: usize = 800;
+/// A full store notes its running time at most this often.
+const CLOCK_INTERVAL_MS: u64 = 1000;
 
 /// What is kept beside a result. It is empty if an earlier release has saved that.
 #[derive(Message)]
@@ -55,15 +58,18 @@ pub(super) struct Results {
     next_expiry: Bytes,
     /// The running time of earlier connections.
     earlier_ms: u64,
+    /// The running time when it was last noted by itself, or recovered.
+    noted_ms: u64,
     /// A standby's wait does not count.
     pub serving_since: Option<Duration>,
 }
 
 impl Machine {
     pub(super) fn recover_results(&mut self) {
-        let first = Space::Expiry.key(&[]);
-        let times = self.stored_or_pending(&first).map(|(_, note)| Note::read(note).saved_ms);
-        self.results.earlier_ms = times.max().unwrap_or(0);
+        let spaces = [Space::Expiry, Space::Clock].map(|space| space.key(&[]));
+        let notes = spaces.iter().flat_map(|space| self.stored_or_pending(space));
+        let newest = notes.map(|(_, note)| Note::read(note).saved_ms).max().unwrap_or(0);
+        (self.results.earlier_ms, self.results.noted_ms) = (newest, newest);
     }
 }
 
@@ -124,7 +130,24 @@ impl Attempt<'_> {
         self.prepare_to_write()?;
         self.machine.part(self.txn).allow_new_lock()?;
         self.sweep(unix_ms);
-        Ok(StoreReply { has_expired: Some(self.has_changed), ..StoreReply::default() })
+        let has_expired = Some(self.has_changed);
+        self.note_time();
+        Ok(StoreReply { has_expired, ..StoreReply::default() })
+    }
+
+    fn is_time_unnoted(&self) -> bool {
+        self.machine.results.noted_ms + CLOCK_INTERVAL_MS <= self.running_ms()
+    }
+
+    fn note_time(&mut self) {
+        let key = Space::Clock.key(&[]);
+        if self.is_time_unnoted()
+            && self.machine.locks.try_acquire(self.txn, key.clone(), Mode::Exclusive)
+        {
+            let note = Note { saved_ms: self.running_ms(), ..Note::default() };
+            self.machine.results.noted_ms = note.saved_ms;
+            self.set_reserved(key, Some(note.encode_to_vec().into()));
+        }
     }
 
     fn lock_result(&mut self, request: &FindResult) -> Result<Option<(Bytes, Note)>, Stop> {
@@ -168,7 +191,7 @@ impl Attempt<'_> {
 
     fn tell_of_expired(&self, unix_ms: u64) -> StoreReply {
         StoreReply {
-            has_expired: Some(self.due(&[], unix_ms).next().is_some()),
+            has_expired: Some(self.due(&[], unix_ms).next().is_some() || self.is_time_unnoted()),
             ..StoreReply::default()
         }
     }

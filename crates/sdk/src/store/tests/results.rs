@@ -2,7 +2,9 @@
 
 use amalgam_wire::{
     STORE_REQUEST_PREFIX,
-    store::{FindResult, KeepResult, StoreReply, StoreRequest, User, store_request::Kind},
+    store::{
+        DeleteExpired, FindResult, KeepResult, StoreReply, StoreRequest, User, store_request::Kind,
+    },
 };
 use prost::Message;
 
@@ -97,6 +99,27 @@ fn a_jump_of_the_wall_clock_expires_no_result() {
     rig.end(2, true);
     assert!(rig.has_result(1_000_099, 7));
     assert!(!rig.has_result(1_000_100, 7));
+}
+
+#[test]
+fn the_results_of_a_full_store_expire_although_it_keeps_restarting() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    let Kind::KeepResult(keep) = keeping(7) else { unreachable!() };
+    rig.ask(1, 0, Kind::KeepResult(KeepResult { keep_ms: 10_000, ..keep }));
+    rig.vote(1);
+    rig.end(1, true);
+    for run in 0..5 {
+        rig = rig.restarted();
+        assert!(rig.has_result(2_000 * run, 7), "{run}");
+        // This is what an owner does when its result finds no room.
+        let (txn, unix_ms) = (10 + run, 2_000 * (run + 1));
+        if rig.ask(txn, unix_ms, Kind::FindResult(request(8))).has_expired() {
+            rig.ask(txn, unix_ms, Kind::DeleteExpired(DeleteExpired {}));
+        }
+        rig.vote(txn);
+        rig.end(txn, true);
+    }
+    assert!(!rig.has_result(10_000, 7));
 }
 
 #[test]
