@@ -33,10 +33,11 @@ impl<'a> Courier<'a> {
     pub async fn deliver_batch(&mut self) -> Result<usize> {
         let topic = self.topic;
         let claim_and_fetch = |txn| async move {
+            let claimed_until = Instant::now() + Topic::CLAIM;
             topic.acknowledge(&txn, &[]).await?;
-            topic.fetch(&txn).await
+            Ok::<_, amalgam::Error>((topic.fetch(&txn).await?, claimed_until))
         };
-        let events = self.host.transact(claim_and_fetch).await?;
+        let (events, claimed_until) = self.host.transact(claim_and_fetch).await?;
         if self.in_time(self.sink.has_restarted()).await? {
             self.reviewed = None;
         }
@@ -45,7 +46,9 @@ impl<'a> Courier<'a> {
             self.reviewed = Some(Instant::now());
         }
         let count = events.len();
-        self.deliver(events).await.map(|()| count)
+        // After that claim another relay may have delivered the rest, so it must be fetched again.
+        let claimed = events.into_iter().take_while(|_| Instant::now() < claimed_until);
+        self.deliver(claimed).await.map(|()| count)
     }
 
     /// Deletes the held events that are safe by now, and delivers the lost ones again.
@@ -73,7 +76,7 @@ impl<'a> Courier<'a> {
     }
 
     /// They go one at a time, so that none passes one that fails.
-    async fn deliver(&self, events: Vec<Event>) -> Result<()> {
+    async fn deliver(&self, events: impl IntoIterator<Item = Event>) -> Result<()> {
         let (mut delivered, mut outcome) = (Vec::new(), Ok(()));
         for event in events {
             match self.in_time(self.sink.deliver(&event)).await {

@@ -283,6 +283,35 @@ async fn a_fetch_finds_an_event_whose_commit_has_yet_to_reach_the_store() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_event_passes_one_whose_commit_has_yet_to_reach_the_store() {
+    let fleet = start().await;
+    fleet.add_store(3, "cells", Durability::Recoverable).await;
+    let txn = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
+    txn.call(3, "cells", "via 1 news orders a").await.unwrap();
+    let _paused = fleet.cluster.apply(Fault::Pause, &[3]).unwrap();
+    txn.commit().await.unwrap();
+    fleet.call(1, "news", "orders b").await;
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "ab");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_that_was_paused_drops_the_events_that_its_successor_has_delivered() {
+    let fleet = start().await;
+    fleet.call(1, "news", "orders a b c").await;
+    let pausing = "[ -e paused ] || { kill -STOP $PPID; touch paused; \
+        while [ -e paused -a ! -e resumed ]; do sleep 0.1; done; kill -CONT $PPID; exit; }; cat";
+    let successor = async {
+        eventually(async || fleet.path("paused").exists()).await;
+        let delivered = drain(&fleet, &["--", "cat"]).await;
+        fs::write(fleet.path("resumed"), "").unwrap();
+        delivered
+    };
+    let pausing = ["--timeout-s", "600", "--", "sh", "-c", pausing];
+    let (late, in_time) = tokio::join!(drain(&fleet, &pausing), successor);
+    assert_eq!([in_time.unwrap(), late.unwrap()], ["abc", ""]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_relay_that_is_hung_up_on_leaves_no_process_behind() {
     // A handler is not inherited, so the relay heeds the signal even if this process had ignored it.
     let _heeded = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::hangup()).unwrap();

@@ -38,17 +38,17 @@ impl Topic {
     pub const CLAIM: Duration = Duration::from_secs(5);
 
     /// The oldest events that have committed and are neither acknowledged nor held: up to 1,024, or about
-    /// 512 KiB. It locks nothing, so another reader gets the same ones. If it finds none, then none had committed.
+    /// 512 KiB. It locks nothing, so another reader gets the same ones. It leaves out no earlier event that had
+    /// committed, and if it finds none, then none had.
     pub async fn fetch(&self, txn: &Caller) -> Result<Vec<Event>> {
         let mut backoff = Backoff::new();
-        loop {
-            let StoreReply { events, publishers, .. } = self.read(txn, None).await?;
-            // An owner may hear of its commit before the store does.
-            if !txn.within_deadline(has_any_committed(txn, &publishers)).await? {
-                return Ok(events);
-            }
+        let mut found = self.read(txn, None).await?;
+        // An owner, or another store, may hear of a commit before this store does.
+        while txn.within_deadline(has_any_committed(txn, &found.publishers)).await? {
             backoff.pause().await;
+            found = without_later_events(self.read(txn, None).await?, &found);
         }
+        Ok(found.events)
     }
 
     /// Like [`Self::fetch`], for the [held](Self::hold) events, with their receipts. It goes on `after` one of them.
@@ -119,6 +119,17 @@ impl Topic {
         };
         txn.ask_store(self.host, &self.store, Kind::Acknowledge(request)).await.map(drop)
     }
+}
+
+/// Cuts a repeated read down to the span of the one before. A busy topic has ever new publishers to wait for.
+fn without_later_events(mut read: StoreReply, before: &StoreReply) -> StoreReply {
+    if let Some((first, last)) = read.events.first().zip(before.events.last())
+        && first.position <= last.position
+    {
+        read.events.retain(|event| event.position <= last.position);
+        read.publishers.retain(|txn| before.publishers.contains(txn));
+    }
+    read
 }
 
 async fn has_any_committed(asker: &Caller, txns: &[TxnId]) -> Result<bool> {

@@ -139,8 +139,11 @@ impl Attempt<'_> {
         let positions = positions.filter(|it| wants_held || machine.receipt(&topic, it).is_none());
         let mut reply =
             StoreReply { events: machine.read_events(&topic, positions), ..StoreReply::default() };
-        if reply.events.is_empty() && !wants_held {
-            reply.publishers = machine.publishers(&topic.event).map(|(txn, _)| txn).collect();
+        if !wants_held {
+            let last = reply.events.last().map(|event| &event.position[..]);
+            let earlier = (machine.publishers(&topic.event))
+                .filter(|(_, key)| last.is_none_or(|last| position_of(key) < last));
+            reply.publishers = earlier.map(|(txn, _)| txn).collect();
         }
         Ok(reply)
     }
