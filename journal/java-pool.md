@@ -18,8 +18,8 @@ Its reads also broke the first promise by design, which the manual only admitted
 | One counter that all branches step | Not built. Its row lock would run them one at a time |
 | A receipt for each branch, exchanged once a second for one step of a counter | Chosen. Inserts conflict with nothing, and the error can name the missing commit |
 
-The exchange reads the receipts and steps the counter in one transaction, logs the step, and only then deletes them. A database loses its latest commits first,
-so one that has the step has those commits. If the log has missed a step, it takes that step alone first. Otherwise one number would stand for two states.
+The log takes a step first, with the names of its commits. The database then steps and deletes their receipts in one transaction. It loses its latest commits first,
+so one that has the step has those commits. At first the order was the reverse, which [hid a restore of the cluster](bugs/java-cluster-restored-just-behind-its-database.md).
 
 ## Reads in PostgreSQL
 | option | verdict |
@@ -27,6 +27,7 @@ so one that has the step has those commits. If the log has missed a step, it tak
 | Refuse it unless the program names a level | Not built. It breaks every such program, and leaves none that is safe |
 | Lock each table after a statement has read it, and run that again | Not built. JDBC's parameters may be streams, and two updates of one table would deadlock |
 | Make PostgreSQL's own check fail any reader whose rows are overwritten | Not built as the default. Branches would run side by side, but a report beside writers would seldom commit, and JTA does not try again |
+| Let others pass a long holder of the turn, unless they write a table that it has read | Not built. It must abort if it reads such a table later, since its snapshot is old. So long work would starve |
 | One branch at a time, by an advisory lock whose waits the detector sees | Chosen |
 
 With that lock alone, `REQUIRES_NEW` would always wait for its own caller. So the transactions of one thread share a turn, and the third option keeps them apart:

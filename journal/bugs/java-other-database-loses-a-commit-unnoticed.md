@@ -6,8 +6,8 @@ Known from reading the code, and reproduced by its test. Fixed.
 
 **Cause.** Only those three got receipts.
 
-**Fix.** Every pool keeps them, in standard SQL. Where a read would wait for other branches' receipts, as in Derby, it lists them at `READ UNCOMMITTED` and confirms single rows. Every branch now writes, so H2 no longer vetoes one that only reads.
+**Fix.** Every pool keeps them, in standard SQL. A scan would wait for other branches' receipts in Derby, and at `READ UNCOMMITTED` it failed under load in H2. So such a pool scans only at its start, and then reads single rows. Every branch now writes, so H2 no longer vetoes one that only reads.
 
-**Cost.** Such a pool needs the table `amalgam_branches`, and makes about five more queries for each transaction. `setReadOnly` in a transaction is only a hint there.
+**Cost.** Such a pool needs the table `amalgam_branches`, and makes three more queries for each transaction. `setReadOnly` in a transaction is only a hint there.
 
 **Test.** `poolForAnyOtherDatabaseNoticesLostCommit`, on MariaDB under another name. Derby 10.14 and H2 2.1 were run by hand, with four owners beside an open branch. SQL Server, Db2 and Oracle were not tried.

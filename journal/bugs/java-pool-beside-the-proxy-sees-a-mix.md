@@ -1,15 +1,15 @@
-# A Java transaction at the default level sees half of a commit, and commits, if its PostgreSQL database is also behind the proxy.
+# A Java transaction sees half of a commit if its PostgreSQL database is also behind the proxy
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** wrong answer.
+**How it showed.** It counted no bills. Another owner added one through the proxy, with tea in a store. The first then saw the tea, and committed.
 
-**Promise:** No mix is ever visible. The manual says that any number of hosts or names may share a pool's database, that a transaction at the default level sees no half of a commit, and that the adapter refuses a second service of its database. It says that sessions outside the pools take no turn, but not that Amalgam's own proxy then breaks that promise.
+**Cause.** Only the turn protects a pool's reads, and the adapter's writers take none.
 
-**Steps:** A Java pool and `amalgam postgres` use one database, and neither is refused. A Java transaction counts 0 bills. Another owner adds a bill through the proxy and tea in a store, and commits. The Java transaction then counts 1 tea, and commits. No fault is needed.
+**Fix.** In a database that has the adapter's table, a statement at the default level is vetoed if it uses a table that the adapter's role may write. The error names three ways out. Other tables, and weaker levels, work as before.
 
-**Repeats:** 3 of 3.
+**What was rejected.** If the adapter took the turn to vote, every Java transaction would hold up all its commits, within their limit of 3 s. Locking a table after a statement comes too late for the pool's snapshot.
 
-**Control:** If the writer uses the pool, it waits, and the reader sees 0 and 0.
+**Cost.** A query after each statement in such a database. A pool and a service that share a role must part, or the pool must name a level.
 
-**Cause:** The pool's reads are protected only by the advisory lock of `TurnTaker`, which the adapter's writers do not take. Neither `Setup.accept` nor `crates/postgres/src/rivals.rs` notices the other kind of user.
+**Test.** `tableThatTheProxyMayWriteIsVetoedAtTheDefaultLevel`.

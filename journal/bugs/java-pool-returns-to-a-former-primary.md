@@ -1,15 +1,13 @@
-# After a promotion, a Java pool goes back to the former PostgreSQL primary when that restarts, and confirms a commit there.
+# After a promotion, a Java pool goes back to the former primary when that restarts, and confirms a commit there
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** loses data.
+**How it showed.** The URL named both servers. The pool had made only statements outside transactions at the new one.
 
-**Promise:** All or nothing, through any crash, if the database fails over only to a synchronous standby. A node that comes back with an old disk does not vote or answer.
+**Cause.** The former primary had every receipt, since no branch had committed at its successor.
 
-**Steps:** The URL names the primary and its synchronous standby, with `targetServerType=primary`. The primary has a second standby too. It crashes, the first standby is promoted, and the pool moves there and commits a statement outside any transaction. The former primary then restarts. Once the driver tries it again, after 10 s, an order gets a new session there, and is told that it has committed. The store has 2 tea, and the new primary 1 bill.
+**Fix.** The log names the server of the last commit: by its timeline in PostgreSQL, and its `server_id` in MariaDB and MySQL. At another server the pool at once commits an empty transaction, and lends no connection for plain statements before that. The former primary then lacks a commit. Comparing timelines alone would not have covered MariaDB.
 
-**Repeats:** 3 of 3. Without a second standby, the former primary's PREPARE waits, and the order times out.
+**Cost.** A query for each new session. A URL that keeps leading to the former primary gets refusals until that is stopped. A pool that has never reached the successor cannot know of it.
 
-**Control:** If the former primary stays off, the new one has both bills.
-
-**Cause:** `Receipts.check` knows a database only by its counter and receipts, and the former primary has all of those until a branch has committed at its successor. The pool does not note PostgreSQL's timeline, as the adapter does in `crates/postgres/src/timelines.rs`, nor that its sessions lead to different servers.
+**Test.** `formerPrimaryIsRefusedEvenIfTheProgramHasRestarted`.

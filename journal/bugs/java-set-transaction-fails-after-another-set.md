@@ -1,11 +1,13 @@
 # In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot
 
-Known from reading the code, and reproduced by its test. Open.
+Known from reading the code, and reproduced by its test. Fixed.
 
-**How it shows.** After a statement that takes no snapshot, such as `SET` or `LOCK`, or after `setSchema`, a change of level fails with "must be called before any query". `SET TRANSACTION SNAPSHOT` always fails. No answer is wrong. Choose the level first, or give it to `dataSource`.
+**How it showed.** After `SET`, `LOCK` or `setSchema`, a change of level failed with "must be called before any query". `SET TRANSACTION SNAPSHOT` always failed.
 
-**Cause.** The first statement starts the branch, which begins with the pool's own queries. At f5844a5e there were none.
+**Cause.** The first statement starts the branch, which begins with the pool's own queries.
 
-**Left to try.** Start the branch anew and repeat such statements.
+**Fix.** While a branch has run only such statements, the pool can roll it back, start it anew, and repeat them. It imports a snapshot as it starts. The default level still refuses one, since that would be from before its turn.
 
-**Test,** which is expected to fail: `expectedToFailLevelCanBeChosenAfterAnotherSet`.
+**Cost.** A few round trips for such a change.
+
+**Tests.** `levelCanBeChosenAfterStatementsThatTakeNoSnapshot`, `snapshotCanBeImportedOnlyAtWeakerLevel`.

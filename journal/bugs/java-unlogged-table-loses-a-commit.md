@@ -1,15 +1,13 @@
-# A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed.
+# A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** loses data.
+**How it showed.** After a crash of PostgreSQL, the store had the order and the database had no bill.
 
-**Promise:** All or nothing, through any crash, in a pool for PostgreSQL at the default level. The manual excepts only MariaDB's tables outside InnoDB.
+**Cause.** The receipt is in a logged table, and nothing looked at the others.
 
-**Steps:** A transaction inserts a bill into an unlogged table, adds tea in a store, and commits. PostgreSQL crashes and restarts. The next transaction sees no bill and the tea, and commits. The pool reports nothing.
+**Fix.** Before the prepare, a write lock on an unlogged table or sequence is a veto, as in the adapter.
 
-**Repeats:** 3 of 3.
+**Cost.** A query for each branch. Such tables can be written only outside a transaction.
 
-**Control:** With a logged table both halves are there.
-
-**Cause:** `PostgresSession.seal` does not look at the persistence of the tables and sequences that were written, and the receipt is in a logged table. The adapter vetoes such a write, in `crates/postgres/src/effects.rs`.
+**Test.** `writeToUnloggedTableIsVetoed`.

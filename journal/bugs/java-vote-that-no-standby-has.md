@@ -1,15 +1,13 @@
-# A Java pool votes although its PREPARE has reached no synchronous standby, so a failover loses the confirmed commit.
+# A Java pool votes although its prepare has reached no synchronous standby, so a failover loses the commit
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** loses data.
+**How it showed.** The standby was down, and an operator cancelled the waiting `PREPARE TRANSACTION`. The owner was told "committed". The promoted standby had no bill.
 
-**Promise:** All or nothing, through any crash, if the database fails over only to a synchronous standby.
+**Cause.** PostgreSQL ends that wait with success and a warning, which its XA driver drops. A branch could also skip the wait by `SET LOCAL synchronous_commit = off`.
 
-**Steps:** The synchronous standby is down for a moment, so the PREPARE waits. An operator or a watchdog cancels the stuck statements with `pg_cancel_backend`. The owner hears that it has committed. The primary fails, and the standby starts and is promoted. It has no bill, the store has its tea, and the pool refuses the database.
+**Fix.** That setting is undone before the prepare. If the server names a synchronous standby, the pool then commits a write of its own, and votes only if that has no warning. A standby gets the log in order, so it then has the prepare.
 
-**Repeats:** 3 of 3.
+**Cost.** With such a standby, one more replicated commit for each branch.
 
-**Control:** Without the cancel the transaction aborts as `timeout`, and neither side has it.
-
-**Cause:** PostgreSQL ends a cancelled wait for its standby with success and only a warning. `PooledBranch.prepare` does not look for that. The adapter does, by `STANDBY_WAIT` in `crates/postgres/src/connection.rs`. By reading, the pool also does not undo a branch's `SET LOCAL synchronous_commit = off` before its PREPARE, as the adapter does.
+**Test.** `branchThatNoStandbyHasDoesNotCommit`.

@@ -1,11 +1,13 @@
 # A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection
 
-Known from reading the code, and reproduced for a Blob by its test. Open.
+Known from reading the code, and reproduced by its test. Fixed.
 
-**How it shows.** At READ COMMITTED on PostgreSQL, two transactions write one large object and one key of a store, in opposite orders. The cycle ends by `timeout`, and not by `deadlock` within 3 s. A transaction that aborts inside the Blob gets the driver's I/O error there, and not the reason.
+**How it showed.** Two transactions wrote one large object and one key of a store, in opposite orders. The cycle ended by `timeout`, and the member inside the Blob got only the driver's I/O error.
 
-**Cause.** Those are the driver's own objects, so the pool does not know that a call is under way.
+**Cause.** Those are the driver's own objects, so the pool did not know that a call was under way.
 
-**Left to try.** Proxies for large objects and their streams.
+**Fix.** For a session whose objects the program has, the pool asks the database which statement runs. PostgreSQL's large objects and their byte streams now give the abort as their error's cause. They still pass no gate, since the driver itself calls them inside a statement.
 
-**Test,** which is expected to fail: `expectedToFailCycleThroughLargeObjectIsBroken`.
+**Cost.** A query for each look, while such a session is in a transaction.
+
+**Tests.** `cycleThroughLargeObjectIsBrokenAndItsVictimToldWhy`, `cycleThroughUnwrappedConnectionIsBroken`.

@@ -219,6 +219,11 @@ export! {
         Ok(env.new_string(votes.claim())?.into_raw())
     }
 
+    fn server(env, resource: jlong, server: JString, has_committed: jboolean) -> jstring {
+        let (votes, server) = (RESOURCES.get(resource)?.0.votes()?, text(env, &server)?);
+        Ok(env.new_string(votes.last_server(server, has_committed != 0)?)?.into_raw())
+    }
+
     fn close(_env, resource: jlong) -> () {
         RESOURCES.remove(resource);
         Ok(())

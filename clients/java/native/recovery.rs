@@ -3,12 +3,16 @@
 //! It sweeps for as long as the resource is open, because a prepare that was on its way when its
 //! process died may arrive at any later time.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use amalgam::{Outcome, Result, TxnId};
 use tokio::time::{sleep, timeout};
 
-use crate::{resource::Resource, votes::Votes};
+use crate::{Task, resource::Resource, votes::Votes};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// In place of the period, while work is left.
@@ -34,6 +38,41 @@ async fn settle_once(resource: &Resource, votes: &Votes) -> Result<()> {
         && let Some(counter) = votes.plan_step(found).await?
     {
         resource.manager.take_step(counter).await?;
+    }
+    Ok(())
+}
+
+/// Finishes the branches of other programs that are down or stand still, if they hold this one up.
+pub async fn relieve(resource: &Arc<Resource>, votes: &Arc<Votes>) {
+    let mut watched = HashMap::new();
+    loop {
+        sleep(PERIOD).await;
+        let ids = resource.manager.list_others().await.unwrap_or_default();
+        watched.retain(|id, _| ids.contains(id));
+        for id in ids {
+            let (resource, votes) = (resource.clone(), votes.clone());
+            watched.entry(id.clone()).or_insert_with(|| {
+                Task::spawn(async move {
+                    loop {
+                        // Nearly all are gone from the next list.
+                        sleep(PERIOD + PERIOD / 2).await;
+                        _ = finish_other(&resource, &votes, &id).await;
+                    }
+                })
+            });
+        }
+    }
+}
+
+async fn finish_other(resource: &Resource, votes: &Votes, id: &str) -> Result<()> {
+    let Some(txn) = id.split_once(':').and_then(|it| it.1.parse().ok()) else { return Ok(()) };
+    let outcome = outcome(resource, votes, txn).await?;
+    if matches!(outcome, Outcome::Committed | Outcome::Aborted) {
+        // An owner that is well has just heard the same.
+        sleep(PERIOD / 2).await;
+        resource.manager.end_session(id.into()).await?;
+        resource.manager.list_prepared().await?;
+        resource.manager.finish(id.into(), outcome == Outcome::Committed).await?;
     }
     Ok(())
 }

@@ -159,6 +159,7 @@ impl Session {
             let (resource, votes, watch) = shared;
             tokio::join!(
                 recovery::run(&resource, &votes),
+                recovery::relieve(&resource, &votes),
                 watch.run(),
                 recovery::settle(&resource, &votes)
             );

@@ -29,6 +29,15 @@ impl Manager {
         self.list("listPrepared").await
     }
 
+    /// The global ids of other resources' branches that can hold up all of this one's.
+    pub async fn list_others(&self) -> Result<Vec<String>> {
+        self.list("listOthers").await
+    }
+
+    pub async fn end_session(&self, global_id: String) -> Result<()> {
+        self.tell("endSession", global_id).await
+    }
+
     /// Tries to finish the branches with this global id that the last list had.
     pub async fn finish(&self, global_id: String, committed: bool) -> Result<()> {
         let finished = self.call(move |env, resource| {

@@ -19,6 +19,8 @@ const VOTE_WITH_RECEIPT: &str = "vote with receipt";
 const STEP: &str = "step ";
 /// The same from an earlier release, whose database took each step first.
 const COUNT: &str = "count ";
+/// The name of the database's server that had the last commit follows.
+const SERVER: &str = "server ";
 
 pub struct Votes {
     log: Log,
@@ -29,6 +31,7 @@ pub struct Votes {
     step: Mutex<Option<Step>>,
     /// The last of the [`COUNT`] records.
     earlier_counter: u64,
+    server: Mutex<Option<String>>,
 }
 
 /// A value of the counter, and the commits whose receipts were exchanged for it.
@@ -71,7 +74,7 @@ enum Stage {
 impl Votes {
     pub async fn recover(log: Log, in_doubt: &[TxnId]) -> Result<Self> {
         let (mut identity, mut open) = (None, HashMap::new());
-        let (mut step, mut earlier_counter) = (None, 0);
+        let (mut step, mut earlier_counter, mut server) = (None, 0, None);
         let mut records = log.scan(log.tail());
         while let Some(record) = records.next().await? {
             if let Some(txn) = record.txn.filter(|_| !record.aborted) {
@@ -84,6 +87,8 @@ impl Votes {
             } else if let Some(taken) = Step::read(&record.data, COUNT) {
                 taken.txns.iter().for_each(|txn| _ = open.remove(txn));
                 (step, earlier_counter) = (None, taken.counter);
+            } else if let Some(name) = record.data.strip_prefix(SERVER.as_bytes()) {
+                server = Some(String::from_utf8_lossy(name).into_owned());
             } else if let Some(known) = record.data.strip_prefix(HEADER.as_bytes()) {
                 identity = Some(String::from_utf8_lossy(known).into_owned());
             }
@@ -98,7 +103,8 @@ impl Votes {
                 format!("{drawn:016x}")
             }
         };
-        let votes = Self { log, identity, open: open.into(), step: step.into(), earlier_counter };
+        let (open, step, server) = (open.into(), step.into(), server.into());
+        let votes = Self { log, identity, open, step, earlier_counter, server };
         votes.force_header().await?;
         Ok(votes)
     }
@@ -160,6 +166,22 @@ impl Votes {
         Ok((planned > counter).then_some(planned))
     }
 
+    /// That is `server` from now on, if it has committed or is the first.
+    pub fn last_server(&self, server: String, has_committed: bool) -> Result<String> {
+        let mut last = self.server.lock();
+        match &*last {
+            Some(known) if !has_committed || *known == server => Ok(known.clone()),
+            _ => {
+                self.write_server(&server)?;
+                Ok(last.insert(server).clone())
+            }
+        }
+    }
+
+    fn write_server(&self, server: &str) -> Result<Lsn> {
+        self.log.write(None, format!("{SERVER}{server}"))
+    }
+
     pub fn note_end(&self, txn: TxnId, committed: bool) {
         if committed {
             self.advance(txn, Stage::Committed);
@@ -203,6 +225,7 @@ impl Votes {
             let open = self.open.lock();
             let next = self.log.next();
             self.step.lock().as_ref().map(|step| step.write(&self.log)).transpose()?;
+            self.server.lock().as_ref().map(|server| self.write_server(server)).transpose()?;
             open.values().map(|cast| cast.lsn).fold(next, Lsn::min)
         };
         self.force_header().await?;

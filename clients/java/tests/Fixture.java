@@ -48,6 +48,13 @@ public abstract class Fixture {
     return amalgam.current().call(1, "inventory", "add " + name + " 1");
   }
 
+  /** The daemon frees a name a moment after its program has closed. */
+  DataSource reopen(Amalgam owner, XADataSource database) throws Exception {
+    DataSource[] opened = {null};
+    Rig.eventually(() -> (opened[0] = owner.dataSource(cell, database)) != null);
+    return opened[0];
+  }
+
   static Reason reason(Throwable error) {
     return AbortedException.behind(error).orElseThrow(() -> new AssertionError(error)).reason();
   }

@@ -1,7 +1,11 @@
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
 
+import amalgam.AbortedException;
 import amalgam.Amalgam;
+import amalgam.Reason;
+import java.io.ByteArrayInputStream;
+import java.sql.Blob;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,10 +17,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.junit.Test;
+import org.mariadb.jdbc.MariaDbConnection;
+import org.postgresql.PGConnection;
 
 /** Cycles whose waits are not those of a plain statement for another branch's row. */
 public class HiddenCycleTest extends PostgresFixture {
   private static final String BROKEN = "DEADLOCK committed";
+  private static final String LOCK = "SELECT n FROM cells WHERE name = ? FOR UPDATE";
 
   /** Its last row arrives long after its first. */
   private Callable<?> longRead() throws SQLException {
@@ -120,14 +127,64 @@ public class HiddenCycleTest extends PostgresFixture {
     assertBroken(() -> Biller.sql(weak, lock), fetch);
   }
 
-  /** Open: journal/bugs/java-wait-in-a-large-object-is-not-seen.md. */
   @Test
-  public void expectedToFailCycleThroughLargeObjectIsBroken() throws Exception {
+  public void cycleThroughLargeObjectIsBrokenAndItsVictimToldWhy() throws Exception {
     var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
     outside("SELECT lo_from_bytea(777, 'old')");
-    Callable<?> write = () -> firstRow(weak, "SELECT 777::oid").getBlob(1).setBytes(1, new byte[3]);
-    // The store's waiter must time out first, since a Blob does not tell why it was aborted.
-    assertStillLasts(cycle(write, () -> store("add"), 60));
+    Callable<Blob> blob = () -> firstRow(weak, "SELECT 777::oid").getBlob(1);
+    Callable<?> write = () -> blob.call().setBytes(1, new byte[3]);
+    assertBroken(write, write);
+    var bytes = new ByteArrayInputStream(new byte[200_000]);
+    assertBroken(write, () -> bytes.transferTo(blob.call().setBinaryStream(1)));
+  }
+
+  @Test
+  public void cycleThroughUnwrappedConnectionIsBroken() throws Exception {
+    var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+    Callable<?> postgres = () -> runOn(weak, PGConnection.class, "LOCK " + cell);
+    assertEquals(BROKEN, cycle(postgres, () -> store("add")));
+    var update = "UPDATE cells SET n = 1 WHERE name = '" + cell + "'";
+    Callable<?> mariadb = () -> runOn(pool, MariaDbConnection.class, update);
+    assertEquals(BROKEN, cycle(mariadb, () -> store("add")));
+  }
+
+  /** The driver's own error does not say why the transaction aborted. */
+  private boolean runOn(DataSource source, Class<?> type, String sql) throws SQLException {
+    try {
+      return ((Connection) source.getConnection().unwrap(type)).createStatement().execute(sql);
+    } catch (SQLException error) {
+      amalgam.current().confirm();
+      throw error;
+    }
+  }
+
+  @Test
+  public void transactionThatWaitsForTheOneThatItHasSuspendedIsAborted() throws Exception {
+    manager.setTransactionTimeout(60);
+    manager.begin();
+    addToBoth(cell);
+    final var outer = manager.suspend();
+    manager.setTransactionTimeout(20);
+    manager.begin();
+    var error = assertThrows(SQLException.class, () -> addToBoth(cell));
+    manager.rollback();
+    outer.commit();
+    assertEquals(Reason.CONFLICT, reason(error));
+  }
+
+  /** Open: journal/bugs/java-suspension-is-not-reported.md. */
+  @Test
+  public void expectedToFailWaitForKeyOfSuspendedTransactionIsBroken() throws Exception {
+    manager.setTransactionTimeout(600);
+    manager.begin();
+    store("add");
+    final var outer = manager.suspend();
+    manager.setTransactionTimeout(4);
+    manager.begin();
+    var abort = assertThrows(AbortedException.class, () -> store("add"));
+    manager.rollback();
+    outer.commit();
+    assertEquals("it should end before its deadline", Reason.TIMEOUT, abort.reason());
   }
 
   private static ResultSet firstRow(DataSource source, String query) throws SQLException {
@@ -168,18 +225,51 @@ public class HiddenCycleTest extends PostgresFixture {
     assertEquals(BROKEN, besideMonitor(write));
   }
 
-  /** Open: journal/bugs/java-waits-that-mariadb-hides.md. */
   @Test
-  public void expectedToFailCycleThroughReadLockIsBrokenBesideMonitor() throws Exception {
-    var lock = "SELECT n FROM cells WHERE name = ? FOR UPDATE";
-    assertStillLasts(besideMonitor(() -> Biller.sql(pool, lock, cell)));
+  public void cycleThroughReadLockIsBrokenBesideMonitor() throws Exception {
+    assertEquals(BROKEN, besideMonitor(() -> Biller.sql(pool, LOCK, cell)));
   }
 
-  /** Open: journal/bugs/java-waits-that-mariadb-hides.md. A user lock is a metadata lock. */
   @Test
-  public void expectedToFailCycleThroughMetadataLockIsBroken() throws Exception {
+  public void cycleThroughUserLockIsBroken() throws Exception {
     Callable<?> lock = () -> Biller.sql(pool, "SELECT GET_LOCK(?, 600)", cell);
-    assertStillLasts(cycle(lock, () -> store("add")));
+    assertEquals(BROKEN, cycle(lock, () -> store("add")));
+  }
+
+  @Test
+  public void cycleThroughAlterTableIsBrokenIfTheServerShowsMetadataLocks() throws Exception {
+    Rig.killDatabase();
+    var instrument = "--performance-schema-instrument=wait/lock/metadata/sql/mdl=ON";
+    Rig.startDatabase("--performance-schema", instrument);
+    try {
+      assertEquals("DEADLOCK", cycleThroughAlterTable(20));
+    } finally {
+      Rig.killDatabase();
+      Rig.startDatabase();
+    }
+  }
+
+  /** Open: journal/bugs/java-waits-that-mariadb-hides.md. */
+  @Test
+  public void expectedToFailCycleThroughAlterTableIsBroken() throws Exception {
+    assertEquals("the right answer is DEADLOCK", "TIMEOUT", cycleThroughAlterTable(8));
+  }
+
+  /** Gives the ending of the younger member, which waits behind the change of the table. */
+  private String cycleThroughAlterTable(int seconds) throws Exception {
+    Rig.sql("CREATE TABLE " + cell + " (n INT)");
+    manager.setTransactionTimeout(600);
+    manager.begin();
+    insert(pool);
+    final var change = Rig.inBackground(() -> Rig.sql("ALTER TABLE " + cell + " ADD KEY (n)"));
+    var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%metadata lock'";
+    Rig.eventually(() -> Rig.sql(waits).size() == 1);
+    var younger = once(seconds, () -> store("add") + insert(pool));
+    Rig.eventually(() -> younger.isDone() || Rig.sql(waits).size() == 2);
+    store("add");
+    manager.commit();
+    result(change);
+    return result(younger);
   }
 
   private static void assertStillLasts(String endings) {

@@ -149,7 +149,7 @@ public class JtaTest extends Fixture {
     assertEquals("1 1", Rig.both(cell));
   }
 
-  private static void awaitNativeHalfFreed(Object transaction) throws Exception {
+  static void awaitNativeHalfFreed(Object transaction) throws Exception {
     var owner = transaction.getClass().getDeclaredField("owner");
     var id = Class.forName("amalgam.Native").getDeclaredMethod("id", long.class);
     owner.setAccessible(true);

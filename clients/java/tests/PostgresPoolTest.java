@@ -1,7 +1,9 @@
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
 
 import amalgam.Amalgam;
+import amalgam.Reason;
 import java.io.ByteArrayInputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -210,11 +212,88 @@ public class PostgresPoolTest extends PostgresFixture {
     assertEquals("read committed", levelAfter(weak, "SET TRANSACTION NOT DEFERRABLE; " + key));
   }
 
-  /** Open: journal/bugs/java-set-transaction-fails-after-another-set.md. */
   @Test
-  public void expectedToFailLevelCanBeChosenAfterAnotherSet() {
+  public void levelCanBeChosenAfterStatementsThatTakeNoSnapshot() throws Exception {
+    manager.begin();
+    books.getConnection().setSchema("public");
+    Biller.sql(books, "SET LOCAL lock_timeout = '9s'; SET transaction_isolation = serializable");
+    Biller.sql(books, "SET TRANSACTION READ ONLY, ISOLATION LEVEL REPEATABLE READ");
+    Biller.sql(books, "LOCK " + cell + " IN ACCESS SHARE MODE");
+    Biller.sql(books, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+    var state =
+        "SELECT current_setting(name) FROM unnest(ARRAY['search_path', 'lock_timeout',"
+            + " 'transaction_read_only', 'transaction_isolation']) name";
+    assertEquals(List.of("public", "9s", "on", "read committed"), Biller.sql(books, state));
+    assertEquals("committed", result(once(10, () -> order(books))));
+    manager.commit();
     var weak = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
-    var error = assertThrows(SQLException.class, () -> levelAfter("SET lock_timeout = 0", weak));
-    assertSays("must be called before any query", error);
+    var write = "SET lock_timeout = 0; INSERT INTO " + cell + " VALUES (1)";
+    assertSays("before any query", assertThrows(SQLException.class, () -> levelAfter(write, weak)));
+  }
+
+  @Test
+  public void snapshotCanBeImportedOnlyAtWeakerLevel() throws Exception {
+    try (var exporter = postgres(url).getConnection()) {
+      exporter.setAutoCommit(false);
+      var name = exporter.createStatement().executeQuery("SELECT pg_export_snapshot()");
+      name.next();
+      final var snapshot = "SET TRANSACTION SNAPSHOT '" + name.getString(1) + "'";
+      insert(books);
+      manager.begin();
+      Biller.sql(books, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      Biller.sql(books, snapshot);
+      assertEquals("0", count(books));
+      manager.commit();
+      assertSays("REPEATABLE READ", assertThrows(SQLException.class, () -> levelAfter(snapshot)));
+    }
+  }
+
+  @Test
+  public void writeToUnloggedTableIsVetoed() throws Exception {
+    outside("ALTER TABLE " + cell + " SET UNLOGGED; CREATE UNLOGGED SEQUENCE tickets");
+    assertEquals("VETOED", result(once(10, () -> order(books))));
+    assertEquals("VETOED", result(once(10, () -> Biller.sql(books, "SELECT nextval('tickets')"))));
+    insert(books);
+    assertEquals("1", amalgam.transact(txn -> count(books)));
+  }
+
+  @Test
+  public void tableThatTheProxyMayWriteIsVetoedAtTheDefaultLevel() throws Exception {
+    outside("CREATE USER proxy; CREATE TABLE amalgam_commits ()");
+    try {
+      outside("ALTER TABLE amalgam_commits OWNER TO proxy");
+      assertEquals("committed", result(once(10, () -> order(books))));
+      outside("GRANT INSERT ON " + cell + " TO proxy");
+      manager.begin();
+      var refusal = assertThrows(SQLException.class, () -> count(books));
+      manager.rollback();
+      assertEquals(Reason.VETOED, reason(refusal));
+      var weak = amalgam.dataSource(cell, postgres(url), Connection.TRANSACTION_READ_COMMITTED);
+      assertEquals("committed", result(once(10, () -> order(weak))));
+    } finally {
+      outside("DROP TABLE amalgam_commits");
+    }
+  }
+
+  @Test
+  public void branchThatNoStandbyHasDoesNotCommit() throws Exception {
+    count(books);
+    outside("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    outside("SELECT pg_reload_conf()");
+    var cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+    try {
+      // Commits wait only once the checkpointer has heard of the setting.
+      Rig.eventually(() -> outside("SHOW synchronous_standby_names").contains("absent"));
+      outside("CHECKPOINT");
+      for (var first : List.of("SELECT 1", "SET LOCAL synchronous_commit = off")) {
+        var order = once(10, () -> Biller.sql(books, first) + order(books));
+        Rig.eventually(() -> outside(cancel).isEmpty() && order.isDone());
+        assertTrue(order.get(), order.get().matches("FAILURE|TIMEOUT"));
+      }
+    } finally {
+      outside("ALTER SYSTEM RESET synchronous_standby_names");
+      outside("SELECT pg_reload_conf()");
+    }
+    assertEquals("0", count(books));
   }
 }

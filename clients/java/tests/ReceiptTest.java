@@ -22,26 +22,19 @@ import org.mariadb.jdbc.MariaDbDataSource;
 /** A database that loses a commit, and branches that recovery must not take for finished. */
 public class ReceiptTest extends Fixture {
   /** Only this test's pool has rows in this database. */
-  private MariaDbDataSource newDatabase(String name) throws SQLException {
+  static MariaDbDataSource newDatabase(String name) throws SQLException {
     Rig.sql("CREATE DATABASE " + name);
     Rig.sql("CREATE TABLE " + name + ".bills (n INT)");
     return new MariaDbDataSource(Rig.url().replace("/test", "/" + name));
   }
 
-  private static List<String> bill(DataSource source) throws SQLException {
+  static List<String> bill(DataSource source) throws SQLException {
     return Biller.sql(source, "INSERT INTO bills VALUES (1)");
   }
 
-  private static void awaitFirstStep(DataSource database) throws Exception {
+  static void awaitFirstStep(DataSource database) throws Exception {
     var rows = "SELECT CONCAT(txn, ' ', number) FROM amalgam_branches";
     Rig.eventually(() -> Biller.sql(database, rows).equals(List.of("counter 1")));
-  }
-
-  /** The daemon frees a name a moment after its program has closed. */
-  private DataSource reopen(Amalgam owner, XADataSource database) throws Exception {
-    DataSource[] opened = {null};
-    Rig.eventually(() -> (opened[0] = owner.dataSource(cell, database)) != null);
-    return opened[0];
   }
 
   @Test

@@ -20,7 +20,7 @@ final class Relay implements AutoCloseable {
   final String url;
   volatile boolean isSilent;
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final List<Link> links = new CopyOnWriteArrayList<>();
   private volatile String trigger;
   private volatile CompletableFuture<Link> silenced;
 
@@ -33,11 +33,17 @@ final class Relay implements AutoCloseable {
             var link = new Link();
             link.client = listener.accept();
             link.server = new Socket(InetAddress.getLoopbackAddress(), port);
-            sockets.addAll(List.of(link.client, link.server));
+            links.add(link);
             Rig.inBackground(() -> copy(link, link.client, link.server));
             Rig.inBackground(() -> copy(link, link.server, link.client));
           }
         });
+  }
+
+  /** Like a machine that loses its power. */
+  void silenceAll() {
+    isSilent = true;
+    links.forEach(link -> link.isSilent = true);
   }
 
   /** The next link that sends this text falls silent, and the text is lost. */
@@ -74,8 +80,9 @@ final class Relay implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
-    for (var socket : sockets) {
-      socket.close();
+    for (var link : links) {
+      link.client.close();
+      link.server.close();
     }
   }
 }

@@ -150,4 +150,11 @@ public class SearchTest extends Fixture {
       assertEquals("committed", result(once(10, work)));
     }
   }
+
+  @Test
+  public void viewOfTheSameNameInAnotherSchemaLocksNothing() throws Exception {
+    Rig.sql("CREATE VIEW hidden.cells AS " + SEARCH);
+    Callable<?> work = () -> addToBoth(cell) + Rig.sql("INSERT hidden.memos VALUES ()");
+    assertEquals("committed", result(once(10, work)));
+  }
 }

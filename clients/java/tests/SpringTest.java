@@ -24,6 +24,12 @@ public class SpringTest extends Fixture {
 
     @Transactional(propagation = Propagation.REQUIRES_NEW, timeout = 2)
     void orderApart(String cell);
+
+    @Transactional(propagation = Propagation.REQUIRES_NEW)
+    void runApart(Runnable work);
+
+    @Transactional(propagation = Propagation.NOT_SUPPORTED)
+    void runOutside(Runnable work);
   }
 
   private class Till implements Shop {
@@ -37,6 +43,16 @@ public class SpringTest extends Fixture {
     @Override
     public void orderApart(String cell) {
       order(cell, "add", () -> {});
+    }
+
+    @Override
+    public void runApart(Runnable work) {
+      work.run();
+    }
+
+    @Override
+    public void runOutside(Runnable work) {
+      work.run();
     }
   }
 
@@ -76,12 +92,48 @@ public class SpringTest extends Fixture {
 
   @Test
   public void timeoutEndsStatementThatWaits() throws Exception {
-    Runnable blocked =
-        () -> {
-          var error = assertThrows(ConcurrencyFailureException.class, () -> shop.orderApart(cell));
-          assertEquals(Reason.TIMEOUT, reason(error));
-        };
-    shop.order(cell, "add", blocked);
+    var held = Rig.newCell();
+    try (var holder = Rig.mariadb().getConnection()) {
+      holder.setAutoCommit(false);
+      holder.createStatement().execute("UPDATE cells SET n = 9 WHERE name = '" + held + "'");
+      shop.order(cell, "add", () -> assertFailsApart(held, Reason.TIMEOUT));
+    }
     assertEquals("1 1", Rig.both(cell));
+  }
+
+  private void assertFailsApart(String name, Reason expected) {
+    var error = assertThrows(ConcurrencyFailureException.class, () -> shop.orderApart(name));
+    assertEquals(expected, reason(error));
+  }
+
+  private void assertVictimApart(Runnable work) {
+    var error = assertThrows(RuntimeException.class, () -> shop.runApart(work));
+    assertEquals(Reason.DEADLOCK, reason(error));
+  }
+
+  private void update() {
+    jdbc.update("UPDATE cells SET n = n + 1 WHERE name = ?", cell);
+  }
+
+  @Test
+  public void innerTransactionThatNeedsItsCallersRowIsVictim() throws Exception {
+    shop.order(cell, "add", () -> assertVictimApart(this::update));
+    assertEquals("1 1", Rig.both(cell));
+  }
+
+  @Test
+  public void innerTransactionThatNeedsItsCallersKeyIsVictim() throws Exception {
+    manager.begin();
+    store("add");
+    assertVictimApart(() -> store("add"));
+    manager.commit();
+    assertEquals("0 1", Rig.both(cell));
+  }
+
+  @Test
+  public void transactionWhoseRowItsThreadNeedsOutsideIsVictim() throws Exception {
+    Runnable outside = () -> shop.runOutside(this::update);
+    var error = assertThrows(RuntimeException.class, () -> shop.order(cell, "add", outside));
+    assertEquals(Reason.DEADLOCK, reason(error));
   }
 }

@@ -2,6 +2,7 @@ package amalgam;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import amalgam.Suspension.Activity;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.transaction.HeuristicMixedException;
@@ -28,8 +31,15 @@ public final class AmalgamTransaction implements Transaction {
   private static final int GRACE_MILLIS = 1000;
   /** How long its owner waits for the resources to take the outcome. Recovery does the rest. */
   private static final int FINISH_MILLIS = 5000;
+  /** A suspension that is over sooner costs no message. */
+  private static final int BRIEF_MILLIS = 200;
 
   final long age;
+  /** Its branches start one at a time, so that each can share the turn of an earlier one. */
+  final Object starting = new Object();
+  /** Null while it is not suspended. */
+  volatile Suspension suspension;
+
   private final AmalgamTransactionManager manager;
   private final long owner;
   private final String id;
@@ -45,6 +55,9 @@ public final class AmalgamTransaction implements Transaction {
   private final AtomicReference<AbortedException> doom = new AtomicReference<>();
   /** The first of those for which another try may succeed. */
   private final AtomicReference<AbortedException> mishap = new AtomicReference<>();
+
+  /** Each call has it shared, so that the commit can wait for them. */
+  private final ReadWriteLock calls = new ReentrantReadWriteLock();
 
   private volatile int status = Status.STATUS_ACTIVE;
   private volatile boolean isInterrupted;
@@ -134,6 +147,8 @@ public final class AmalgamTransaction implements Transaction {
     flush();
     int outcome = Status.STATUS_ROLLEDBACK;
     try {
+      pooled.forEach(PooledBranch::closeToWork);
+      awaitCalls();
       branches().forEach(Branch::seal);
       outcome = Status.STATUS_UNKNOWN;
       isVoting = true;
@@ -255,6 +270,40 @@ public final class AmalgamTransaction implements Transaction {
     return branch.lease;
   }
 
+  void suspend(Suspension begun) {
+    suspension = begun;
+    if (begun.isNested() && resources.isEmpty() && !manager.resources.isEmpty()) {
+      Workers.runAt(Workers.inMillis(BRIEF_MILLIS), () -> joinAnyResource(begun));
+    }
+  }
+
+  /** Only a server can tell the detector that it waits for its thread. */
+  private synchronized void joinAnyResource(Suspension begun) {
+    if (suspension == begun && getStatus() == Status.STATUS_ACTIVE) {
+      join(manager.resources.get(0));
+    }
+  }
+
+  /** The thread that has suspended it, or null. */
+  Activity suspender() {
+    Suspension now = suspension;
+    return now == null ? null : now.thread();
+  }
+
+  /** The thread without which it cannot go on, or null. */
+  Activity awaitedThread() {
+    Suspension now = suspension;
+    return now != null && now.isNested() && !hasEnded() ? now.thread() : null;
+  }
+
+  /** The transaction that this thread runs meanwhile, if that resource is to report it, or null. */
+  AmalgamTransaction awaitedAt(Resource resource) {
+    Activity thread = awaitedThread();
+    AmalgamTransaction inner = thread == null ? null : thread.transaction;
+    boolean stands = inner != this && awaitedThread() == thread;
+    return stands && resources.indexOf(resource) == 0 ? inner : null;
+  }
+
   /** The other sessions whose branches cannot end while this thread waits for that lease. */
   List<Session> kinOf(BranchLease lease) {
     return Stream.concat(Stream.of(this), manager.suspended().stream())
@@ -294,8 +343,12 @@ public final class AmalgamTransaction implements Transaction {
 
   void abortWaitForItself(String lock) {
     List<String> names = pooled.stream().map(branch -> branch.resource.name).toList();
-    String detail = "it waits for " + lock + ", which it holds through another of " + names;
-    doom(AbortedException.of(Reason.DEADLOCK, detail, null));
+    String detail = "its thread waits for " + lock + ", which it holds through one of " + names;
+    abort(Reason.DEADLOCK, detail);
+  }
+
+  void abort(Reason reason, String detail) {
+    doom(AbortedException.of(reason, detail, null));
     interrupt();
   }
 
@@ -405,17 +458,40 @@ public final class AmalgamTransaction implements Transaction {
   private byte[] send(int host, String service, byte[] request) {
     Objects.requireNonNull(service, "service");
     Objects.requireNonNull(request, "request");
-    checkActive();
-    hasCalled = true;
     byte[] reply;
     try {
-      reply = ask(() -> Native.call(owner, host, service, request));
+      reply = callBeforeCommit(host, service, request);
     } catch (RejectedException rejection) {
       confirmLeases(null);
       throw rejection;
     }
     confirmLeases(null);
     return reply;
+  }
+
+  private byte[] callBeforeCommit(int host, String service, byte[] request) {
+    calls.readLock().lock();
+    try {
+      checkActive();
+      hasCalled = true;
+      return ask(() -> Native.call(owner, host, service, request));
+    } catch (AmalgamException error) {
+      if (hasAskedToCommit()) {
+        doom(AbortedException.of(Reason.VETOED, "a call failed, and nobody waited for it", error));
+      }
+      throw error;
+    } finally {
+      calls.readLock().unlock();
+    }
+  }
+
+  /** Throws the abort if one that was still under way has failed. */
+  private void awaitCalls() {
+    calls.writeLock().lock();
+    calls.writeLock().unlock();
+    if (doom.get() != null) {
+      throw doom.get();
+    }
   }
 
   private void confirmServers() {

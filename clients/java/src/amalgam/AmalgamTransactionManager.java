@@ -1,5 +1,6 @@
 package amalgam;
 
+import amalgam.Suspension.Activity;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   final int hostId;
   final String cluster;
   final List<Resource> resources = new CopyOnWriteArrayList<>();
-  private final ThreadLocal<AmalgamTransaction> current = new ThreadLocal<>();
+  private final ThreadLocal<Activity> activity = ThreadLocal.withInitial(Activity::new);
   private final ThreadLocal<List<WeakReference<AmalgamTransaction>>> suspended =
       ThreadLocal.withInitial(ArrayList::new);
   private final ThreadLocal<Integer> timeoutSeconds =
@@ -70,12 +71,12 @@ public final class AmalgamTransactionManager implements TransactionManager, User
 
   @Override
   public int getStatus() {
-    return current.get() == null ? Status.STATUS_NO_TRANSACTION : current().getStatus();
+    return getTransaction() == null ? Status.STATUS_NO_TRANSACTION : current().getStatus();
   }
 
   @Override
   public AmalgamTransaction getTransaction() {
-    return current.get();
+    return activity().transaction;
   }
 
   /** For the transactions that this thread begins from now on. Zero stands for 10 s. */
@@ -90,10 +91,13 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   /** Its branches stay as they are, since each has a connection of its own. */
   @Override
   public AmalgamTransaction suspend() {
-    AmalgamTransaction transaction = current.get();
-    current.remove();
+    AmalgamTransaction transaction = getTransaction();
+    activity().transaction = null;
     suspended.get().removeIf(earlier -> earlier.refersTo(transaction) || hasEnded(earlier.get()));
     suspended.get().add(new WeakReference<>(transaction));
+    if (transaction != null) {
+      transaction.suspend(Suspension.by(activity()));
+    }
     return transaction;
   }
 
@@ -106,7 +110,10 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     if (transaction != null && ((AmalgamTransaction) transaction).hasAskedToCommit()) {
       throw new InvalidTransactionException(transaction + " has ended");
     }
-    current.set((AmalgamTransaction) transaction);
+    if (transaction instanceof AmalgamTransaction own) {
+      own.suspension = null;
+    }
+    activity().transaction = (AmalgamTransaction) transaction;
   }
 
   /** Gives this thread's next transaction a label and a W3C traceparent. Either may be null. */
@@ -125,20 +132,33 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     long millis = timeoutSeconds.get() * 1000L;
     long deadline = Workers.inMillis(millis);
     long owner = Native.begin(host, millis, age, canYield, shown.label(), shown.traceparent());
-    current.set(new AmalgamTransaction(this, owner, deadline));
-    return current.get();
+    activity().transaction = new AmalgamTransaction(this, owner, deadline);
+    return getTransaction();
   }
 
   AmalgamTransaction current() {
-    if (current.get() == null) {
+    if (getTransaction() == null) {
       throw new IllegalStateException("this thread has no transaction");
     }
-    return current.get();
+    return getTransaction();
   }
 
   /** The transactions that this thread has suspended. It alone is likely to end them. */
   List<AmalgamTransaction> suspended() {
-    return suspended.get().stream().map(WeakReference::get).filter(Objects::nonNull).toList();
+    return suspended.get().stream()
+        .map(WeakReference::get)
+        .filter(it -> it != null && it.suspender() == activity())
+        .toList();
+  }
+
+  Activity activity() {
+    return activity.get();
+  }
+
+  /** Null unless it is this manager's, and has a branch. */
+  AmalgamTransaction find(String id) {
+    var found = resources.stream().map(resource -> resource.transactions.get(id));
+    return found.filter(Objects::nonNull).findAny().orElse(null);
   }
 
   private static boolean hasEnded(AmalgamTransaction transaction) {
@@ -147,21 +167,21 @@ public final class AmalgamTransactionManager implements TransactionManager, User
 
   /** Runs work in this transaction, even if the thread has another or none. */
   void runIn(AmalgamTransaction transaction, Runnable work) {
-    AmalgamTransaction own = current.get();
-    current.set(transaction);
+    AmalgamTransaction own = getTransaction();
+    activity().transaction = transaction;
     try {
       work.run();
     } finally {
       if (own != transaction) {
-        current.set(own);
+        activity().transaction = own;
       }
     }
   }
 
   /** Another thread keeps it, or that thread's next statements would commit one by one. */
   void forget(AmalgamTransaction transaction) {
-    if (current.get() == transaction) {
-      current.remove();
+    if (getTransaction() == transaction) {
+      activity().transaction = null;
     }
   }
 
@@ -177,8 +197,8 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   }
 
   private void checkNoTransaction() {
-    if (current.get() != null) {
-      throw new IllegalStateException("this thread already has the transaction " + current.get());
+    if (getTransaction() != null) {
+      throw new IllegalStateException("this thread already has the transaction " + current());
     }
   }
 }

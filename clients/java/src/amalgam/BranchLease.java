@@ -27,6 +27,9 @@ final class BranchLease extends Lease {
   /** What the program has prepared before the branch started. */
   private final List<String> preparedEarly = new ArrayList<>();
 
+  /** The program's calls so far, while all can be repeated in a new branch. Then null. */
+  private List<Step> prelude = new ArrayList<>();
+
   private volatile int isolation;
   private volatile boolean isReadOnly;
   private volatile boolean isStarted;
@@ -109,8 +112,9 @@ final class BranchLease extends Lease {
   }
 
   /** MariaDB would accept a late change, and apply it only to the next transaction. */
-  Object setIsolation(int level) throws SQLException {
+  Object setIsolation(int level) throws Exception {
     if (level != isolation) {
+      undoStart();
       if (isStarted) {
         throw new SQLException("set the isolation level before the first statement", "25001");
       }
@@ -212,11 +216,27 @@ final class BranchLease extends Lease {
         throw transaction.explainInterrupt();
       } else if (!isOpen()) {
         throw new SQLException("the connection's transaction has ended", "08003");
-      } else if (!isStarted && (effect == Effect.SETUP || effect == Effect.STATEMENT)) {
-        setIsolation(session().levelAskedBy(sql.text(), isolation));
-        start();
+      } else if (effect == Effect.NONE || effect == Effect.MOVE || prelude == null) {
+        return forward(effect, sql, call);
       }
-      return forward(effect, sql, call);
+      setIsolation(session().levelAskedBy(sql.text(), isolation));
+      if (session().mustComeFirst(sql.text())) {
+        undoStart();
+      }
+      if (!isStarted) {
+        start(sql.text());
+      }
+      List<Step> earlier = prelude;
+      prelude = null;
+      Object result = forward(effect, sql, call);
+      if (effect == Effect.SETTING && session().takesNoSnapshot("SET")) {
+        earlier.add(call::call);
+        prelude = earlier;
+      } else if (!sql.text().isEmpty() && session().takesNoSnapshot(sql.text())) {
+        earlier.add(() -> session().repeat(sql.text(), isolation));
+        prelude = earlier;
+      }
+      return result;
     } finally {
       gate.lock.unlock();
     }
@@ -260,24 +280,43 @@ final class BranchLease extends Lease {
     }
   }
 
-  private void start() {
-    List<Session> kin = transaction.kinOf(this);
+  /** Does nothing unless the program's calls so far can be repeated. */
+  private void undoStart() {
     try {
-      perform(
-          () -> {
-            session().start(this, kin);
-            Receipts.write(label, session());
-            for (String sql : preparedEarly) {
-              session().admitPrepare(sql);
-            }
-            if (isReadOnly) {
-              session().forbidWrites();
-            }
-          });
-      isStarted = true;
+      if (isStarted && prelude != null) {
+        isStarted = false;
+        perform(() -> session().undoStart(id));
+      }
+    } catch (Exception error) {
+      throw fail(Reason.FAILURE, error);
+    }
+  }
+
+  private void begin(String first, List<Session> kin) throws Exception {
+    session().start(this, first, kin);
+    Receipts.write(label, session());
+    for (String sql : preparedEarly) {
+      session().admitPrepare(sql);
+    }
+    if (isReadOnly) {
+      session().forbidWrites();
+    }
+    for (Step step : prelude) {
+      step.run();
+    }
+  }
+
+  private void start(String first) {
+    try {
+      synchronized (transaction.starting) {
+        List<Session> kin = transaction.kinOf(this);
+        perform(() -> begin(first, kin));
+        isStarted = true;
+      }
     } catch (Exception error) {
       Reason reason = error instanceof SQLException refusal ? judge(refusal) : null;
-      throw fail(reason == null ? Reason.FAILURE : reason, error);
+      Reason otherwise = session().mustComeFirst(first) ? Reason.VETOED : Reason.FAILURE;
+      throw fail(reason == null ? otherwise : reason, error);
     }
   }
 

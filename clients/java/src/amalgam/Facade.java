@@ -146,7 +146,8 @@ class Facade implements InvocationHandler {
     boolean isSetup = name.startsWith("set") && !(lease.pool.seesSessions && isHarmless(method));
     // An unknown driver may tie a statement to the transaction in which it was made.
     isSetup |= Statement.class.isAssignableFrom(method.getReturnType()) && !lease.pool.seesSessions;
-    return runs ? Effect.STATEMENT : isSetup ? Effect.SETUP : Effect.NONE;
+    Effect setup = name.equals("setSchema") ? Effect.SETTING : Effect.SETUP;
+    return runs ? Effect.STATEMENT : isSetup ? setup : Effect.NONE;
   }
 
   /** A parameter's setter that takes a stream or an object may write a large object. */
@@ -198,6 +199,9 @@ class Facade implements InvocationHandler {
         && !(lease.session() instanceof MariaDbSession)) {
       // Elsewhere a large object is read and written over the connection.
       lease.expose();
+      if (lease instanceof BranchLease branch && lease.session() instanceof PostgresSession) {
+        return LargeObject.around(result, branch);
+      }
     }
     return result;
   }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,22 +48,23 @@ final class FullText {
   }
 
   /** A statement, view, routine or trigger. It is opaque if some of its SQL cannot be read. */
-  private record Code(Set<String> words, long searches, boolean isOpaque) {
+  private record Code(String schema, Set<String> words, long searches, boolean isOpaque) {
     static Code of(String schema, String sql) {
       Set<String> words = wordsOf(schema + " " + sql);
       long searches = SEARCH.matcher(sql).results().count();
-      return new Code(words, searches, sql.isEmpty() || words.contains("execute"));
+      return new Code(schema, words, searches, sql.isEmpty() || words.contains("execute"));
     }
   }
 
   /** Each definition is under a word of its name. The stamp changes when one is made. */
-  private record Catalog(String stamp, boolean hasTables, Map<String, List<Code>> definitions) {}
+  private record Catalog(
+      String stamp, String schema, boolean hasTables, Map<String, List<Code>> definitions) {}
 
   private static final int LEARNED_MAX = 10_000;
   private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
   private static final Pattern SEPARATOR = Pattern.compile("(?U)\\W++");
   private static final Pattern LITERAL =
-      Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
+      Pattern.compile("(?s)/\\*.*?\\*/|'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
   private static final String DEFINITIONS =
       "SELECT table_schema, table_name, view_definition"
           + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
@@ -81,7 +83,7 @@ final class FullText {
   /** For statements that were caught, without their literals. */
   private final Map<String, Care> learned = new ConcurrentHashMap<>();
 
-  private volatile Catalog catalog = new Catalog("", false, Map.of());
+  private volatile Catalog catalog = new Catalog("", "", false, Map.of());
   private volatile long nextReading = System.nanoTime();
 
   /** Reads the catalog again if a view, routine or trigger has been made, or if that is due. */
@@ -100,7 +102,8 @@ final class FullText {
       Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
       definitions.computeIfAbsent(keyOf(row[1]), none -> new ArrayList<>()).add(code);
     }
-    catalog = new Catalog(stamp, !tables(session).isEmpty(), definitions);
+    String schema = session.value("SELECT DATABASE()");
+    catalog = new Catalog(stamp, schema, !tables(session).isEmpty(), definitions);
     // The longer this takes, the less often it is due, but at least once a minute.
     nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
   }
@@ -113,15 +116,20 @@ final class FullText {
     }
     long searches = 0;
     Set<String> words = new HashSet<>();
-    for (Deque<Code> next = new ArrayDeque<>(List.of(Code.of("", sql + ";"))); !next.isEmpty(); ) {
+    Set<Code> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(known.schema(), sql + ";")));
+    while (!next.isEmpty()) {
       Code code = next.pop();
+      words.addAll(code.words());
       searches += code.searches();
       if (code.isOpaque() && known.hasTables() && care == Care.NONE) {
         care = Care.WATCH;
       }
       for (String word : code.words()) {
-        if (words.add(word)) {
-          next.addAll(known.definitions().getOrDefault(word, List.of()));
+        for (Code named : known.definitions().getOrDefault(word, List.of())) {
+          if (mentions(code.words(), named.schema()) && reached.add(named)) {
+            next.add(named);
+          }
         }
       }
     }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ final class Gate {
   private final Set<CompletableFuture<?>> awaited = new HashSet<>();
   private volatile boolean isShut;
   private volatile long execution;
+  private volatile long began;
   private long executions;
 
   /** The number of the running call, if that may wait for a lock. Otherwise zero. */
@@ -27,10 +29,15 @@ final class Gate {
     return execution;
   }
 
+  boolean hasRunFor(int millis) {
+    return execution != 0 && Workers.hasCome(began + TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
   /**
    * Makes a call that may wait for a lock in the database. The caller holds {@link #lock}.
    */
   <T> T execute(Callable<T> call) throws Exception {
+    began = System.nanoTime();
     execution = ++executions;
     try {
       return call.call();

@@ -15,6 +15,8 @@ abstract class Lease {
     NONE,
     /** It touches none either, but a branch could not be started safely after it. */
     SETUP,
+    /** The same, and it only changes a setting of the connection. */
+    SETTING,
     /** It moves in a streamed result, among rows that have normally arrived. */
     MOVE,
     /** It may wait for the database, and brings rows or changes them. */

@@ -120,14 +120,14 @@ final class MariaDbSession extends Session {
 
   /** The branch may write, but no later transaction of the session. */
   @Override
-  void start(BranchLease lease, List<Session> kin) throws SQLException, XAException {
+  void start(BranchLease lease, String first, List<Session> kin) throws SQLException, XAException {
     label = lease.label;
     guard = lease.locksReads() ? new SearchGuard(this, lease.pool.searches) : null;
     if (guard != null) {
       lease.pool.searches.refresh(this, false);
     }
     run("DO GET_LOCK('" + label.globalId() + "', 0)");
-    super.start(lease, kin);
+    super.start(lease, first, kin);
     run("SET SESSION TRANSACTION READ ONLY");
   }
 
@@ -246,8 +246,18 @@ final class MariaDbSession extends Session {
   }
 
   @Override
+  Map<Long, String> runningStatements() throws SQLException {
+    return bySession("SELECT id, query_id FROM information_schema.PROCESSLIST WHERE info <> ''");
+  }
+
+  /** Only the waits for metadata locks that two looks share stood together with those for rows. */
+  @Override
   Set<Edge> edges(Resource warned) throws SQLException {
-    return MariaDbWaits.edges(this, warned);
+    Set<Edge> edges = MetadataWaits.edges(this);
+    Set<Edge> forRows = MariaDbWaits.edges(this, warned);
+    edges.retainAll(edges.isEmpty() ? Set.of() : MetadataWaits.edges(this));
+    edges.addAll(forRows);
+    return edges;
   }
 
   @Override

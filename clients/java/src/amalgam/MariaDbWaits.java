@@ -47,6 +47,18 @@ final class MariaDbWaits {
               + "Record lock, heap no (?<row>\\d+) .*\n(?: \\d+: .*\n){1,32}?"
               + " \\d+: len 6; hex (?<writer>\\p{XDigit}{12});.*\n \\d+: len 7;");
 
+  /** A wait that only earlier requests hold up. An insert may also wait for later ones. */
+  private static final Pattern WAIT_IN_QUEUE =
+      Pattern.compile(
+          "\nMariaDB thread id (?<session>\\d+),(?s:.*)\n-+ TRX HAS BEEN WAITING (?<time>\\d+)"
+              + " (?<unit>SEC|us|ns) .*\nRECORD LOCKS .* (?<lock>page no .*) trx id \\d+"
+              + " (?!.*insert intention)");
+  /** Any transaction of the report that has locks on rows. */
+  private static final Pattern HOLDER =
+      Pattern.compile(
+          "(?s)[^\n]*?(?:(?<age>\\d+) sec[^\n]*)?\n.*?, [1-9]\\d* row lock\\(s\\)[^\n]*"
+              + "(?:\nMariaDB thread id (?<session>\\d+),)?.*");
+
   private MariaDbWaits() {}
 
   static Set<Edge> edges(Session lookout, Resource warned) throws SQLException {
@@ -67,8 +79,10 @@ final class MariaDbWaits {
         return edges;
       }
     }
-    warned.warn("only waits for changed rows are seen: another program reads INNODB_TRX too often");
-    return waitsForWriters(lookout);
+    warned.warn("not all waits for rows are seen: another program reads INNODB_TRX too often");
+    Set<Edge> edges = waitsForWriters(lookout);
+    edges.addAll(waitsWithOneSuspect(lookout));
+    return edges;
   }
 
   static boolean hasPreparedBranch(long session, Session lookout) throws SQLException {
@@ -93,6 +107,36 @@ final class MariaDbWaits {
     return edges;
   }
 
+  /** If only one transaction that is older than a wait has locked any row, it has that lock. */
+  private static Set<Edge> waitsWithOneSuspect(Session lookout) throws SQLException {
+    List<String> entries = entries(lookout.connection);
+    if (!entries.get(0).contains("LIST OF TRANSACTIONS") || entries.get(0).contains("truncated")) {
+      return Set.of();
+    }
+    List<Matcher> holders =
+        entries.stream().skip(1).map(HOLDER::matcher).filter(Matcher::matches).toList();
+    Set<Edge> edges = new HashSet<>();
+    for (Matcher waiter : holders) {
+      Matcher wait = WAIT_IN_QUEUE.matcher(waiter.group());
+      if (!wait.find()) {
+        continue;
+      }
+      // Some versions call their microseconds "ns". Whole seconds may each be off by one.
+      long unit = wait.group("unit").equals("SEC") ? 1 : 1_000_000;
+      long seconds = Long.parseLong(wait.group("time")) / unit - (unit == 1 ? 1 : 0);
+      List<String> suspects =
+          holders.stream()
+              .filter(it -> it != waiter)
+              .filter(it -> it.group("age") == null || Long.parseLong(it.group("age")) >= seconds)
+              .map(it -> it.group("session"))
+              .toList();
+      if (suspects.size() == 1 && suspects.get(0) != null) {
+        edges.add(new Edge(sessionOf(wait), Long.parseLong(suspects.get(0)), wait.group("lock")));
+      }
+    }
+    return edges;
+  }
+
   /** InnoDB's numbers for the prepared branches that another session still has. */
   static Set<Long> preparedInOtherSessions(Connection lookout) throws SQLException {
     long own = Long.parseLong(cell(lookout, "SELECT CONNECTION_ID()", 1));
@@ -111,12 +155,12 @@ final class MariaDbWaits {
   }
 
   private static List<Matcher> report(Connection lookout) throws SQLException {
-    String report = cell(lookout, "SHOW ENGINE INNODB STATUS", 3);
-    return Pattern.compile("\n---TRANSACTION ")
-        .splitAsStream(report)
-        .map(ENTRY::matcher)
-        .filter(Matcher::matches)
-        .toList();
+    return entries(lookout).stream().map(ENTRY::matcher).filter(Matcher::matches).toList();
+  }
+
+  /** The status report up to its first transaction, and then each of those. */
+  private static List<String> entries(Connection lookout) throws SQLException {
+    return List.of(cell(lookout, "SHOW ENGINE INNODB STATUS", 3).split("\n---TRANSACTION "));
   }
 
   private static long sessionOf(Matcher entry) {

@@ -94,5 +94,8 @@ final class Native {
   /** What its log says of its database, in the lines that Receipts parses. */
   static native String claim(long resource);
 
+  /** The server of the last commit. That is this one, if it has just committed or is the first. */
+  static native String server(long resource, String server, boolean hasCommitted);
+
   static native void close(long resource);
 }

@@ -18,7 +18,7 @@ final class PlainLease extends Lease {
 
   PlainLease(Pool pool) throws SQLException {
     super(pool, null);
-    adopt(pool.borrow());
+    adopt(pool.servers.borrowMarked());
   }
 
   @Override
@@ -32,8 +32,10 @@ final class PlainLease extends Lease {
           pool.isolation == Connection.TRANSACTION_SERIALIZABLE
               && !sql.text().isEmpty()
               && session().mayReadUnlocked(sql.text());
-      return (mustWait ? fresh(sql.text(), call) : call).call();
+      pool.manager.activity().statement = this;
+      return gate.execute(mustWait ? fresh(sql.text(), call) : call);
     } finally {
+      pool.manager.activity().statement = null;
       gate.lock.unlock();
     }
   }

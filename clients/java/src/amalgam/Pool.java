@@ -27,6 +27,7 @@ final class Pool implements DataSource {
   /** The leases that are in a transaction, by its id. */
   final Map<String, BranchLease> leases = new ConcurrentHashMap<>();
 
+  final Servers servers = new Servers(this);
   final FullText searches = new FullText();
   /** For quick questions, which a transaction waits for. */
   final Chores observer;
@@ -161,8 +162,8 @@ final class Pool implements DataSource {
     keepChoresOpen();
   }
 
-  String[] listWaits() throws SQLException {
-    return seesSessions ? Waits.list(this, lookout) : new String[0];
+  List<String> listWaits() throws SQLException {
+    return seesSessions ? Waits.list(this, lookout) : List.of();
   }
 
   /** They may lead to a server that is no longer the database. */
@@ -187,6 +188,7 @@ final class Pool implements DataSource {
       session.limitSilence(Session.CHORE_TIMEOUT_MILLIS);
       if (isNew) {
         session.remember();
+        servers.noteNew(session);
       }
       checkReceipts(session, isNew);
       session.limitSilence(0);
@@ -200,7 +202,7 @@ final class Pool implements DataSource {
   /** At SERIALIZABLE, these reads could count as conflicts with every branch, or wait for it. */
   private void checkReceipts(Session session, boolean isNew) throws SQLException {
     Chores.Chore<?> check =
-        reader -> isNew || !receipts.isAsBefore(reader) ? receipts.check(reader) : null;
+        reader -> receipts.isAsBefore(reader, isNew) ? null : receipts.check(reader);
     int committed = Connection.TRANSACTION_READ_COMMITTED;
     if (isolation == committed || isolation > committed && session instanceof MariaDbSession) {
       check.run(session);
@@ -218,6 +220,12 @@ final class Pool implements DataSource {
 
   private Resource.Handle connectForRecovery() throws SQLException {
     Session session = openForRecovery();
+    try {
+      servers.noteNew(session);
+    } catch (SQLException error) {
+      session.close();
+      throw error;
+    }
     return new Resource.Handle(session.xa, session);
   }
 

@@ -43,12 +43,16 @@ final class PooledBranch extends Branch {
     lease.retire();
   }
 
-  @Override
-  void seal() {
+  /** Throws the abort if a statement is under way, since its failure would go unheard. */
+  void closeToWork() {
     lease.retire();
     if (lease.isBusy()) {
       throw lease.fail(Reason.FAILURE, new SQLException("a statement still ran at the commit"));
     }
+  }
+
+  @Override
+  void seal() {
     List<Session> kin = lease.transaction.kinOf(lease);
     perform(
         () -> {
@@ -68,10 +72,7 @@ final class PooledBranch extends Branch {
       perform(
           () -> {
             xa().prepare(id);
-            if (!lease.session().seesOthers() && !lease.session().prepared().contains(id)) {
-              // An unknown database may take the prepare of a failed branch for a rollback.
-              throw new XAException(XAException.XA_RBROLLBACK);
-            }
+            lease.session().checkPrepared(id);
           });
     }
     isInterruptible = false;
@@ -102,6 +103,7 @@ final class PooledBranch extends Branch {
     }
     if (committed) {
       lease.pool.receipts.noteCommit(lease.label.txn());
+      lease.pool.servers.noteCommit(lease.session());
     }
   }
 

@@ -8,14 +8,13 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
 
 /**
  * A session of PostgreSQL, to which a branch is an ordinary transaction that any SQL may end.
@@ -30,35 +29,13 @@ final class PostgresSession extends Session {
       "DECLARE amalgam_guard CURSOR WITH HOLD FOR SELECT"
           + " ('COMMIT is not allowed in a JTA transaction, in session ' || pg_backend_pid())::int";
 
-  private static final Pattern COMMENT_OR_QUOTE =
-      Pattern.compile(
-          "(?s)--[^\n]*+|"
-              + comment(8)
-              + "|(?<!\\w)[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\""
-              + "|(?<![\\w$])(\\$(?:[^\\W\\d]\\w*+)?\\$).*?\\1");
-  /** These drop the guard, so that later statements could commit. COMMIT does after an error. */
-  private static final Pattern ESCAPE =
-      Pattern.compile(
-          "(?i)(?:^|;)\\s*+"
-              + "(commit|end|abort|close\\s++all|rollback(?!\\s++(?:\\w++\\s++)?to\\b))\\b");
-
-  /** A statement that sets the modes of the running transaction. */
-  private static final Pattern MODES =
-      Pattern.compile(
-          "(?i)(?:^|;)\\s*+(?:begin(?!\\s++atomic)|start\\s++transaction"
-              + "|set\\s++(?:(?:local|session)\\s++)?transaction(_isolation)?)\\b[^;]*+");
-
-  private static final Pattern LEVEL =
-      Pattern.compile("(?i)\\b(?:serializable|repeatable|(?:un)?committed)\\b");
-  private static final Map<Integer, String> LEVELS =
-      Map.of(
-          Connection.TRANSACTION_SERIALIZABLE, "SERIALIZABLE",
-          Connection.TRANSACTION_REPEATABLE_READ, "REPEATABLE READ",
-          Connection.TRANSACTION_READ_COMMITTED, "READ COMMITTED",
-          Connection.TRANSACTION_READ_UNCOMMITTED, "READ UNCOMMITTED");
-  private static final Pattern DEFERRABLE = Pattern.compile("(?i)\\b(?:not\\s++)?deferrable\\b");
-  private static final Pattern ROUTINE_BODY =
-      Pattern.compile("(?is)\\bbegin\\s++atomic\\b.*?;\\s*+end\\b");
+  /** Frees the turn of a program that stands still, if no other pool may end its session. */
+  private static final String IDLE_LIMITS =
+      "SELECT set_config(name, '%s', false) FROM unnest("
+          + "ARRAY['idle_in_transaction_session_timeout', 'idle_session_timeout']) name"
+          + " WHERE current_setting(name, true) = '0'; ";
+  /** What those allow beyond the transaction's time. */
+  private static final int IDLE_MILLIS = 5000;
 
   static final String LOCKS =
       " FROM pg_locks"
@@ -94,6 +71,11 @@ final class PostgresSession extends Session {
   private long pid;
   private String restore;
   private volatile String xid;
+  private volatile boolean locksReads;
+  private volatile boolean hasService;
+  private volatile boolean hasStandby;
+  /** At the default level, no snapshot from before the turn will do. */
+  private volatile String imported;
 
   PostgresSession(XAConnection physical, Connection connection) throws SQLException {
     super(physical, connection);
@@ -123,72 +105,56 @@ final class PostgresSession extends Session {
   }
 
   @Override
-  void start(BranchLease lease, List<Session> kin) throws SQLException, XAException {
+  void start(BranchLease lease, String first, List<Session> kin) throws SQLException, XAException {
     label = lease.label;
-    run("SET default_transaction_read_only = on; " + spell(label));
-    String keepTurn = lease.locksReads() ? turns.take(kin) : "";
-    run("BEGIN READ WRITE; " + GUARD + ";" + keepTurn);
-    super.start(lease, kin);
+    locksReads = lease.locksReads();
+    long patience = Math.min(lease.transaction.millisLeft() + IDLE_MILLIS, Integer.MAX_VALUE);
+    String limit = IDLE_LIMITS.formatted(Long.toString(patience));
+    run("SET default_transaction_read_only = on; " + limit + spell(label));
+    String keepTurn = locksReads ? turns.take(kin) : "";
+    imported = locksReads ? "" : PostgresText.importOf(first);
+    run("BEGIN READ WRITE; " + imported + GUARD + ";" + keepTurn);
+    super.start(lease, first, kin);
   }
 
-  /** After our own first query, PostgreSQL lets that statement name only the level that it has. */
   @Override
   int levelAskedBy(String sql, int otherwise) {
-    String bare = bare(sql);
-    int asked = otherwise;
-    for (var modes = MODES.matcher(bare); modes.find(); ) {
-      // The value of transaction_isolation may be in quotes.
-      var level = LEVEL.matcher(modes.group(1) == null ? bare : sql);
-      if (level.region(Math.max(modes.start(), modes.end(1)), modes.end()).find()) {
-        asked = levelNamed(level.group().toUpperCase(Locale.ROOT));
-      }
-    }
-    return asked;
+    return PostgresText.levelAskedBy(sql, otherwise);
   }
 
-  private static int levelNamed(String word) {
-    return LEVELS.keySet().stream()
-        .filter(level -> List.of(LEVELS.get(level).split(" ")).contains(word))
-        .findAny()
-        .orElseThrow();
-  }
-
-  /**
-   * After a query PostgreSQL refuses DEFERRABLE, so the branch's level is named in its place. That
-   * mode only waits for writers to end, as the branch has done for its turn.
-   */
   @Override
   String adaptToBranch(String sql, int isolation) {
-    if (!DEFERRABLE.matcher(sql).find()) {
-      return sql;
-    }
-    String bare = bare(sql);
-    String level = "ISOLATION LEVEL " + LEVELS.get(levelAskedBy(sql, isolation));
-    StringBuilder adapted = new StringBuilder();
-    int copied = 0;
-    for (var modes = MODES.matcher(bare); modes.find(); ) {
-      for (var mode = DEFERRABLE.matcher(bare).region(modes.start(), modes.end()); mode.find(); ) {
-        adapted.append(sql, copied, mode.start()).append(level);
-        copied = mode.end();
-      }
-    }
-    return adapted.append(sql, copied, sql.length()).toString();
+    return PostgresText.adaptToBranch(sql, isolation);
   }
 
-  /** Blanks out comments and quotes, and leaves all else in its place. */
-  private static String bare(String sql) {
-    return COMMENT_OR_QUOTE.matcher(sql).replaceAll(it -> " ".repeat(it.end() - it.start()));
+  @Override
+  boolean takesNoSnapshot(String sql) {
+    return PostgresText.takesNoSnapshot(sql);
   }
 
-  /** A pattern for a comment, with others nested in it. */
-  private static String comment(int depth) {
-    String inner = depth == 0 ? "/" : comment(depth - 1) + "|/(?!\\*)";
-    return "/\\*(?:[^*/]++|\\*(?!/)|" + inner + ")*+\\*/";
+  @Override
+  boolean mustComeFirst(String sql) {
+    return !PostgresText.importOf(sql).isEmpty();
+  }
+
+  @Override
+  void repeat(String sql, int isolation) throws SQLException {
+    run(PostgresText.withLevel(sql, isolation));
+  }
+
+  @Override
+  void undoStart(BranchId id) throws SQLException, XAException {
+    xa.end(id, XAResource.TMFAIL);
+    xa.rollback(id);
+    turns.leave();
+    connection.setAutoCommit(true);
   }
 
   @Override
   void insertReceipt(String sql, Object... values) throws SQLException {
-    String[] row = rows(sql + " RETURNING ctid, cmin, txid_current() % 4294967296", values).get(0);
+    String facts = " RETURNING ctid, cmin, txid_current() % 4294967296, ";
+    String[] row = rows(sql + facts + PostgresChecks.SERVICE_TABLE, values).get(0);
+    hasService = row[3] != null;
     turns.noteReceipt(row[0], Long.parseLong(row[1]));
     xid = row[2];
   }
@@ -214,12 +180,38 @@ final class PostgresSession extends Session {
   }
 
   @Override
-  void admit(Sql sql) {
-    var escape = ESCAPE.matcher(ROUTINE_BODY.matcher(bare(sql.text())).replaceAll(" "));
-    if (escape.find()) {
-      String why = " is not allowed in a JTA transaction. Name a savepoint, or a cursor";
-      throw AbortedException.of(Reason.VETOED, escape.group(1) + why, null);
+  void admit(Sql sql) throws SQLException {
+    String snapshot = PostgresText.importOf(sql.text());
+    if (!snapshot.isEmpty() && !snapshot.equals(imported)) {
+      String why = "a snapshot can be imported only at REPEATABLE READ, and before any query";
+      throw new SQLException(why, "25001");
     }
+    String escape = PostgresText.escapeIn(sql.text());
+    if (escape != null) {
+      String why = " is not allowed in a JTA transaction. Name a savepoint, or a cursor";
+      throw AbortedException.of(Reason.VETOED, escape + why, null);
+    }
+  }
+
+  /** Every statement is checked, so nothing is left for the end. */
+  @Override
+  void checkLocks(boolean isLast) throws SQLException {
+    if (locksReads && hasService && !isLast) {
+      PostgresChecks.vetoTablesOfService(this);
+    }
+  }
+
+  @Override
+  void checkPrepared(BranchId id) throws SQLException {
+    if (hasStandby) {
+      PostgresChecks.awaitStandby(this);
+    }
+  }
+
+  /** A promotion begins a new timeline. */
+  @Override
+  String serverQuery() {
+    return "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)";
   }
 
   /** Only the role that prepares a branch may finish it. */
@@ -227,7 +219,13 @@ final class PostgresSession extends Session {
   void seal(List<Session> kin, Chores observer) throws SQLException {
     String unguard = "CLOSE amalgam_guard; RESET SESSION AUTHORIZATION; SELECT " + ownRole;
     try {
-      run("SET CONSTRAINTS ALL IMMEDIATE; " + unguard);
+      run("SET CONSTRAINTS ALL IMMEDIATE; " + unguard + ";" + PostgresChecks.WAIT_FOR_DISKS);
+      String facts = "SELECT current_setting('synchronous_standby_names'), ";
+      String[] row = rows(facts + PostgresChecks.SERVICE_TABLE).get(0);
+      hasStandby = !row[0].isEmpty();
+      hasService = row[1] != null;
+      checkLocks(false);
+      PostgresChecks.vetoUnloggedWrites(this);
       turns.seal(kin, observer);
     } catch (SQLException error) {
       checkNotOvertaken(error);
@@ -269,8 +267,7 @@ final class PostgresSession extends Session {
 
   @Override
   void commitDurably() throws SQLException {
-    String setting = "'synchronous_commit'";
-    run("SELECT set_config(%s, 'on', true) WHERE current_setting(%<s) = 'off'".formatted(setting));
+    run(PostgresChecks.WAIT_FOR_DISKS);
     super.commitDurably();
   }
 
@@ -298,6 +295,11 @@ final class PostgresSession extends Session {
       branches.compute(Long.valueOf(row[0]), (session, none) -> Label.parse(row[1].strip()));
     }
     return branches;
+  }
+
+  @Override
+  Map<Long, String> runningStatements() throws SQLException {
+    return bySession("SELECT pid, state_change FROM pg_stat_activity WHERE state ~ '^(act|fast)'");
   }
 
   /** PostgreSQL looks at one waiter after another, so only what two looks share stood together. */

@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,7 @@ final class Receipts {
 
   private volatile Claim lastClaim;
   private volatile boolean isRefused;
+  private volatile boolean hasPassed;
 
   Receipts(Pool pool) {
     this.pool = pool;
@@ -93,11 +95,17 @@ final class Receipts {
     latest.set(txn);
   }
 
-  /** A quick test for a session that has passed the full one. It asks for the last commit only. */
-  boolean isAsBefore(Session session) throws SQLException {
+  /** A quick test, which asks for the last commit only. False if the full one is needed. */
+  boolean isAsBefore(Session session, boolean isNew) throws SQLException {
+    if (!hasPassed || isNew && session.isFamiliar) {
+      return false;
+    }
     String txn = latest.get();
     Claim claim = lastClaim;
-    var rows = read(session, LIST + " AND txn IN (?, ?)", claim.resource(), COUNTER, "" + txn);
+    Map<String, Row> rows =
+        session.isFamiliar
+            ? read(session, LIST + " AND txn IN (?, ?)", claim.resource(), COUNTER, "" + txn)
+            : findAll(session, claim.resource(), List.of("" + txn, COUNTER));
     return !isRefused
         && rows.containsKey(COUNTER)
         && rows.get(COUNTER).number() == claim.most()
@@ -114,7 +122,18 @@ final class Receipts {
     Claim before = claim();
     Set<String> finished = new HashSet<>(before.committed());
     finished.removeAll(prepared(session));
-    Map<String, Row> rows = session.peek(reader -> read(reader, LIST, before.resource()));
+    Map<String, Row> rows;
+    if (session.isFamiliar || !hasPassed || before.most() == UNBOUNDED) {
+      rows = session.peek(reader -> read(reader, LIST, before.resource()));
+    } else {
+      // Beside running branches, its scan may wait for them, or fail if it reads what they write.
+      finished.removeAll(pool.leases.keySet());
+      rows = findAll(session, before.resource(), finished);
+      Row early = find(session, before.resource(), COUNTER);
+      if (early == null || early.number() < before.most()) {
+        rows.putAll(findAll(session, before.resource(), before.lastStep()));
+      }
+    }
     Row counterRow = find(session, before.resource(), COUNTER);
     long counter = counterRow == null ? 0 : counterRow.number();
     Set<String> leased = new HashSet<>(pool.leases.keySet());
@@ -139,6 +158,7 @@ final class Receipts {
     } else if (!cluster.equals(owner()) && cluster.equals(Label.UNKNOWN_CLUSTER)) {
       session.run(adoption());
     }
+    hasPassed = true;
     finished.addAll(unknown);
     finished.removeAll(leased);
     return Stream.concat(Stream.of("" + counter), finished.stream().limit(EXCHANGED_MAX)).toList();
@@ -236,12 +256,14 @@ final class Receipts {
     latest.updateAndGet(txn -> txn != null && claim.lastStep().contains(txn) ? null : txn);
     // In one transaction, so that no restore comes between the receipts and the step.
     session.connection.setAutoCommit(false);
-    if (exchange(claim, session)) {
-      session.commitDurably();
-    } else {
+    try {
+      if (exchange(claim, session)) {
+        session.commitDurably();
+      }
+    } finally {
       session.connection.rollback();
+      session.connection.setAutoCommit(true);
     }
-    session.connection.setAutoCommit(true);
   }
 
   /** False if the database is no longer as it was found. */
@@ -305,8 +327,17 @@ final class Receipts {
     return new SQLException(message, "08004");
   }
 
+  private static Map<String, Row> findAll(Session session, String resource, Collection<String> txns)
+      throws SQLException {
+    Map<String, Row> rows = new HashMap<>();
+    for (String txn : txns) {
+      rows.putAll(read(session, LIST + " AND txn = ?", resource, txn));
+    }
+    return rows;
+  }
+
   private static Row find(Session session, String resource, String txn) throws SQLException {
-    return read(session, LIST + " AND txn = ?", resource, txn).get(txn);
+    return findAll(session, resource, List.of(txn)).get(txn);
   }
 
   private static Map<String, Row> read(Session session, String query, Object... values)

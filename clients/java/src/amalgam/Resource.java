@@ -2,6 +2,7 @@ package amalgam;
 
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
@@ -173,12 +175,46 @@ public final class Resource {
    * Called by Rust. See {@link Waits#list}.
    */
   String[] listWaits() {
+    List<String> waits = new ArrayList<>();
     try {
-      return pool == null ? new String[0] : pool.listWaits();
+      waits.addAll(pool == null ? List.of() : pool.listWaits());
     } catch (SQLException error) {
       warn("its lock waits cannot be seen: " + error);
+    }
+    for (AmalgamTransaction outer : transactions.values()) {
+      AmalgamTransaction inner = outer.awaitedAt(this);
+      if (inner != null) {
+        waits.addAll(List.of(outer.id(), inner.id(), "its thread", inner.id()));
+      }
+    }
+    return waits.toArray(String[]::new);
+  }
+
+  /**
+   * Called by Rust. The global ids of other pools' branches in a PostgreSQL database, any of which
+   * may keep its turn from all, while its program is down or stands still.
+   */
+  synchronized String[] listOthers() throws Exception {
+    if (pool == null || !(session() instanceof PostgresSession) || isClusterUnknown()) {
       return new String[0];
     }
+    String own = pool.receipts.resource();
+    var prepared = listed.stream().filter(BranchId::isPooled);
+    return Stream.concat(
+            prepared.map(id -> Label.of(id.cluster(), id.global())),
+            session().branches().values().stream())
+        .filter(label -> label.cluster().equals(manager.cluster) && !label.resource().equals(own))
+        .map(Label::globalId)
+        .toArray(String[]::new);
+  }
+
+  private boolean isClusterUnknown() {
+    return manager.cluster.equals(Label.UNKNOWN_CLUSTER);
+  }
+
+  /** Called by Rust, for one of those whose transaction has ended. */
+  void endSession(String globalId) {
+    pool.kill(Label.of(manager.cluster, globalId));
   }
 
   /**
@@ -194,7 +230,10 @@ public final class Resource {
       warn("its sessions cannot be watched: " + error);
     }
     try {
-      return pool.receipts.count(session());
+      Session session = session();
+      String[] found = pool.receipts.count(session);
+      pool.servers.mark(session);
+      return found;
     } catch (SQLException error) {
       warn("its commits cannot be checked: " + error);
       disconnect();
@@ -208,8 +247,6 @@ public final class Resource {
       pool.receipts.takeStep(Long.parseLong(counter), session());
     } catch (SQLException error) {
       warn("old rows of amalgam_branches cannot be deleted: " + error);
-      // Some drivers commit as they close.
-      closeQuietly(() -> ((Session) handle.connection()).connection.rollback());
       disconnect();
     }
   }
@@ -277,6 +314,10 @@ public final class Resource {
   private XAResource connected() throws Exception {
     if (isClosed) {
       throw new IllegalStateException("it is closed");
+    }
+    boolean isPooled = handle != null && pool != null;
+    if (isPooled && pool.servers.isLeftBehind((Session) handle.connection())) {
+      disconnect();
     }
     if (handle == null) {
       handle = connector.call();

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import javax.transaction.xa.XAException;
@@ -41,6 +42,9 @@ class Session implements AutoCloseable {
   final boolean isFamiliar;
   /** The program's open statements, with the handle that made each. */
   final Map<Statement, Handle> statements = new ConcurrentHashMap<>();
+
+  /** What tells its server from the primaries before and after it, once it was identified. */
+  volatile String server = "unknown";
 
   private final XAConnection physical;
   private volatile Integer ownSilence;
@@ -188,6 +192,21 @@ class Session implements AutoCloseable {
     connection.commit();
   }
 
+  final void identifyServer() throws SQLException {
+    try {
+      server = isFamiliar ? value(serverQuery()) : server;
+    } catch (SQLException error) {
+      // A standby does not say, nor do some hosted databases.
+      if (!isAlive()) {
+        throw error;
+      }
+    }
+  }
+
+  String serverQuery() {
+    return "SELECT @@GLOBAL.server_id";
+  }
+
   // The life of a pooled session.
 
   /**
@@ -208,12 +227,27 @@ class Session implements AutoCloseable {
   /**
    * Starts a branch, such that nothing commits if the session leaves it.
    *
+   * @param first the program's first statement
    * @param kin sessions whose branches cannot end while this one waits
    */
-  void start(BranchLease lease, List<Session> kin) throws SQLException, XAException {
+  void start(BranchLease lease, String first, List<Session> kin) throws SQLException, XAException {
     connection.setAutoCommit(false);
     xa.start(lease.id, XAResource.TMNOFLAGS);
   }
+
+  /** Whether a branch that has run only such SQL can be started anew, and run it again. */
+  boolean takesNoSnapshot(String sql) {
+    return false;
+  }
+
+  boolean mustComeFirst(String sql) {
+    return false;
+  }
+
+  void undoStart(BranchId id) throws SQLException, XAException {}
+
+  /** Runs such SQL again, in a new branch of this level. */
+  void repeat(String sql, int isolation) throws SQLException {}
 
   /** The isolation level for a branch whose first statement is this. */
   int levelAskedBy(String sql, int otherwise) {
@@ -248,6 +282,13 @@ class Session implements AutoCloseable {
   /** Does all that the prepare would otherwise wait for. */
   void seal(List<Session> kin, Chores observer) throws SQLException {}
 
+  /** An unknown database may take the prepare of a failed branch for a rollback. */
+  void checkPrepared(BranchId id) throws SQLException, XAException {
+    if (!seesOthers() && !prepared().contains(id)) {
+      throw new XAException(XAException.XA_RBROLLBACK);
+    }
+  }
+
   /** Its branch is committed or rolled back. */
   void noteFinished() {}
 
@@ -279,7 +320,7 @@ class Session implements AutoCloseable {
 
   /** Whether this SQL, outside a transaction, may miss the changes of a prepared branch. */
   boolean mayReadUnlocked(String sql) {
-    return true;
+    return isFamiliar;
   }
 
   /** Makes a query outside a transaction lock what it reads. Null if there is no way. */
@@ -297,6 +338,16 @@ class Session implements AutoCloseable {
   /** The sessions that are in a pooled branch of this database, by their numbers. */
   Map<Long, Label> branches() throws SQLException {
     return Map.of();
+  }
+
+  /** For each session that is at work, something that differs for each of its statements. */
+  Map<Long, String> runningStatements() throws SQLException {
+    return Map.of();
+  }
+
+  /** The second column, by the session's number in the first. */
+  final Map<Long, String> bySession(String query) throws SQLException {
+    return rows(query).stream().collect(Collectors.toMap(it -> Long.valueOf(it[0]), it -> it[1]));
   }
 
   /** The waits that stood at some moment during this call. */

@@ -25,6 +25,10 @@ final class Setup {
       throw new SQLFeatureNotSupportedException(
           version + " loses commits if this program dies. Use MariaDB 10.5, MySQL 5.7 or later");
     }
+    if (isMySql && server.getURL().matches("(?i).*[?&]transactionReplay(=(true|1)?)?(&.*)?")) {
+      throw new SQLFeatureNotSupportedException(
+          "with transactionReplay, the driver hides that a branch has lost its locks. Remove it");
+    }
     if (needsLockedReads && !product.matches(LOCKING)) {
       throw new SQLFeatureNotSupportedException(
           product

@@ -1,6 +1,7 @@
 package amalgam;
 
 import amalgam.Session.Edge;
+import amalgam.Suspension.Activity;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,19 +10,34 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** One look at which of this cluster's transactions wait for which in a database. */
 final class Waits {
-  private final Map<Long, Label> branches;
-  private final Map<Long, List<Edge>> edges;
+  /** How long another thread has to resume a transaction, while its former one waits for it. */
+  private static final int HANDOVER_MILLIS = 2000;
 
-  /** Only a branch that is the same before and after held during the look. */
+  /** A call that a transaction waits for. The database names one that passes no gate. */
+  private record Call(AmalgamTransaction transaction, Lease lease, String name) {}
+
+  private final Pool pool;
+  private final Set<Call> calls;
+  private final Map<Long, Label> branches = new HashMap<>();
+  private final Map<Long, List<Edge>> edges = new HashMap<>();
+
+  /** Only a call or a branch that is the same before and after held during the look. */
   private Waits(Session lookout, Pool pool) throws SQLException {
-    branches = new HashMap<>(lookout.branches());
-    edges = lookout.edges(pool.resource).stream().collect(Collectors.groupingBy(Edge::waiter));
-    branches.entrySet().retainAll(lookout.branches().entrySet());
+    this.pool = pool;
+    calls = calls(lookout);
+    if (!calls.isEmpty()) {
+      branches.putAll(lookout.branches());
+      Set<Edge> seen = lookout.edges(pool.resource);
+      edges.putAll(seen.stream().collect(Collectors.groupingBy(Edge::waiter)));
+      branches.entrySet().retainAll(lookout.branches().entrySet());
+      calls.retainAll(calls(lookout));
+    }
     String own = pool.manager.cluster;
     branches.values().removeIf(label -> Label.areOtherClusters(label.cluster(), own));
   }
@@ -30,32 +46,42 @@ final class Waits {
    * Four strings for each wait of the pool's leases: waiter, its statement, lock and blocker. A
    * transaction that waits for itself is aborted here.
    */
-  static String[] list(Pool pool, Chores lookout) throws SQLException {
-    Map<String, Long> executions = executions(pool);
-    if (executions.isEmpty()) {
-      return new String[0];
+  static List<String> list(Pool pool, Chores lookout) throws SQLException {
+    Set<Lease> leases = leases(pool).keySet();
+    if (leases.stream().noneMatch(lease -> lease.gate.execution() != 0 || lease.isExposed())) {
+      return List.of();
     }
     Waits look = lookout.run(session -> new Waits(session, pool));
-    executions.entrySet().retainAll(executions(pool).entrySet());
     List<String> waits = new ArrayList<>();
-    look.branches.forEach(
-        (session, waiter) -> {
-          BranchLease lease = pool.leases.get(waiter.txn());
-          Long execution = executions.get(waiter.txn());
-          if (lease == null || execution == null || !waiter.equals(lease.label)) {
-            return;
-          }
-          for (Edge edge : look.edges.getOrDefault(session, List.of())) {
-            for (Label blocker : look.branchesBehind(edge)) {
-              if (blocker.txn().equals(waiter.txn())) {
-                lease.transaction.abortWaitForItself(edge.lock());
-              } else {
-                waits.addAll(List.of(waiter.txn(), "" + execution, edge.lock(), blocker.txn()));
-              }
-            }
-          }
-        });
-    return waits.toArray(String[]::new);
+    for (Call call : look.calls) {
+      long session = call.lease().session().number();
+      Label label = call.lease() instanceof BranchLease branch ? branch.label : null;
+      if (Objects.equals(label, look.branches.get(session))) {
+        look.edges.getOrDefault(session, List.of()).forEach(edge -> look.add(call, edge, waits));
+      }
+    }
+    return waits;
+  }
+
+  private void add(Call call, Edge edge, List<String> waits) {
+    AmalgamTransaction waiter = call.transaction();
+    for (Label blocker : branchesBehind(edge)) {
+      AmalgamTransaction holder = pool.manager.find(blocker.txn());
+      Activity suspender = holder == null ? null : holder.suspender();
+      if (blocker.txn().equals(waiter.id())) {
+        waiter.abortWaitForItself(edge.lock());
+      } else if (suspender != null
+          && suspender.transaction == waiter
+          && holder.awaitedThread() == null
+          && !holder.hasEnded()
+          && call.lease().gate.hasRunFor(HANDOVER_MILLIS)) {
+        // No deadlock is proved, since another thread could still resume the holder.
+        String why = "it waits for %s, which %s holds. Its own thread has suspended that one";
+        waiter.abort(Reason.CONFLICT, why.formatted(edge.lock(), holder));
+      } else {
+        waits.addAll(List.of(waiter.id(), call.name(), edge.lock(), blocker.txn()));
+      }
+    }
   }
 
   /** Follows the waits of sessions that the detector does not know. */
@@ -77,10 +103,31 @@ final class Waits {
     return found;
   }
 
-  private static Map<String, Long> executions(Pool pool) {
-    Map<String, Long> running = new HashMap<>();
-    pool.leases.forEach((txn, lease) -> running.put(txn, lease.gate.execution()));
-    running.values().removeIf(execution -> execution == 0);
+  private Set<Call> calls(Session lookout) throws SQLException {
+    Map<Lease, AmalgamTransaction> leases = leases(pool);
+    boolean isAnyExposed = leases.keySet().stream().anyMatch(Lease::isExposed);
+    Map<Long, String> statements = isAnyExposed ? lookout.runningStatements() : Map.of();
+    Set<Call> running = new HashSet<>();
+    leases.forEach(
+        (lease, transaction) -> {
+          long execution = lease.gate.execution();
+          String ungated = lease.isExposed() ? statements.get(lease.session().number()) : null;
+          if (execution != 0 || ungated != null) {
+            running.add(new Call(transaction, lease, execution != 0 ? "#" + execution : ungated));
+          }
+        });
     return running;
+  }
+
+  /** Those that have a session, each with the transaction that waits for its calls. */
+  private static Map<Lease, AmalgamTransaction> leases(Pool pool) {
+    Map<Lease, AmalgamTransaction> leases = new HashMap<>();
+    pool.leases.values().forEach(lease -> leases.put(lease, lease.transaction));
+    for (AmalgamTransaction outer : pool.resource.transactions.values()) {
+      Activity thread = outer.awaitedThread();
+      leases.put(thread == null ? null : thread.statement, outer);
+    }
+    leases.keySet().removeIf(lease -> lease == null || lease.session() == null);
+    return leases;
   }
 }

@@ -1,0 +1,95 @@
+package amalgam;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Follows a pool's database from one primary to the next.
+ *
+ * <p>A former primary has all the pool's commits until one has reached its successor. So the pool
+ * makes an empty one there at once, and {@link Receipts} then refuses to go back.
+ */
+final class Servers {
+  private final Pool pool;
+  private String newest;
+  private String marked;
+  private CompletableFuture<?> marking = CompletableFuture.completedFuture(null);
+
+  Servers(Pool pool) {
+    this.pool = pool;
+  }
+
+  /** If a new session leads to another server, the older ones are given up. */
+  void noteNew(Session session) throws SQLException {
+    session.identifyServer();
+    synchronized (this) {
+      if (newest != null && !newest.equals(session.server)) {
+        pool.dropSessions();
+      }
+      newest = session.server;
+    }
+  }
+
+  synchronized boolean isLeftBehind(Session session) {
+    return !session.server.equals(newest);
+  }
+
+  void noteCommit(Session session) {
+    isMarked(session, true);
+  }
+
+  /** Begins that commit, unless this session's server has had the last one. Then returns null. */
+  synchronized CompletableFuture<?> mark(Session session) {
+    if (isMarked(session, false)) {
+      return null;
+    } else if (marking.isDone()) {
+      marking = Workers.call(this::commitNothing);
+    }
+    return marking;
+  }
+
+  /** A session for statements outside a transaction, which leave no receipt of their own. */
+  Session borrowMarked() throws SQLException {
+    Session session = pool.borrow();
+    CompletableFuture<?> commit = mark(session);
+    if (commit == null) {
+      return session;
+    }
+    session.close();
+    try {
+      commit.join();
+    } catch (CompletionException thrown) {
+      String why = "the database has moved to another server, where nothing can commit yet";
+      throw new SQLException(why, "08004", thrown.getCause());
+    }
+    return pool.borrow();
+  }
+
+  /** While the daemon is away, the last answer will do. */
+  private synchronized boolean isMarked(Session session, boolean hasCommitted) {
+    try {
+      marked = Native.server(pool.resource.number, session.server, hasCommitted);
+    } catch (AmalgamException away) {
+      return marked == null || marked.equals(session.server);
+    }
+    return marked.equals(session.server);
+  }
+
+  private Object commitNothing() throws Exception {
+    pool.manager.begin();
+    try {
+      Connection connection = pool.getConnection();
+      // So that it waits for no turn.
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      connection.createStatement().execute("SELECT 1");
+      pool.manager.commit();
+      return null;
+    } finally {
+      if (pool.manager.getTransaction() != null) {
+        pool.manager.rollback();
+      }
+    }
+  }
+}
