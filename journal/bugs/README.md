@@ -851,9 +851,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A plain read after `get_for_update` turns the store's check off, so parallel calls both append on an outdated value and commit](second-read-hides-a-read-for-update.md) | fixed |
 |  | [A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there](java-cluster-restored-just-behind-its-database.md) | fixed |
 |  | [A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read](java-hidden-fulltext-search-sees-a-mix.md) | fixed |
-|  | [In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot](java-set-transaction-fails-after-another-set.md) | **open** |
+|  | [In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot](java-set-transaction-fails-after-another-set.md) | fixed |
 |  | [The Java test of dropped votes fails on a loaded machine](java-vote-test-ran-out-of-time.md) | fixed |
-|  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | **open** |
+|  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | fixed |
 |  | [`Carry` holds a streamed response of any size in memory](carry-reads-without-a-limit.md) | fixed |
 |  | [A paste that starts with a mistyped `begin` runs each call alone](mistyped-begin-commits-half-a-paste.md) | fixed |
 |  | [A PostgreSQL function that inserts into one table and then reads another's currval can get the number of an undone statement, and commit it](other-insert-hides-a-wrong-currval.md) | **open** |
@@ -868,10 +868,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Python HTTP endpoint's work in `asyncio.to_thread` outlives its abort, and overwrites a later commit](endpoints-thread-writes-after-its-abort.md) | **open** |
 |  | [After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out](going-back-shuts-out-a-spared-host.md) | **open** |
 |  | [An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well](idle-cut-off-host-passes-for-ready.md) | **open** |
-|  | [A Java transaction at the default level sees half of a commit, and commits, if its PostgreSQL database is also behind the proxy](java-pool-beside-the-proxy-sees-a-mix.md) | **open** |
-|  | [After a promotion, a Java pool goes back to the former PostgreSQL primary when that restarts, and confirms a commit there](java-pool-returns-to-a-former-primary.md) | **open** |
-|  | [A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed](java-unlogged-table-loses-a-commit.md) | **open** |
-|  | [A Java pool votes although its PREPARE has reached no synchronous standby, so a failover loses the confirmed commit](java-vote-that-no-standby-has.md) | **open** |
+|  | [A Java transaction at the default level sees half of a commit, and commits, if its PostgreSQL database is also behind the proxy](java-pool-beside-the-proxy-sees-a-mix.md) | fixed |
+|  | [After a promotion, a Java pool goes back to the former PostgreSQL primary when that restarts, and confirms a commit there](java-pool-returns-to-a-former-primary.md) | fixed |
+|  | [A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed](java-unlogged-table-loses-a-commit.md) | fixed |
+|  | [A Java pool votes although its PREPARE has reached no synchronous standby, so a failover loses the confirmed commit](java-vote-that-no-standby-has.md) | fixed |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table](parallel-triggers-update-is-lost.md) | **open** |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date](parallel-upsert-by-a-date-loses-an-update.md) | **open** |
 |  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer, and the transaction commits](raising-client-passes-a-foreign-404.md) | **open** |
@@ -879,7 +879,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | **open** |
 |  | [With requests and `stream=True`, `tx.request` garbles a chunked response, so the owner reads an empty body or gets an error](streamed-chunked-response-is-misread.md) | **open** |
 |  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | **open** |
-|  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | **open** |
+|  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | fixed |
 |  | [After a daemon's crash in a Python checkpoint, the next step has the committed step's id, so `resolve` calls work committed that never ran](heir-keeps-a-committed-id.md) | **open** |
 |  | [Recovery can lose the commit of a MariaDB connection that a Java program has enlisted itself](java-enlisted-commit-lost-as-its-session-closes.md) | fixed |
 |  | [A Java pool serves a database while its dump is still being loaded, so transactions miss confirmed commits, and commit](java-half-loaded-dump-is-served.md) | **open** |
@@ -887,12 +887,25 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java pool for a database other than MariaDB, MySQL and PostgreSQL does not notice a lost commit](java-other-database-loses-a-commit-unnoticed.md) | fixed |
 |  | [The Node client's `transact` runs its work again after that work has committed, so it takes effect twice](node-transact-repeats-a-commit.md) | **open** |
 |  | [A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | **open** |
-|  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events](paused-relay-delivers-beside-its-successor.md) | **open** |
-|  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | **open** |
+|  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events](paused-relay-delivers-beside-its-successor.md) | fixed |
+|  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | fixed |
 |  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | **open** |
 |  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | **open** |
 |  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | **open** |
 |  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | **open** |
+|  | [A Java cycle through a suspended transaction lasts until a deadline](java-cycle-through-a-suspended-transaction.md) | fixed |
+|  | [A Java program that dies or stands still keeps its PostgreSQL database from all other programs](java-dead-program-keeps-the-turn.md) | fixed |
+|  | [MariaDB's driver 3 can replay a Java branch on a new connection, and so hide that it has lost its locks](java-driver-replays-a-branch.md) | fixed |
+|  | [A Java pool refuses a promoted synchronous standby that has every commit, and advises accepting a loss](java-pool-refuses-a-sound-standby.md) | **open** |
+|  | [After a planned switchover, a Java pool keeps watching the former primary, and its transactions abort without end](java-pool-watches-the-former-primary.md) | fixed |
+|  | [After a planned switchover of MariaDB, a Java pool's read goes to the former primary, and misses an acknowledged commit](java-read-stays-on-a-demoted-primary.md) | **open** |
+|  | [A Java transaction commits although a call that was still under way is rejected](java-rejection-during-a-commit-is-lost.md) | fixed |
+|  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | **open** |
+|  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
+|  | [After a relay is killed, its slow delivery runs on, and lands after later events](killed-relays-delivery-lands-after-later-events.md) | **open** |
+|  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | **open** |
+|  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch](parallel-update-before-a-fetch-is-lost.md) | **open** |
+|  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -1,0 +1,15 @@
+# After a relay is killed, its slow delivery runs on, and lands after later events.
+
+Found by an independent check. Open.
+
+**Kind:** wrong answer.
+
+**Promise:** Killing a process never costs a right answer. Events go one at a time, and those that were published under one lock keep their order.
+
+**Steps:** A relay gets SIGKILL during a delivery that takes 10 s. A new relay delivers events 1 to 3. The old command then delivers 1, which stays the last. It is a repeat with its old id. The journal's entry on SIGHUP mentions this, but the manual and the known issues do not.
+
+**Repeats:** 2 of 2.
+
+**Control:** With SIGTERM they arrive as 1, 2, 3.
+
+**Cause:** `run` in `crates/cli/src/relay/sinks.rs` kills the command's group only from the relay itself. Nothing ties the command to the relay's life, or makes the next relay wait for it.
