@@ -6,7 +6,7 @@ Found by an independent check. Fixed.
 
 **Cause.** The relay killed the shell, but not its children.
 
-**Fix.** The command has its own process group, which is killed after a failure, and at SIGTERM or SIGINT. A SIGKILL of the relay leaves it running.
+**Fix.** The command has its own process group, which is killed after a failure, and at SIGTERM or SIGINT. A SIGKILL of the relay needed [another fix](killed-relays-delivery-lands-after-later-events.md).
 
 **Cost.** The command cannot read the terminal.
 

@@ -1,5 +1,6 @@
 //! `amalgam relay`: delivers a store's events at least once.
 
+mod command;
 mod courier;
 mod nats;
 mod sinks;

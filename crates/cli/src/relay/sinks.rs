@@ -1,19 +1,11 @@
 //! Where a relay delivers events.
 
-use std::{ffi::OsString, fs::File, os::unix::fs::FileExt};
+use std::ffi::OsString;
 
 use amalgam::{Bytes, store::Event};
-use anyhow::{Context, Result, ensure};
-use nix::{
-    sys::{
-        memfd::{MFdFlags, memfd_create},
-        signal::{Signal, killpg},
-    },
-    unistd::Pid,
-};
-use tokio::process::Command;
+use anyhow::Result;
 
-use super::nats::Nats;
+use super::{command::run, nats::Nats};
 
 pub enum Sink {
     Command { words: Vec<OsString>, topic: String },
@@ -50,32 +42,6 @@ impl Sink {
         match self {
             Self::Command { .. } => Ok(false),
             Self::Nats(nats) => nats.has_kept(event).await,
-        }
-    }
-}
-
-async fn run(words: &[OsString], topic: &str, event: &Event) -> Result<()> {
-    let mut command = Command::new(&words[0]);
-    command.args(&words[1..]).env("AMALGAM_EVENT_ID", &event.id).env("AMALGAM_TOPIC", topic);
-    // Through a pipe, the command would get half an event if the relay died.
-    let input = File::from(memfd_create("event", MFdFlags::MFD_CLOEXEC)?);
-    input.write_all_at(&event.data, 0)?;
-    let child = command.stdin(input).process_group(0).spawn();
-    let mut child = child.with_context(|| format!("cannot run {}", words[0].display()))?;
-    let mut group = Group(child.id());
-    let status = child.wait().await?;
-    ensure!(status.success(), "{} ended with {status}", words[0].display());
-    group.0 = None;
-    Ok(())
-}
-
-/// Kills all that a failed delivery has started, which could otherwise land after later events.
-struct Group(Option<u32>);
-
-impl Drop for Group {
-    fn drop(&mut self) {
-        if let Some(leader) = self.0 {
-            _ = killpg(Pid::from_raw(leader as i32), Signal::SIGKILL);
         }
     }
 }

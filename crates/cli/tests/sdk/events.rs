@@ -74,7 +74,9 @@ async fn a_relay_that_is_killed_repeats_whole_events_with_the_same_ids() {
     let fleet = start().await;
     fleet.call(1, "news", &format!("orders {} b", "a".repeat(200_000))).await;
     let note = r#"echo "$AMALGAM_TOPIC $(wc -c) $AMALGAM_EVENT_ID" >> got"#;
-    drain(&fleet, &["--", "sh", "-c", &format!("kill -9 $PPID; {note}")]).await.unwrap_err();
+    // In a session of its own, the reader outlives the relay.
+    let (detach, reader) = (r#"setsid sh -c "$0" $PPID; true"#, format!("kill -9 $0; {note}"));
+    drain(&fleet, &["--", "sh", "-c", detach, &reader]).await.unwrap_err();
     drain(&fleet, &["--", "sh", "-c", note]).await.unwrap();
     let got = fs::read_to_string(fleet.path("got")).unwrap();
     let [first, again, second] = got.lines().collect::<Vec<_>>()[..] else { panic!("{got}") };
@@ -319,6 +321,15 @@ async fn a_relay_that_is_hung_up_on_leaves_no_process_behind() {
     fleet.call(1, "news", "orders a").await;
     let slow = ["--drain", "--", "sh", "-c", "kill -HUP $PPID; sleep 20; echo late"];
     assert_eq!(relay(&fleet, &slow).output().await.unwrap().stdout, b"");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_relay_that_is_killed_leaves_no_process_behind() {
+    let fleet = start().await;
+    fleet.call(1, "news", "orders a").await;
+    let slow = ["--drain", "--", "sh", "-c", "(kill -KILL $PPID; sleep 20; echo late); true"];
+    assert_eq!(relay(&fleet, &slow).output().await.unwrap().stdout, b"");
+    assert_eq!(drain(&fleet, &["--", "cat"]).await.unwrap(), "a");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
