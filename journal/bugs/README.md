@@ -902,10 +902,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java transaction commits although a call that was still under way is rejected](java-rejection-during-a-commit-is-lost.md) | fixed |
 |  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | **open** |
 |  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
-|  | [After a relay is killed, its slow delivery runs on, and lands after later events](killed-relays-delivery-lands-after-later-events.md) | **open** |
+|  | [After a relay is killed, its slow delivery runs on, and lands after later events](killed-relays-delivery-lands-after-later-events.md) | fixed |
 |  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | **open** |
 |  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch](parallel-update-before-a-fetch-is-lost.md) | **open** |
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | **open** |
+|  | [If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0](backup-calls-a-refusing-host-down.md) | **open** |
+|  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | **open** |
+|  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever](java-pool-cannot-start-beside-its-prepared-branch.md) | **open** |
+|  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | **open** |
+|  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

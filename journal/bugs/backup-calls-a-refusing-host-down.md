@@ -1,0 +1,13 @@
+# If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0
+
+Found by an independent check. Open.
+
+**Kind:** other.
+
+**Promise:** if a running host's config cannot be read, the cut is kept, but the command exits with 1.
+
+**Steps:** change host 1's `[access]`, and reload it. The disk under its directory hangs, and a `fleet` command changes the map, so the host refuses orders. `backup` says that the host "has not given its config (it is down)", puts the operator's older copy into the cut, and exits with 0.
+
+**Repeated:** 2 of 2 runs. **Control:** with no change to the fleet, the cut has the present config.
+
+**Cause, from reading:** `fetch_configs` (`crates/daemon/src/operator/configs.rs`) asks only the hosts that have answered. One that refuses is not among its failures, so `lacks_a_config` stays false.
