@@ -1,16 +1,19 @@
 # A handler on a host that has not heard of its service's failover can read old values
 
-Found by reading, and then played in a test. Open.
+Found by reading, and then played in a test. Fixed.
 
 ## How it showed
-A host is cut off, a standby takes over and commits, and the former host still runs a handler for a local owner. The owner is shown nothing, and `confirm` fails.
-The manual also allowed such a handler a mix. That does not happen: neither the simulator's judge nor the audit's excuses one after a failover, and each way in which an old value could meet a new one is stopped by the news of the takeover.
+A host was cut off, a standby took over and committed, and the former host still ran a handler for a local owner. The owner was shown nothing, and `confirm` failed.
 
 ## The cause
-The former host holds the same bits as one that was paused for a moment, and it runs a call before it asks its guardians.
+The former host holds the same bits as one that was paused for a moment, and it ran a call before it asked its guardians.
 
-## What was tried
-Nothing was built. A proof before each call would add a round trip to all calls of named services. A lease would make an answer depend on clocks.
+## The fix
+A call to a service with standbys now waits until its host has had an entry proved that it logged after the call came. A standby takes over only once that host has yielded, or its group has begun a new term, in which it gets nothing proved.
+So no handler runs for a call that came after a standby's commit. A lease would be cheaper, but would make an answer depend on clocks.
+
+## What it costs
+One round trip to the guardians for each call of such a service, or a force after 10 idle seconds. Calls that come together share it.
 
 ## Tests
-`a_former_host_runs_no_handler_after_a_standby_has_committed` is expected to fail. `a_handler_on_a_former_host_gets_no_value_that_is_newer_than_its_own` and `a_former_host_runs_no_handler_for_a_caller_that_knows_of_the_takeover` pass.
+`a_former_host_runs_no_handler_after_a_standby_has_committed`. A handler that was already running gets no newer value, and its owner is shown nothing: `a_handler_on_a_former_host_gets_no_value_that_is_newer_than_its_own` and `a_former_host_shows_its_own_callers_neither_a_reply_nor_a_veto`.

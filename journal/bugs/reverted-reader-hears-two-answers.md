@@ -1,15 +1,21 @@
 # A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction
 
-Found by the audit, which then excused it. Open.
+Found by the audit, which then excused it. Fixed.
 
 ## How it showed
-The snapshot is taken during a transaction that only reads. Its owner is told that it committed. After the rollback it asks to commit again, and is told of a failure. No data differs.
+The snapshot was taken during a transaction that only read. Its owner was told that it had committed. After the rollback it asked to commit again, and was told of a failure. With no fault at all, `outcome` said "aborted, or changed nothing" of every reader.
 
 ## The cause
-No log records a reader's commit, so nothing can give the first answer again.
+No log recorded a reader's commit. Its root had only a checksum proved.
 
 ## The fix
-None was tried. It would take a force for each reader.
+Every commit now logs its decision. A reader's is proved in place of that checksum, and reaches the disks with the next force, within a second. Once it is logged, only the log decides, as for a writer.
+So a reader's commit outlives a rollback or the death of its host.
+
+It is forgotten only if most of the group lose their memory within that second. `outcome` then says "aborted, or changed nothing", which is true. To say more would take a force for each reader.
+
+## What it costs
+A few bytes for each reader. A transaction that made no call now waits for a proof too.
 
 ## Tests
-The audit reports it when a resident owner meets it, which is by chance. `a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit` is expected to fail. It gets the second answer by asking for the outcome.
+`a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit` and `a_transaction_that_changed_nothing_is_still_called_committed_when_its_birth_host_has_died`.

@@ -57,6 +57,8 @@ pub struct Force {
     pub offset: u32,
     /// What to write there.
     pub bytes: Bytes,
+    /// So many of those are frames. The rest is an end mark, which the next force overwrites.
+    pub frame_bytes: usize,
     /// Another file that gets the same bytes at the same offset. Its label may be written meanwhile.
     pub mirror: Option<u64>,
 }

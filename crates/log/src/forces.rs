@@ -18,6 +18,7 @@ pub(super) const UNASKED_BYTES: usize = 256 << 10;
 pub(super) struct Forcing {
     pub start: Position,
     pub bytes: Bytes,
+    has_end_mark: bool,
     last_frame: Option<Location>,
     trailer_at: Option<Position>,
     next: Position,
@@ -44,6 +45,7 @@ impl SharedLog {
         let is_apart = self.forcing.is_empty()
             || sent.segment == self.durable.segment
                 && sent.offset.is_multiple_of(self.page_bytes())
+                && self.forcing.back().is_some_and(|it| !it.has_end_mark)
                 && !(self.can_seal() && self.wants_mirror(sent.segment));
         let may_start = has_work && is_apart && !self.lacks_mirror(sent.segment);
         self.pace.next_at(self.forcing.len()).filter(|_| due && may_start)
@@ -103,14 +105,22 @@ impl SharedLog {
             batch.vouch_only_for(self.durable.offset);
             out.count("fsyncs_overlapped");
         }
-        let Batch { start, bytes, last_frame, trailer_at, .. } = batch;
+        let Batch { identity, start, mut bytes, last_frame, trailer_at } = batch;
+        // After padding, the next page may belong to a force that overtakes this one.
+        let has_end_mark = self.wants_mirror(start.segment)
+            && next.segment == start.segment
+            && !(self.pace.overlaps() && next.offset.is_multiple_of(self.page_bytes()));
+        let frame_bytes = bytes.len();
+        if has_end_mark {
+            bytes.extend(identity.end_mark(next));
+        }
         let bytes = Bytes::from(bytes);
         let file = self.segments.file(start.segment).expect("its label preceded the last seal");
         out.count("fsyncs");
-        out.add("log_bytes", bytes.len() as u64);
+        out.add("log_bytes", frame_bytes as u64);
         let mirror =
             self.segments.mirror_of(start.segment).filter(|_| self.wants_mirror(start.segment));
-        let force = Force { file, offset: start.offset, bytes: bytes.clone(), mirror };
+        let force = Force { file, offset: start.offset, bytes: bytes.clone(), frame_bytes, mirror };
         out.request(DiskRequest(match mirror {
             // The next force may tear the mirror so that it seems to end sooner, and the label shows that.
             Some(_) if next.segment > start.segment => {
@@ -119,7 +129,17 @@ impl SharedLog {
             _ => Work::Force(force),
         }));
         let (started_at, awaited) = (now, 1 + u8::from(mirror.is_some()));
-        let force = Forcing { start, bytes, last_frame, trailer_at, next, started_at, awaited };
+        let bytes = bytes.slice(..frame_bytes);
+        let force = Forcing {
+            start,
+            bytes,
+            has_end_mark,
+            last_frame,
+            trailer_at,
+            next,
+            started_at,
+            awaited,
+        };
         self.forcing.push_back(force);
         self.pace.note_start(now);
     }

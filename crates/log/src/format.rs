@@ -79,8 +79,13 @@ impl Identity {
     /// What a mirror holds in the place of a segment's first header until that comes. No header decodes
     /// from it, so earlier builds take it for what the file held before.
     pub fn vacancy(self, segment: u64) -> [u8; HEADER_BYTES as usize] {
+        self.end_mark(self.start_of(segment))
+    }
+
+    /// Says that no frame has been written here yet, which zeros cannot: damage may leave those too. It is for keyed segments.
+    pub fn end_mark(self, end: Position) -> [u8; HEADER_BYTES as usize] {
         let mut bytes = [0; HEADER_BYTES as usize];
-        self.sign(self.start_of(segment), &mut bytes);
+        self.sign(end, &mut bytes);
         bytes
     }
 

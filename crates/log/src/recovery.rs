@@ -35,7 +35,7 @@ use bytes::Bytes;
 use super::{
     Location, PAGE_BYTES,
     disk::{self, Storage, read_what_is_left, write_durably},
-    format::{Batch, Header, Identity, LABEL_BYTES, Label, Marks, Position},
+    format::{Batch, HEADER_BYTES, Header, Identity, LABEL_BYTES, Label, Marks, Position},
     mirror::{self, End},
     segments::{SPARES_MAX, Segments},
 };
@@ -254,6 +254,7 @@ struct Survey {
     unfit: BTreeSet<u64>,
     marks: Marks,
     segment_bytes: u32,
+    is_mirrored: bool,
 }
 
 impl Survey {
@@ -291,7 +292,14 @@ impl Survey {
             }
             marks = marks.max(label.marks);
         }
-        Ok(Self { identity, files, unfit: BTreeSet::new(), marks, segment_bytes })
+        Ok(Self {
+            identity,
+            files,
+            unfit: BTreeSet::new(),
+            marks,
+            segment_bytes,
+            is_mirrored: config.is_mirrored,
+        })
     }
 
     /// Finds the segments whose labels are damaged, or whose files are short. Any of their keyed headers gives them away.
@@ -446,7 +454,7 @@ impl Survey {
 
     /// Damage to the last forces looks like a torn tail, so `bytes` get whatever the mirror has beyond
     /// `stop`. False, and no change, if that shows that a frame which both lack had been durable, or if the
-    /// mirror cannot be read where the log has the header of one.
+    /// mirror cannot be read there and the log has no end mark.
     fn complete_tail(
         &self,
         storage: &mut impl Storage,
@@ -454,8 +462,17 @@ impl Survey {
         bytes: &mut Vec<u8>,
     ) -> Result<bool, Error> {
         let Position { segment, offset } = stop;
-        if !self.identity.is_keyed(segment) || !self.files.contains_key(&(segment + 1)) {
+        let is_marked = |at: Position| {
+            !self.is_mirrored
+                || bytes[at.offset as usize..].starts_with(&self.identity.end_mark(at))
+        };
+        if !self.identity.is_keyed(segment) || self.files.range(segment + 1..).next().is_none() {
             return Ok(true);
+        } else if !self.files.contains_key(&(segment + 1)) {
+            // A segment that has had no force still begins with the mirror of the one before.
+            let is_unused = stop == self.identity.start_of(segment)
+                && !bytes[offset as usize..].starts_with(&[0; HEADER_BYTES as usize]);
+            return Ok(is_unused || is_marked(stop));
         }
         let (mut merged, mut mirror) = (bytes.clone(), Vec::new());
         let lost_pages = self.read(storage, segment + 1, &mut mirror)?;
@@ -465,10 +482,10 @@ impl Survey {
                 write_durably(storage, self.file(segment)?, offset, &merged[offset as usize..])?
             }
             End::Mirrored(end) | End::Unmirrored(end) => {
-                let has_remains =
-                    Header::decode(self.identity, end, &bytes[end.offset as usize..]).is_some();
+                let is_hidden =
+                    [&bytes[..], &mirror].iter().any(|it| self.hide_frame(&lost_pages, end, it));
                 if self.vouches_for(end, segment, &mirror)
-                    || has_remains && self.hide_frame(&lost_pages, end, bytes)
+                    || is_hidden && !is_marked(stop) && !is_marked(end)
                 {
                     return Ok(false);
                 }
@@ -611,6 +628,10 @@ impl Survey {
             read_what_is_left(storage, self.file(end.segment)?, last)?;
         }
         last[end.offset as usize..].fill(0);
+        if is_mirrored && identity.is_keyed(end.segment) {
+            let mark = identity.end_mark(end);
+            last[end.offset as usize..][..mark.len()].copy_from_slice(&mark);
+        }
         lost_pages.retain(|&page| page < end.offset);
         write_around(storage, self.file(end.segment)?, last, &lost_pages)?;
         // The last force may have reached only one of the two.

@@ -39,6 +39,10 @@ pub(super) fn handle_step(cx: &mut Context, from: HostId, step: RollCallStep) {
     let (asker, host, kind) = (*asker, *host, step.kind());
     match kind {
         _ if asker.max(host) >= cx.config.placement.hosts() || asker == host => {}
+        // Former members have revived an epoch that has ended.
+        _ if step.epoch.is_some_and(|it| it < cx.replicas.epoch(asker)) && asker != own => {
+            cx.replicas.compare_epochs(asker, asker, step.epoch(), &mut cx.out)
+        }
         Comparing::PassOn => ask(cx, step),
         Comparing::Question if host == own || cx.replicas.guardians(host).contains(&own) => {
             if host == own {
@@ -86,13 +90,15 @@ pub(super) fn flush(cx: &mut Context) {
 }
 
 pub(super) fn offer_relay(cx: &mut Context, asker: HostId, host: HostId) {
-    let offer = RollCallStep { asker, host, marks: Vec::new(), kind: Comparing::Offer.into() };
+    let offer =
+        RollCallStep { asker, host, marks: Vec::new(), epoch: None, kind: Comparing::Offer.into() };
     send_now(cx, asker, vec![offer]);
 }
 
 fn question(cx: &Context, host: HostId) -> RollCallStep {
     let (asker, marks) = (cx.config.host, cx.comparison.seen.of(host).to_vec());
-    RollCallStep { asker, host, marks, kind: Comparing::PassOn.into() }
+    let epoch = Some(cx.replicas.epoch(asker));
+    RollCallStep { asker, host, marks, epoch, kind: Comparing::PassOn.into() }
 }
 
 /// Sends a question to its host, and to the guardians too if that is down.
@@ -132,7 +138,7 @@ fn answer_for(cx: &mut Context, host: HostId) {
             true => continue,
         };
         let marks = seen.of(asker).to_vec();
-        answers.push((to, RollCallStep { asker, host, marks, kind: kind.into() }));
+        answers.push((to, RollCallStep { asker, host, marks, epoch: None, kind: kind.into() }));
     }
     answers.into_iter().for_each(|(to, answer)| send(cx, to, answer));
 }

@@ -1,5 +1,5 @@
 //! A host whose whole group may have been restored compares its log with every other host's before it
-//! serves. That is so when most of its replicas have started without proof, as after a reboot.
+//! serves. That is so when three of its replicas, or most, have started without proof, as after a reboot.
 //!
 //! Guardians [answer](super::exchange) for a host that is down. A dead group must not keep it closed either, so it waits
 //! only a short time. It asks each silent host again when that shows a sign of life. It does not wait at all if the
@@ -11,7 +11,7 @@ use amalgam_wire::{HostId, peer::Message, replica::Body};
 
 use crate::{
     Config, State, Time, relays,
-    replica::{Quorums, Replicas, STRAGGLER_WAIT},
+    replica::{BAD_DISKS_BORNE, Quorums, Replicas, STRAGGLER_WAIT},
 };
 
 const WAIT: Duration = Duration::from_secs(2);
@@ -96,7 +96,7 @@ impl RollCall {
         unproven.retain(|it| *it == self.host || guardians.contains(it));
         // Nobody has seen anything of a new log, or of one that the last resort has just founded.
         let is_new = logged.own().is_none_or(|it| it.generation < replicas.last_resort_epoch());
-        if is_new || 2 * unproven.len() <= guardians.len() + 1 {
+        if is_new || unproven.len() <= BAD_DISKS_BORNE.min(guardians.len().div_ceil(2)) {
             return;
         }
         let is_peer =

@@ -54,6 +54,8 @@ const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 const INTEREST: Duration = Duration::from_secs(30);
 /// All hosts together send a closed host one retry in this time.
 const CLOSED_PAUSE: Duration = Duration::from_millis(2);
+/// A peer that sends so much without an answer has filled its link.
+const BULK_BYTES: usize = 32 << 10;
 /// The first check of a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
 
@@ -114,6 +116,7 @@ struct Peer {
     closed_until: Time,
     /// Until then it is a stranger, to which there may be no link.
     has_spoken: bool,
+    spoke_at: Uptime,
 }
 
 /// A peer that owes an answer.
@@ -124,6 +127,8 @@ struct Debtor {
     link_lost: bool,
     /// Unlike `link_lost`, this lasts until it answers.
     was_lost: bool,
+    /// The size of what it has sent while it was quiet or down.
+    sent_bytes: usize,
 }
 
 pub(crate) struct Peers {
@@ -284,7 +289,11 @@ impl Peers {
     /// Only an answer shows that a peer is up: one that merely talks may not be hearing us.
     /// Says whether it was down until now.
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
-        let was_down = self.health(host) == Health::Down;
+        let health = self.health(host);
+        let was_down = health == Health::Down;
+        if let Some(debtor) = self.debtors.get_mut(&host).filter(|_| health != Health::Fine) {
+            debtor.sent_bytes += message.encoded_len();
+        }
         let is_answer =
             matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_));
         if is_answer && let Some(Debtor { asked_at, was_lost, .. }) = self.debtors.remove(&host) {
@@ -305,6 +314,7 @@ impl Peers {
             (peer.checked_at, self.tick_at) = (Time::default(), now);
         }
         (peer.has_spoken, peer.deposed_until) = (true, Time::default());
+        peer.spoke_at = self.uptime.1;
         was_down && self.health(host) != Health::Down
     }
 
@@ -352,6 +362,18 @@ impl Peers {
         } else {
             Health::Fine
         }
+    }
+
+    /// Whether the answers of a host that counts as down are most likely in a queue. It keeps sending, as one that
+    /// cannot hear would too. But it sends in bulk.
+    pub fn is_backlogged(&self, host: HostId) -> bool {
+        let Some((debtor, peer)) = self.debtors.get(&host).zip(self.peers.get(host as usize))
+        else {
+            return false;
+        };
+        let keeps_sending =
+            debtor.sent_bytes > 0 && self.uptime_since(peer.spoke_at) < self.patience / 2;
+        keeps_sending && !debtor.was_lost && debtor.sent_bytes >= BULK_BYTES
     }
 
     /// Whether a call to this host should fail at once.

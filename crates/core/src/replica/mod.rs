@@ -40,7 +40,7 @@ use amalgam_wire::{
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-pub(crate) use self::quorums::STRAGGLER_WAIT;
+pub(crate) use self::quorums::{BAD_DISKS_BORNE, STRAGGLER_WAIT};
 use self::{
     cleaner::Cleaner,
     disk::{Disk, Done, Reader},

@@ -18,7 +18,7 @@ use std::time::Duration;
 pub(crate) const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
 
 /// How many disks of a group may have lost what they acknowledged, without a commit being lost.
-const BAD_DISKS_BORNE: usize = 2;
+pub(crate) const BAD_DISKS_BORNE: usize = 2;
 
 /// The sizes of a group's quorums. Each includes the replica that counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -260,6 +260,11 @@ impl Replicas {
         // A handover waits until a majority has every record, and a reopening until all survivors have.
         let is_held_elsewhere = excess.is_none() && (!is_left_out || !roster.survivors.is_empty())
             || replica.is_blank();
+        // It was elected by former members, and has served nothing yet.
+        let has_led_revival = at == OWN
+            && self.objection == Some(Standing::Comparing)
+            && self.writer.settled() == 0
+            && replica.store.applied < roster.after;
         if at == OWN && !is_member {
             out.push(Output::Stop(Fatal::Removed));
         } else if !is_member && is_held_elsewhere {
@@ -269,7 +274,7 @@ impl Replicas {
             out.count("replicas_dropped");
         } else if !is_member {
             self.set_aside(now, at, excess, out);
-        } else if is_left_out || replica.has_overrun(roster) {
+        } else if is_left_out || replica.has_overrun(roster) || has_led_revival {
             self.void(now, at, roster.clone(), excess, out);
         } else {
             let incarnation = self.groups[OWN].established_incarnation();

@@ -50,7 +50,7 @@ impl Batching {
         let wait: Duration = cx.config.force_pace * PACES_MAX;
         let is_due = *self.send_at.get_or_insert(cx.now + wait) <= cx.now;
         let expects_reply =
-            |&txn: &TxnId| table.get(txn).is_some_and(|it| it.calls().expect_reply(cx.now, wait));
+            |&txn: &TxnId| table.get(txn).is_some_and(|it| it.expects_reply(cx.now, wait));
         if is_due || !self.txns.iter().all(expects_reply) {
             cx.replicas.send_proofs();
             self.txns.clear();

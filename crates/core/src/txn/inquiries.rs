@@ -161,7 +161,10 @@ impl Inquiries {
 
     pub fn handle_forced(&mut self, cx: &mut Context, done: Ticket) {
         for (txn, _) in Vec::from_iter(self.pledging.extract_if(.., |_, force| *force <= done)) {
-            self.tell_all(cx, &plain(txn, Outcome::Aborted));
+            // A reader's decision reaches the ledger only with this force, and is then told from there.
+            if cx.replicas.own_ledger().outcome(txn) != Outcome::Committed {
+                self.tell_all(cx, &plain(txn, Outcome::Aborted));
+            }
             if let Some(((session, tag), abort, _)) = self.refusals.remove(&txn) {
                 owner::refuse(cx, session, tag, abort);
             }
@@ -207,7 +210,7 @@ impl Inquiries {
         let outcome = table.outcome(cx, txn)?;
         let is_from_memory = txn.birth == cx.config.host
             && cx.replicas.own_ledger().outcome(txn) == Outcome::Undecided;
-        if !is_from_memory || !cx.replicas.has_guardians() || planted!("abort-not-pledged") {
+        if !is_from_memory || planted!("abort-not-pledged") {
             return Some(outcome);
         }
         if outcome != Outcome::Aborted {

@@ -158,9 +158,11 @@ impl Proofs {
         ticket <= self.proved
     }
 
-    /// [`Self::poll_branch`] will give the transaction once this pledge is proved.
+    /// [`Self::poll_branch`] will give the transaction once this pledge is proved, unless it is already.
     pub fn await_proof(&mut self, ticket: Ticket, txn: TxnId) {
-        self.for_proof.insert(ticket, txn);
+        if !self.is_proved(ticket) {
+            self.for_proof.insert(ticket, txn);
+        }
     }
 
     /// The same, once all records so far are forced.

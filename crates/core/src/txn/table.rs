@@ -46,8 +46,9 @@ impl Table {
     /// Whether an id of this birth host is one that it will give out later in this term. One that is
     /// absurdly far ahead does not count, so that no message can use the ids up.
     pub(super) fn has_yet_to_issue(&self, txn: TxnId) -> bool {
-        let ahead = txn.sequence.saturating_sub(self.last.sequence);
-        self.has_opened() && txn.term == self.last.term && (1..1 << 32).contains(&ahead)
+        let Stamp { term, sequence } = self.last;
+        let ahead = sequence + 1..sequence.max(FIRST_SEQUENCES) + FIRST_SEQUENCES;
+        self.has_opened() && txn.term == term && ahead.contains(&txn.sequence)
     }
 
     /// It will never give out that id.

@@ -107,9 +107,7 @@ fn a_one_phase_server_that_misses_a_readers_commit_hears_of_it_later() {
     assert!(stage.ended(scratch), "it hears that the transaction aborted");
 }
 
-// Known issue: journal/bugs/second-volatile-call-needs-the-birth-host.md
 #[test]
-#[should_panic(expected = "the second call fails")]
 fn a_volatile_store_can_be_called_twice_without_a_link_to_the_birth_host() {
     let mut stage = Stage::new(12);
     let (owner, store) = (stage.owner(0), stage.server(8, "store"));
@@ -180,4 +178,54 @@ fn four_hosts_open_after_a_reboot_although_two_added_ones_have_yet_to_start() {
     stage.lose_power(0..4);
     stage.pass_ms(5000);
     assert!(stage.status(0).open, "it waits for hosts that have never run");
+}
+
+/// A group that was restored whole repeats a term, whose ids then start at another random place.
+#[test]
+fn an_id_from_a_lost_run_of_the_same_term_is_decided_however_far_ahead_it_is() {
+    let mut stage = Stage::new(4);
+    let (owner, store) = owner_and_store(&mut stage);
+    let txn = TxnId { sequence: 999_999_999_999, ..stage.transact(owner, &[store]) };
+    let inquire = amalgam_wire::peer::Inquire { txns: vec![txn], objected: vec![txn] };
+    stage.input(0, amalgam_core::Input::Message(1, inquire.into()));
+    assert_eq!(stage.outcome(1, txn), Outcome::Aborted);
+    assert!(stage.transact(owner, &[store]) > txn);
+}
+
+/// Its pings are answered, but those answers wait behind its other messages, which keep coming.
+#[test]
+fn a_host_whose_answers_queue_behind_its_other_messages_is_overloaded() {
+    let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    stage.warm_up(owner, &[store]);
+    stage.lose(|from, to, _| (from, to) == (6, 0));
+    stage.write_once(owner, store);
+    for _ in 0..40 {
+        stage.pass_ms(50);
+        let data =
+            amalgam_wire::record::Data { data: vec![0; 16 << 10].into(), ..Default::default() };
+        let page = amalgam_wire::peer::CopyPage { records: vec![data], ..Default::default() };
+        stage.input(0, amalgam_core::Input::Message(6, page.into()));
+    }
+    assert_eq!(stage.returned(owner), Err(Reason::Overload));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, store);
+    assert_eq!(stage.returned(owner), Err(Reason::Overload));
+}
+
+#[test]
+fn a_transaction_that_changed_nothing_is_still_called_committed_when_its_birth_host_has_died() {
+    for (reads, dies) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut stage = Stage::new(4);
+        let (owner, store) = owner_and_store(&mut stage);
+        stage.warm_up(owner, &[store]);
+        let txn = stage.work(owner, &[store][..usize::from(reads)], Vote::ReadOnly);
+        stage.commit(owner, txn);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        if dies {
+            stage.crash(0);
+        }
+        let outcome = (0..8).map(|_| stage.outcome(2, txn)).find(|&it| it != Outcome::Undecided);
+        assert_eq!(outcome, Some(Outcome::Committed));
+    }
 }

@@ -257,22 +257,28 @@ fn a_host_that_is_elected_again_keeps_its_process_if_nobody_else_has_served() {
 /// Host 4 is cut off, and does not know that host 8 has taken over and committed.
 fn play_with_a_former_host() -> (Play, TxnId) {
     let mut play = Play::new();
+    let txn = take_over_unnoticed(&mut play);
+    (play, txn)
+}
+
+fn take_over_unnoticed(play: &mut Play) -> TxnId {
     play.stage.lose(|from, to, _| from == 4 || to == 4);
     play.take(8);
     play.open(8);
     let txn = play.commit_at(8);
     assert_eq!(play.serving(), [4, 8]);
-    (play, txn)
+    txn
 }
 
 #[test]
 fn a_former_host_shows_its_own_callers_neither_a_reply_nor_a_veto() {
     for vetoes in [false, true] {
-        let (mut play, _) = play_with_a_former_host();
+        let mut play = Play::new();
         let (local, store) = (play.stage.owner(4), play.stores[&4]);
         let txn = play.stage.begin(local);
         play.stage.send_call(local, None, txn, store);
         let call = hears!(play.stage, store, Invoke).call;
+        take_over_unnoticed(&mut play);
         play.stage.heal();
         if vetoes {
             let result = Abort::new(Reason::Vetoed, "it is out of stock").into();
@@ -600,6 +606,9 @@ fn a_handler_on_a_former_host_gets_no_value_that_is_newer_than_its_own() {
     let mut play = Play::new();
     let (former, other, reader) =
         (play.stores[&4], play.stage.server(2, "store of others"), play.stage.owner(4));
+    let txn = play.stage.begin(reader);
+    play.stage.send_call(reader, None, txn, former);
+    let call = hears!(play.stage, former, Invoke).call;
     play.stage.lose(|from, to, it| {
         let is_for_the_call =
             matches!(it, Message::Call(_) | Message::AskNews(_) | Message::News(_));
@@ -609,17 +618,12 @@ fn a_handler_on_a_former_host_gets_no_value_that_is_newer_than_its_own() {
     play.open(8);
     play.stage.transact(play.owner, &[other, play.stores[&8]]);
 
-    let txn = play.stage.begin(reader);
-    play.stage.send_call(reader, None, txn, former);
-    let call = hears!(play.stage, former, Invoke).call;
     play.stage.send_call(former, Some(call), txn, other);
     assert_eq!(play.stage.next(other), None);
     assert_eq!(play.stage.counter(2, "stopped_by_news"), 1);
 }
 
-// Known issue: journal/bugs/former-host-shows-a-handler-old-values.md
 #[test]
-#[should_panic(expected = "a handler runs on old values")]
 fn a_former_host_runs_no_handler_after_a_standby_has_committed() {
     let (mut play, _) = play_with_a_former_host();
     let (former, reader) = (play.stores[&4], play.stage.owner(4));

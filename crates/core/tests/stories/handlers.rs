@@ -932,9 +932,7 @@ fn a_handler_is_stopped_in_time_when_its_caller_is_rolled_back() {
     scene.assert_stopped_in_time();
 }
 
-// Known issue: journal/bugs/reverted-reader-hears-two-answers.md
 #[test]
-#[should_panic(expected = "its second answer is an abort")]
 fn a_reader_that_is_rolled_back_never_hears_that_it_aborted_after_its_commit() {
     let (mut scene, snapshot, ()) = twins(WARM_STORES, |it| it.read(it.x));
     scene.commit_at(scene.reader, scene.txn, &[]);

@@ -256,3 +256,34 @@ fn backups_from_before_the_fleet_grew_revive_nothing() {
     stage.pass_ms(5000);
     assert!(!stage.status(0).open, "it serves from an epoch that has ended");
 }
+
+/// Three former members are restored, two have missed the moves, and gossip has yet to pick host 6.
+#[test]
+fn one_host_in_reach_that_knows_of_a_move_keeps_the_former_members_from_serving() {
+    let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
+    commit(&mut stage);
+    stage.pass_ms(15_000);
+    let backups = [0, 1, 2].map(|host| stage.backup(host));
+    stage.lose(|from, to, _| (4..6).contains(&from) != (4..6).contains(&to));
+    for (from, to) in [(5, 11), (4, 10), (3, 9), (2, 8)] {
+        let now = stage.now;
+        stage.host(0).move_guardian(now, 0, from, Some(to)).unwrap();
+        stage.pass_ms(5000);
+    }
+    let txn = commit(&mut stage);
+    let is_near = |host| host < 7 && host != 3;
+    stage.lose(move |from, to, it| {
+        is_near(from) != is_near(to) || matches!(it, amalgam_wire::peer::Message::Digest(_))
+    });
+    stage.may_be_overruled = Some(0);
+    (0..3).for_each(|host| stage.crash(host));
+    (0..).zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
+    for _ in 0..100 {
+        stage.pass_ms(100);
+        assert!(!stage.status(0).open, "it serves from an epoch that has ended");
+    }
+    stage.heal();
+    stage.pass_ms(10_000);
+    assert!(stage.status(0).open);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}

@@ -93,8 +93,9 @@ impl Ring {
         let bytes = pages.bytes();
         bytes[..page.len()].copy_from_slice(page);
         bytes[page.len()..len].copy_from_slice(&force.bytes);
-        bytes[len - len % PAGE..len].clone_into(page);
-        *end = start + len as u64;
+        let kept = page.len() + force.frame_bytes;
+        bytes[kept - kept % PAGE..kept].clone_into(page);
+        *end = start + kept as u64;
 
         let write = Write::new(Fd(handle.as_raw_fd()), bytes.as_ptr(), bytes.len() as u32);
         let key = 2 * offset + lane as u64;
@@ -150,8 +151,10 @@ mod tests {
                 let (offset, to_page_end) = (expected.len(), PAGE - expected.len() % PAGE);
                 let len = [1, 700, to_page_end, 3 * PAGE][rng.random_range(0..4)].min(LEN - offset);
                 expected.extend((0..len).map(|_| rng.random::<u8>()));
-                let bytes = expected[offset..].to_vec().into();
-                let force = Force { file, offset: offset as u32, bytes, mirror: None };
+                let end_mark = vec![7; 20.min(LEN - expected.len())];
+                let bytes = [&expected[offset..], &end_mark].concat().into();
+                let force =
+                    Force { file, offset: offset as u32, bytes, frame_bytes: len, mirror: None };
                 ring.submit(Lane::Log, force).unwrap();
                 let reply = std::iter::repeat_with(|| ring.poll_reply()).flatten().next();
                 let mut found = vec![0; expected.len()];

@@ -539,7 +539,7 @@ fn a_copy_on_write_disk_that_fills_stops_nothing_and_loses_nothing() {
 #[test]
 fn a_refused_copy_of_a_force_comes_back_as_work_to_execute() {
     let (mut log, out) = (after_forces(2).log, &mut Outbox::default());
-    let force = Force { file: 2, offset: 100, bytes: vec![7].into(), mirror: None };
+    let force = Force { file: 2, offset: 100, bytes: vec![7].into(), frame_bytes: 1, mirror: None };
     log.handle_disk(Time(0), force.reply(Err(std::io::ErrorKind::StorageFull.into())), out);
     log.flush(log.wake_at().unwrap(), out);
     let Some(Output::Disk(retry)) = out.poll() else { panic!("it is not tried again") };
@@ -576,11 +576,22 @@ fn a_damaged_last_force_whose_mirror_cannot_be_read_is_no_torn_tail() {
     });
 }
 
-// Known issue: journal/bugs/erased-force-beside-an-unreadable-mirror.md
 #[test]
-#[should_panic(expected = "a force was dropped in silence")]
 fn an_erased_last_force_whose_mirror_cannot_be_read_is_noticed() {
     assert_loss_is_told_beside_an_unreadable_mirror(|disk, last| {
         disk.write(last.segment, last.offset.into(), &[0; 120]).unwrap()
     });
+}
+
+#[test]
+fn an_erased_last_force_whose_mirror_has_vanished_is_noticed() {
+    for is_erased in [false, true] {
+        let mut rig = after_forces(2);
+        let last = rig.force(100);
+        if is_erased {
+            rig.disk.write(last.segment, last.offset.into(), &[0; 512]).unwrap();
+        }
+        rig.disk.remove(last.segment + 1).unwrap();
+        assert_eq!(start(&mut rig.disk).unwrap().is_none(), is_erased);
+    }
 }

@@ -170,7 +170,6 @@ impl World {
 
     /// Mends the disks too.
     fn retire_old_copies(&mut self) {
-        self.truth.end_old_copies();
         for id in 0..self.machines.len() {
             self.mend_disk(id);
             let host = self.machines[id].host;

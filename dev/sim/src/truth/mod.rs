@@ -118,7 +118,6 @@ pub struct Truth {
     handlers: views::Handlers,
     fork: Option<reverts::Fork>,
     cells: cells::Cells,
-    old_copies: old_copies::OldCopies,
     waits: waits::Waits,
     diaries: BTreeMap<HostId, diaries::Diary>,
 }

@@ -1,13 +1,8 @@
-//! When a host has had an old copy. A handler that runs on such a host, or is called from it, may then be shown
-//! stale values. Its work never commits, and no owner is shown it.
-
-use std::ops::Range;
+//! Which hosts a transaction has called, and which copy of a host a process runs on.
 
 use amalgam_wire::{HostId, TxnId};
 
-use super::{Instant, Truth};
-
-pub type OldCopies = Vec<(HostId, Range<Instant>)>;
+use super::Truth;
 
 /// The machine that a process runs on.
 #[derive(Clone, Copy)]
@@ -33,25 +28,5 @@ impl Truth {
 
     pub fn has_called_roaming(&self, txn: TxnId) -> bool {
         self.attempts[&self.founder(txn)].has_called_roaming
-    }
-
-    /// A second machine starts as this host.
-    pub fn note_old_copy(&mut self, host: HostId) {
-        let instant = self.tick();
-        self.old_copies.push((host, instant..Instant::MAX));
-    }
-
-    /// Every old copy has been switched off.
-    pub fn end_old_copies(&mut self) {
-        let instant = self.tick();
-        self.old_copies.iter_mut().for_each(|(_, span)| span.end = span.end.min(instant));
-    }
-
-    /// Whether a host of this path had an old copy between the transaction's begin and `until`.
-    pub(super) fn passes_old_copy(&self, txn: TxnId, path: &[HostId], until: Instant) -> bool {
-        let begun = self.attempts[&self.founder(txn)].begun;
-        self.old_copies
-            .iter()
-            .any(|(host, span)| path.contains(host) && span.start < until && begun < span.end)
     }
 }

@@ -146,11 +146,10 @@ impl Truth {
         }
     }
 
-    /// The promise's one exception. A handler on an old copy's successor has none, nor one that was done before a revert.
+    /// The promise's one exception. A handler that was done before the revert has none.
     fn may_see_a_mix(&self, txn: TxnId, path: &[HostId], known: &[AccessId]) -> bool {
         let until = known.iter().map(|&id| self.cells[id].at).max().unwrap_or(0);
         self.passes_reverted_machine(txn, path, until)
-            || self.passes_old_copy(txn, path, until) && self.has_read_old_copy(known)
     }
 
     fn has_read_old_copy(&self, accesses: &[AccessId]) -> bool {

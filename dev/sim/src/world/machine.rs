@@ -99,9 +99,7 @@ impl World {
     /// Starts a machine, which from now on is the host.
     pub fn add_machine(&mut self, host: HostId, disk: MemoryStorage, roles: Vec<Role>) {
         let id = self.machines.len();
-        if std::mem::replace(&mut self.current[host as usize], id) != id {
-            self.truth.note_old_copy(host);
-        }
+        self.current[host as usize] = id;
         self.health.note_illness(host, self.now());
         self.machines.push(Machine {
             host,

@@ -179,7 +179,7 @@ impl Branch {
     }
 
     fn may_stop(&self) -> bool {
-        matches!(self.state, State::Working | State::Preparing | State::Confirming(_))
+        matches!(self.state, State::Working | State::Preparing)
     }
 
     /// `caller` has a call that is not outstanding, and is owed its answer too.
@@ -255,6 +255,7 @@ impl Branch {
         for host in self.calls.hosts().filter(|&host| host != cx.config.host).collect::<Vec<_>>() {
             cx.send(host, Cancel { txn, abort: self.unproved_form(abort) });
         }
+        self.undelivered.drain(..).for_each(|(_, invocation)| invocation.give_up(cx));
         self.retracting.drain(..).for_each(|invocation| invocation.give_up(cx));
         for (_, unproved) in std::mem::take(&mut self.unproved) {
             if let Unproved::Reply(caller, _) = unproved {

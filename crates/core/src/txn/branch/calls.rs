@@ -7,8 +7,10 @@
 //! A call leaves at once. The root also logs each of its calls, and shows the reply only once that entry is proved:
 //! a root that was rolled back may have ended the transaction, and have forgotten that.
 
+use std::time::Duration;
+
 use amalgam_wire::{
-    Abort, Answer, HostId, Marks, Reason, Stamp,
+    Abort, Answer, HostId, Marks, Reason, Stamp, Style,
     local::Invoke,
     peer::{self, Audit, CallChain, CallKind, HostTerm},
     record::Data,
@@ -17,12 +19,14 @@ use bytes::Bytes;
 
 use super::{Branch, State, Unproved};
 use crate::{
-    Recipient, SessionId,
+    Recipient, SessionId, Time,
     context::Context,
+    replica::Ticket,
     servers::{Duty, ServerId},
     txn::{
         Shared, already_ended,
         call::{Call, Callee, Caller, Payload},
+        digest_of,
         held::Invocation,
         lost_its_part,
         owner::refuse,
@@ -129,7 +133,7 @@ impl Branch {
                 && Marks::from(cx.marks.of(self.txn)).contains(Marks::RETRY | Marks::CAN_YIELD)
         {
             cx.out.count("calls_to_down_hosts");
-            return self.fail_call(cx, shared, caller, unreachable(host));
+            return self.fail_call(cx, shared, caller, unreachable(cx, host));
         }
         if let Err(abort) = cx.reserve(Recipient::Peer(host), payload.len()) {
             return self.fail_call(cx, shared, caller, abort);
@@ -186,14 +190,42 @@ impl Branch {
         };
         let invocation =
             Invocation { txn: self.txn, call: stamp.sequence, server, payload, bearer };
+        // Only the guardians know whether a standby has taken the service over. Other calls just keep their order.
+        let ticket = if cx.servers[server].duty != Duty::Plain && !is_outdated(cx, server) {
+            let ticket = shared.proofs.pledge(cx, digest_of("call", (self.txn, stamp, cx.now.0)));
+            shared.proofs.await_proof(ticket, self.txn);
+            ticket
+        } else {
+            Ticket::default()
+        };
+        if self.undelivered.is_empty() && shared.proofs.is_proved(ticket) {
+            return self.hold_or_deliver(cx, shared, invocation);
+        }
+        self.undelivered.push_back((ticket, invocation));
+    }
+
+    pub(super) fn deliver_proved(&mut self, cx: &mut Context, shared: &mut Shared) {
+        while let Some((_, invocation)) =
+            self.undelivered.pop_front_if(|(ticket, _)| shared.proofs.is_proved(*ticket))
+        {
+            self.hold_or_deliver(cx, shared, invocation);
+        }
+    }
+
+    fn hold_or_deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
         if let Some(invocation) = shared.held.pass(cx, invocation) {
             self.deliver(cx, shared, invocation);
         }
     }
 
+    /// Whether more of its records are likely to need a proof within that time, and none of them waits for this one.
+    pub fn expects_reply(&self, now: Time, within: Duration) -> bool {
+        self.undelivered.is_empty() && self.calls.expect_reply(now, within)
+    }
+
     /// If the call is from a history that its caller has forgotten, an earlier vote may still commit. A store then
-    /// starts again from its records, but a volatile one cannot. So before such a server is called again, the branch
-    /// makes a call to the root, which accounts for that call only with a later ballot.
+    /// starts again from its records, but a volatile one cannot. So before such a server is called again, each host
+    /// on the call's way from the root proves that it waits for it, and so can no longer forget it unnoticed.
     pub fn deliver(&mut self, cx: &mut Context, shared: &mut Shared, invocation: Invocation) {
         let is_covered = |vote| self.participants.is_volatile_in(invocation.server, vote);
         if self.is_late
@@ -205,8 +237,10 @@ impl Branch {
         }
         cx.out.count("votes_retracted");
         let caller = Caller::Retraction(invocation.call);
+        let origin = self.calls.get(invocation.call).and_then(|it| self.origin_of_call(it));
+        let host = origin.map_or(self.txn.birth, |it| it.host);
         self.retracting.push(invocation);
-        self.call_peer(cx, shared, caller, self.txn.birth, Target::Confirmation(None, None));
+        self.call_peer(cx, shared, caller, host, Target::Confirmation(origin, None));
     }
 
     pub(super) fn handle_retracted(&mut self, cx: &mut Context, shared: &mut Shared, call: u64) {
@@ -226,11 +260,7 @@ impl Branch {
                 format!("{:?} is moving away from host {host}", server.name),
             ));
         }
-        // The caller may have seen what a standby has committed since.
-        let is_former = server.duty != Duty::Plain
-            && cx.replicas.own_ledger().term() < cx.news.table().term(host)
-            && !planted!("former-host-ignores-news");
-        server.ready().filter(|_| !is_former).map(drop).ok_or_else(|| lost_its_part(host))
+        server.ready().filter(|_| !is_outdated(cx, id)).map(drop).ok_or_else(|| lost_its_part(host))
     }
 
     /// The transaction may have failed while the call was held.
@@ -277,8 +307,7 @@ impl Branch {
         record: &Data,
     ) -> bool {
         // A root's decision rests on the offers, as a vote does.
-        let has_decided = matches!(self.state, State::Deciding(_) | State::Confirming(_));
-        let is_bound = (self.is_bound || has_decided) && !planted!("record-after-vote");
+        let is_bound = (self.is_bound || self.is_deciding()) && !planted!("record-after-vote");
         match self.participants.note_record(server, record.lsn, is_bound) {
             Some(false) => {
                 self.records.push(&cx.config, record, !self.is_root());
@@ -338,4 +367,12 @@ impl Branch {
         self.moved_at = cx.now;
         Some(call)
     }
+}
+
+/// Whether the news says that a standby, or this machine's successor, may have overwritten the server's data.
+fn is_outdated(cx: &Context, id: ServerId) -> bool {
+    let server = &cx.servers[id];
+    (server.duty != Duty::Plain || server.style == Style::TwoPhase)
+        && cx.replicas.own_ledger().term() < cx.news.table().term(cx.config.host)
+        && !planted!("former-host-ignores-news")
 }

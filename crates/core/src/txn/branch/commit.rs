@@ -1,7 +1,7 @@
 //! The decision, and the outcome.
 //!
 //! The root forces one record, which names the ballots that count and holds their redo. A transaction that only
-//! read has nothing to force, so its root only has its end proved. Either way no lock goes before that.
+//! read has nothing to force, so its decision need only be proved. Either way no lock goes before that.
 //!
 //! Nobody acknowledges the outcome, since whoever misses it will ask.
 
@@ -27,15 +27,11 @@ const LINGERING_TIME: Duration = Duration::from_secs(2);
 impl Branch {
     /// Goes as far as the answers, proofs and forces so far allow.
     pub fn advance(&mut self, cx: &mut Context, shared: &mut Shared) {
+        self.deliver_proved(cx, shared);
         self.release_proved(cx, shared);
         match self.state {
             State::Preparing => self.conclude_round(cx, shared),
             State::Stopped(_) => self.advance_abort(cx, shared),
-            State::Confirming(ticket)
-                if shared.proofs.is_proved(ticket) && self.news_force <= cx.replicas.forced() =>
-            {
-                self.commit_at_root(cx)
-            }
             State::Deciding(force) if force <= cx.replicas.forced() => {
                 // The decision may have reached the log only in a later term, where it is void.
                 if cx.replicas.own_ledger().outcome(self.txn) == Outcome::Committed {
@@ -49,6 +45,9 @@ impl Branch {
                 self.announce(cx, shared, &abort, true);
                 self.abort(cx, shared, abort, Word::Forced);
             }
+            State::Deciding(proof) if self.is_proof_enough && shared.proofs.is_proved(proof) => {
+                self.commit_at_root(cx)
+            }
             _ => {}
         }
     }
@@ -60,33 +59,32 @@ impl Branch {
             let abort = forgotten_call(cx);
             return self.fail(cx, shared, abort);
         }
-        // Volatile changes need a decision too, or a root that died while telling them would leave a
+        // Volatile changes need a durable decision too, or a root that died while telling them would leave a
         // mix. So does a chained transaction, or a reader that asked would abort the next one. And the
         // host of a one-phase server may have to ask.
         let strongest = self.participants.strongest().max(self.ballots.strongest());
         let has_changed =
             strongest > if planted!("volatile-unlogged") { Vote::Volatile } else { Vote::ReadOnly };
-        if has_changed
+        let needs_force = has_changed
             || self.ballots.has_one_phase_server()
             || self.chain.next.is_some() && !planted!("checkpoint-unlogged")
-        {
-            cx.replicas.write(Decided { txn, parts: self.ballots.take_parts(txn) }.into());
-            self.enter(cx.now, State::Deciding(shared.proofs.force(cx, txn)));
-            if planted!("ack-before-force") {
-                self.commit_at_root(cx);
-            }
-        } else if self.has_called() && !planted!("reader-unconfirmed") {
-            let ticket = shared.proofs.pledge(cx, digest_of("end", txn));
-            self.enter(cx.now, State::Confirming(ticket));
             // Whoever overwrites what it has read must get its news, even after a loss of power.
-            if !cx.news.is_forced(&cx.replicas) {
-                self.news_force = shared.proofs.force(cx, txn);
-            }
-            match shared.proofs.is_proved(ticket) {
-                true => self.advance(cx, shared),
-                false => shared.proofs.await_proof(ticket, txn),
-            }
+            || self.has_called() && !cx.news.is_forced(&cx.replicas);
+        cx.replicas.write(Decided { txn, parts: self.ballots.take_parts(txn) }.into());
+        self.is_proof_enough = !needs_force;
+        let ticket = if needs_force {
+            shared.proofs.force(cx, txn)
         } else {
+            let ticket = shared.proofs.pledge(cx, digest_of("end", (txn, cx.now.0)));
+            shared.proofs.await_proof(ticket, txn);
+            ticket
+        };
+        self.enter(cx.now, State::Deciding(ticket));
+        let is_done = match needs_force {
+            true => planted!("ack-before-force"),
+            false => !cx.replicas.has_guardians() || planted!("reader-unconfirmed"),
+        };
+        if is_done {
             self.commit_at_root(cx);
         }
     }

@@ -115,14 +115,20 @@ impl Branch {
     }
 
     /// The call from another host that a caller on this one works for, if there is one.
-    fn origin_of(&self, mut caller: Caller) -> Option<CallChain> {
-        loop {
-            let token = if let Caller::Token(stamp) = caller { Some(stamp.sequence) } else { None };
-            let outer = self.calls.get(caller.within().or(token)?)?;
-            if let Caller::Peer { host, call } = outer.caller {
-                return Some(CallChain { host, last: call.sequence, digest: outer.digest });
-            }
-            caller = outer.caller;
-        }
+    fn origin_of(&self, caller: Caller) -> Option<CallChain> {
+        self.origin_of_call(self.outer_call(caller)?)
+    }
+
+    /// The call from another host that is this one, or has led to it.
+    pub(super) fn origin_of_call(&self, call: &Call) -> Option<CallChain> {
+        let outermost =
+            std::iter::successors(Some(call), |it| self.outer_call(it.caller)).last()?;
+        let Caller::Peer { host, call } = outermost.caller else { return None };
+        Some(CallChain { host, last: call.sequence, digest: outermost.digest })
+    }
+
+    fn outer_call(&self, caller: Caller) -> Option<&Call> {
+        let token = if let Caller::Token(stamp) = caller { Some(stamp.sequence) } else { None };
+        self.calls.get(caller.within().or(token)?)
     }
 }

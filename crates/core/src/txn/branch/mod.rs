@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!                 the root has every vote
-//!   Working ────────────────────────────────► Deciding, or Confirming ──► Committed ──► Ended
+//!   Working ────────────────────────────────► Deciding ─────────────────► Committed ──► Ended
 //!    │  │ ▲                                      ▲                           ▲           ▲
 //!    │  └─┼── Prepare ──► Preparing ─────────────┘                           │           │
 //!    │    └─── its vote ──┘   │                                              │           │
@@ -87,6 +87,8 @@ pub(super) struct Branch {
     is_late: bool,
     /// It has sent a vote.
     is_bound: bool,
+    /// It has changed nothing, so its decision need not outlive a loss of power.
+    is_proof_enough: bool,
     /// What its servers have read under their locks may have left this branch.
     is_relied_on: bool,
 
@@ -103,9 +105,9 @@ pub(super) struct Branch {
     /// The last entry that it has logged for its own sake, and what waits for such entries to be proved.
     pledge: Ticket,
     unproved: VecDeque<(Ticket, Unproved)>,
-    /// At the root of a transaction that only read: the force of the news, if its end must wait for one.
-    news_force: Ticket,
-    /// The calls that wait until the root has heard that its votes are retracted.
+    /// The calls for its servers that wait for a proof of this host.
+    undelivered: VecDeque<(Ticket, Invocation)>,
+    /// Those that wait for their callers' proofs, since they void a volatile vote.
     retracting: Vec<Invocation>,
     inquiry: Inquiry,
     chain: Chain,
@@ -130,9 +132,7 @@ enum State {
     Preparing,
     /// It has failed here, and runs no handlers. It may still have committed, if it is bound.
     Stopped(Box<Stop>),
-    /// The root of a transaction that only read waits for the proof of its end.
-    Confirming(Ticket),
-    /// The root has proposed to commit. From here on only the log decides.
+    /// The root has proposed to commit, and waits for this force or proof. From here on only the log decides.
     Deciding(Ticket),
     /// It is kept for delayed servers, until everyone has heard.
     Committed,
@@ -156,7 +156,6 @@ impl State {
         match self {
             Working | Preparing => true,
             Stopped(_) | Deciding(_) => matches!(next, Committed | Ended(Some(_))),
-            Confirming(_) => matches!(next, Committed | Stopped(_)),
             Committed => matches!(next, Ended(None)),
             Ended(_) => false,
         }
@@ -210,6 +209,7 @@ impl Branch {
             is_distant: false,
             is_late: false,
             is_bound: false,
+            is_proof_enough: false,
             is_relied_on: false,
             calls: Calls::default(),
             accounts: Accounts::default(),
@@ -221,7 +221,7 @@ impl Branch {
             rests_on: Vec::new(),
             pledge: Ticket::default(),
             unproved: VecDeque::new(),
-            news_force: Ticket::default(),
+            undelivered: VecDeque::new(),
             retracting: Vec::new(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),
@@ -421,7 +421,7 @@ impl Branch {
     pub fn describe(&self, cx: &Context) -> inspect::Branch {
         use inspect::{Phase, Polling};
         let phase = match self.state {
-            State::Preparing | State::Confirming(_) => Phase::Voting,
+            State::Preparing => Phase::Voting,
             State::Deciding(_) => Phase::Deciding,
             State::Stopped(_) if self.is_root() => Phase::Deciding,
             State::Committed | State::Ended(_) => Phase::Lingering,

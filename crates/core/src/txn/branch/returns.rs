@@ -346,9 +346,7 @@ impl Branch {
 
     /// Does this once the branch's last pledge is proved.
     pub(super) fn after_proof(&mut self, cx: &mut Context, shared: &mut Shared, then: Unproved) {
-        if !shared.proofs.is_proved(self.pledge) {
-            shared.proofs.await_proof(self.pledge, self.txn);
-        }
+        shared.proofs.await_proof(self.pledge, self.txn);
         self.unproved.push_back((self.pledge, then));
         self.release_proved(cx, shared);
     }

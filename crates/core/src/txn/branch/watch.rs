@@ -115,7 +115,7 @@ impl Branch {
     /// Messages to and from `peer` may be lost, and most likely it has died.
     pub fn handle_link_lost(&mut self, cx: &mut Context, shared: &mut Shared, peer: HostId) {
         if self.awaited().any(|host| host == peer) {
-            self.fail(cx, shared, unreachable(peer));
+            self.fail(cx, shared, unreachable(cx, peer));
         }
         if self.is_bound && self.end().is_none() && self.txn.birth == peer {
             self.ask_guardians(cx, shared);
@@ -134,7 +134,7 @@ impl Branch {
     pub fn watch(&mut self, cx: &mut Context, shared: &mut Shared) {
         let (is_overdue, still) = (self.deadline <= cx.now, cx.now.since(self.moved_at));
         if planted!("presume-abort") && self.is_bound && cx.peers.is_down(cx.now, self.txn.birth) {
-            return self.handle_abort(cx, shared, unreachable(self.txn.birth));
+            return self.handle_abort(cx, shared, unreachable(cx, self.txn.birth));
         }
         match self.state {
             State::Committed if is_overdue => return self.finish(cx),
@@ -144,7 +144,7 @@ impl Branch {
             }
             State::Deciding(_) => return,
             State::Stopped(_) => self.advance_abort(cx, shared),
-            State::Working | State::Preparing | State::Confirming(_) => {
+            State::Working | State::Preparing => {
                 if let Some(abort) = self.find_fault(cx, is_overdue) {
                     self.fail(cx, shared, abort);
                 }
@@ -157,7 +157,7 @@ impl Branch {
 
     /// Whether it waits for its own group.
     pub fn is_proving(&self) -> bool {
-        !self.unproved.is_empty() || matches!(self.state, State::Confirming(_))
+        !self.unproved.is_empty() || !self.undelivered.is_empty()
     }
 
     fn find_fault(&self, cx: &mut Context, is_overdue: bool) -> Option<Abort> {
@@ -183,7 +183,7 @@ impl Branch {
             Some(Abort::new(Reason::Timeout, what))
         } else {
             let is_down = |&host: &HostId| self.gives_up(cx, host);
-            self.awaited().chain(self.holders()).find(is_down).map(unreachable)
+            self.awaited().chain(self.holders()).find(is_down).map(|host| unreachable(cx, host))
         }
     }
 
