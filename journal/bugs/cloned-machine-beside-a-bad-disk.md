@@ -20,6 +20,18 @@ clone that boots with the same id, name and card: the count does not tell machin
 The bad disk must hear five, and so a sound holder of the commit. That ends the case above: `a_machine_that_goes_back_with_its_marker_misleads_no_empty_disk_among_six`.
 A rolled-back ward could still lead the bad disk onto its new branch, until [two more rules](../replicas-by-counting.md#forks) ended that. So this is now open only for smaller groups.
 
+## The two histories
+The group is {0, 1, 2, 3}. At time T all logs are equal, and host 1's machine is saved with its memory. It is shown no generation.
+
+| | A: one lost disk | B: the loss |
+| --- | --- | --- |
+| at T | hosts 1 and 3 are paused, and host 0 dies | host 3 is paused |
+| then | nothing | hosts 0 to 2 commit, and host 0 dies |
+| a minute later | host 2 starts on an empty disk, and 1 and 3 resume | host 2 starts on an empty disk, 1 is reverted to T, and 3 resumes |
+
+Hosts 1 to 3 hold the same bits in both, and host 0 is silent for ever. In A a majority runs with one lost disk, so the second promise demands that host 2 catches up from 1 and 3, and that they decide host 0's transactions.
+To wait for host 0 would close B, but in A nothing would ever be decided. So with four replicas the first two promises cannot both be kept here. Six keep both.
+
 ## Tests
 `a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
 

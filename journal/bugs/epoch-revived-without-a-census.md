@@ -20,6 +20,17 @@ power loss. Each pair differs only in what happened to hosts that are out of rea
 The first half is closed by taking its premise away. `reopen` now [takes the operator's word that the members which it leaves out are off, and shuts them out](../going-on-without-hosts.md). A machine that was off has no marker, so it takes the census.
 The second half takes three restored disks, which is beyond [the bound](../../docs/guarantees.md#the-bound-on-bad-disks).
 
+## The two histories
+At time T the whole fleet is {0, 1, 2, 3}.
+
+| | A: a power loss | B: the loss |
+| --- | --- | --- |
+| at T | all four lose power | host 3 loses power, and the directories of 0 to 2 are copied |
+| then | nothing runs | hosts 4 to 7 are added, three take the guardians' seats, and a transaction commits |
+| a month later | all four boot | the copies are put back, and the four boot out of reach of the others |
+
+The four hold the same bytes in both, and none has an address or a name of any later host. In A they are all the hosts that exist, with sound disks, so they must open.
+
 ## Tests
 `backups_from_before_the_fleet_grew_revive_nothing` is expected to fail. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes. [A false word](false-word-loses-commits.md) has an expected failure of its own.
 `a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote` passes. So does

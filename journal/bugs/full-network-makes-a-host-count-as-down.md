@@ -1,18 +1,21 @@
-# A host that is only slow, on a full network or short of CPU, counts as down, and its work aborts as `failure`
+# A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`
 
 Found by the simulator. Open.
 
 ## How it showed
-In seed 2199443318191 the judge `Reasons` objected to an abort as `failure`, "host 5 cannot be reached", since both of the transaction's hosts were well. The outcome was true: the transaction did abort.
+The judge `Reasons` objected to an abort as `failure`, "host 5 cannot be reached", since both of the transaction's hosts were well. The network's queue had delayed a ping for 249 ms, and that seed had a `patience` of 150 ms, where the default is 1 s. The outcome was true.
 
 ## The cause
-The season "harassment" limits the packets that the whole network carries. Its queue grew to 144 ms each way, while a third of the messages were `Inquire`. Host 1's ping was answered after 249 ms, and this seed has a `patience` of 150 ms, where the default is 1 s. So host 5 counted as down. Its other messages kept arriving, but only an answer shows that a peer hears us.
+Only an answer shows that a peer hears us, and one that is `patience_ms` late makes it count as down.
 
-Our first guess was the rule that gives a deposed host up at once. That was wrong: host 5's group stayed in one term.
+## What is fixed
+A peer that keeps sending, and has sent 128 KiB while its answer was overdue, has filled its link. Its transactions now abort as `overload`.
 
-## What is left
-A host that gets no CPU for `patience_ms` is as silent as a dead one, and no rule can tell those apart in time. One whose other messages keep arriving can be told apart.
-Either hosts should ask less on a full network, or such an abort should say `overload`. The judge does not count the network's queue as trouble, and is unchanged.
+We also tried that word for any peer that keeps sending, and for one that does so while the network seems full. Then a host that had died a moment ago, or one behind a one-way cut, gave `overload`. Three stories failed, and the simulator's judge in one seed of twenty.
+
+## Why no fix exists for the rest
+In one history host 6 gets no CPU, or its packets queue, from time T until T + 10 s. In the other it dies at T, or its link is cut. Until T + 10 s every other host sees the same.
+In the second, its transactions must be decided within 5 s, and "a lost host gives `failure`". So they get that word in the first too. A larger `patience_ms` only moves the line.
 
 ## Tests
-`a_host_whose_answers_queue_for_seconds_is_not_said_to_have_failed` is expected to fail. The seed was of a build that was never released.
+`a_host_whose_answers_queue_behind_its_other_messages_is_overloaded` passes. `a_host_whose_answers_queue_for_seconds_is_not_said_to_have_failed` is expected to fail.

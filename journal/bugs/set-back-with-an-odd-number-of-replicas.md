@@ -22,6 +22,18 @@ A guardian still gives way to a snapshot in silence if the ward had not heard it
 The winning branch has no sign of where that was, so it would have to keep every checksum for as long as a guardian is away. Checksums at growing distances were tried, and missed a single entry against 2,000.
 The only other way is not to count a returning guardian until it has one more entry. That was not built: it would save no commit, and would hold up decisions whenever that entry cannot be written, as behind a handover.
 
+## The two histories
+The group is {0, 1, 2}. At time T all logs are equal, and host 0's machine is saved with its memory. It is shown no generation.
+
+| | A: one dead host | B: the loss |
+| --- | --- | --- |
+| at T | hosts 0 and 2 are paused, and host 1 dies | host 2 is paused |
+| then | nothing | hosts 0 and 1 commit, as the second promise demands, and host 1 dies |
+| a minute later | hosts 0 and 2 resume | host 0 is reverted to T, and host 2 resumes |
+
+Hosts 0 and 2 hold the same bits in both. To wait for every replica that could hold a newer commit is to wait for host 1, for ever. In A two of three run with sound disks, so the second promise forbids that.
+The pause is no sign, since a reverted machine's clock goes back with it, and host 2 may as well have been cut off from an idle group.
+
 ## Tests
 `init_makes_fewer_than_four_replicas_only_when_it_is_asked_to` and `no_removal_leaves_a_log_with_three_replicas` show that no fleet gets there by default.
 `a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `also_if_the_entry_that_marks_its_return_never_reaches_it` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.

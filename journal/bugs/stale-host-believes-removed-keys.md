@@ -16,6 +16,17 @@ It sees exactly what it would see if it and two true guardians were cut off from
 So no rule in the daemon can both refuse the keys and keep that promise. [Seals](several-removed-keys.md) keep forged rosters from spreading, except for a group that was stalled when the keys were shut out.
 They do not undo what the keys have said of transactions. Only certificates that expire within hours would bound the time, and every host would then need the authority that often.
 
+## The two histories
+Host 6 is switched off at time T. Two of its three guardians are G and H.
+
+| | A: a cut | B: the theft |
+| --- | --- | --- |
+| after T | G and H are switched off too | G and H are removed, and a thief has copies of their directories from T |
+| an hour later | host 6, G and H start, and reach nobody else | host 6 and the two copies start, and reach nobody else |
+
+Host 6 has the same disk and clock in both, and gets the same bytes under the same keys. Let the three be paused in place of switched off, and they are a majority with sound disks in A, which must decide within 5 s. So host 6 acts on their word in B too.
+Certificates that expire would bound how long B can last. But a cut that outlasts them would then stop A.
+
 ## Tests
 `a_host_that_reaches_only_removed_keys_does_not_act_on_their_word` is expected to fail.
 

@@ -26,5 +26,17 @@ A commit has a fourth copy, and is lost only if that host is silent too. The oth
 With 1.5 s, simulated work resumed 3.4 s after a blackout, which leaves loaded machines too little of the 5 s. No wait can close the gap, since a dead host is silent for ever.
 `three_old_disks_lose_no_commit_although_its_fourth_copy_is_a_second_late` plays it.
 
+## The two histories
+The group is {0, 1, 2, 3}, and all four logs are equal at time T.
+
+| | A: a power loss | B: the loss |
+| --- | --- | --- |
+| at T | all four lose power | host 3 loses power, and the disks of 0 to 2 are copied |
+| then | nothing runs | hosts 0 to 2 commit a transaction that calls no other host, and lose power |
+| an hour later | all four boot | the copies are put back, and all four boot |
+
+Every disk, memory and clock in the whole fleet is then the same in both, so there is nobody to wait for. In A nothing is bad and all replicas run, so the second promise demands that they decide without an operator.
+With six replicas, hosts 4 and 5 lose power at T, and host 3 dies for good: at T in A, and after the commit in B.
+
 ## Tests
 `a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` is expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.

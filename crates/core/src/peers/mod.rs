@@ -55,7 +55,7 @@ const INTEREST: Duration = Duration::from_secs(30);
 /// All hosts together send a closed host one retry in this time.
 const CLOSED_PAUSE: Duration = Duration::from_millis(2);
 /// A peer that sends so much without an answer has filled its link.
-const BULK_BYTES: usize = 32 << 10;
+const BULK_BYTES: usize = 128 << 10;
 /// The first check of a peer also waits for a connection and a handshake.
 const FIRST_CONTACT_FACTOR: u32 = 3;
 
@@ -127,7 +127,7 @@ struct Debtor {
     link_lost: bool,
     /// Unlike `link_lost`, this lasts until it answers.
     was_lost: bool,
-    /// The size of what it has sent while it was quiet or down.
+    /// The size of what it has sent while it was quiet.
     sent_bytes: usize,
 }
 
@@ -291,7 +291,7 @@ impl Peers {
     pub fn heard(&mut self, now: Time, host: HostId, message: &Message) -> bool {
         let health = self.health(host);
         let was_down = health == Health::Down;
-        if let Some(debtor) = self.debtors.get_mut(&host).filter(|_| health != Health::Fine) {
+        if let Some(debtor) = self.debtors.get_mut(&host).filter(|_| health == Health::Quiet) {
             debtor.sent_bytes += message.encoded_len();
         }
         let is_answer =
@@ -371,8 +371,7 @@ impl Peers {
         else {
             return false;
         };
-        let keeps_sending =
-            debtor.sent_bytes > 0 && self.uptime_since(peer.spoke_at) < self.patience / 2;
+        let keeps_sending = self.uptime_since(peer.spoke_at) < self.patience / 2;
         keeps_sending && !debtor.was_lost && debtor.sent_bytes >= BULK_BYTES
     }
 

@@ -203,7 +203,7 @@ fn a_host_whose_answers_queue_behind_its_other_messages_is_overloaded() {
     for _ in 0..40 {
         stage.pass_ms(50);
         let data =
-            amalgam_wire::record::Data { data: vec![0; 16 << 10].into(), ..Default::default() };
+            amalgam_wire::record::Data { data: vec![0; 64 << 10].into(), ..Default::default() };
         let page = amalgam_wire::peer::CopyPage { records: vec![data], ..Default::default() };
         stage.input(0, amalgam_core::Input::Message(6, page.into()));
     }
