@@ -767,12 +767,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Hosts that are restored from copies of different times can serve half of a transaction](copies-of-different-times-serve-halves.md) | **open** |
 |  | [A host that kept crashing could stop cleaning its log for good](crash-loop-stopped-cleaning.md) | fixed |
 |  | [A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data](dropped-removal-still-takes-effect.md) | fixed |
-|  | [A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read](erased-force-beside-an-unreadable-mirror.md) | **open** |
+|  | [A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read](erased-force-beside-an-unreadable-mirror.md) | fixed |
 |  | [After an error from `accept`, waiting connections were not served until another came](failed-accept-left-connections-waiting.md) | fixed |
 |  | [A user directory that failed took its users' rights away](failed-lookup-revoked-rights.md) | fixed |
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits](false-word-loses-commits.md) | **open** |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | **open** |
-|  | [A handler on a host that has not heard of its service's failover can read old values](former-host-shows-a-handler-old-values.md) | **open** |
+|  | [A handler on a host that has not heard of its service's failover can read old values](former-host-shows-a-handler-old-values.md) | fixed |
 |  | [A daemon that waited for room on its disk held up its machine's boot](full-disk-held-up-the-boot.md) | fixed |
 |  | [A host that is only slow, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | **open** |
 |  | [A handler on a rolled-back machine or an old copy of a host, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | **open** |
@@ -800,9 +800,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The commands called a reader aborted whose owner had been told that it committed](reader-is-committed-then-aborted.md) | fixed |
 |  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | **open** |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
-|  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | **open** |
+|  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | fixed |
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
-|  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | **open** |
+|  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | fixed |
 |  | [A slow service or an uneven network held back all owners of a host](slow-service-holds-back-all-owners.md) | fixed |
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
@@ -911,6 +911,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever](java-pool-cannot-start-beside-its-prepared-branch.md) | **open** |
 |  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | **open** |
 |  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | **open** |
+|  | [After a group is restored whole, a transaction of its lost run can stay undecided](far-id-stayed-undecided.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
