@@ -87,7 +87,7 @@ export class Txn {
   #underWay = 0;
   /** Its work may run again, so no part of it may commit early. */
   isRetried = false;
-  hasAskedToCommit = false;
+  mayHaveCommitted = false;
 
   /** @param {{handle: string, id: string}} opened */
   constructor({ handle, id }) {
@@ -127,6 +127,7 @@ export class Txn {
    * @returns {Promise<any>}
    */
   async send(operation, body = {}) {
+    if (operation === "commit") return this.commit();
     if (["reply", "checkpoint", "hand-over"].includes(operation)) this.#vetoUnawaited();
     if (this.#abort) throw this.#abort;
     const weight = operation === "keep-alive" ? 0 : 1;
@@ -159,12 +160,13 @@ export class Txn {
       await this.post("abort").catch(() => {}); // Otherwise the idle timer aborts it.
       throw this.#abort;
     }
-    this.hasAskedToCommit = true;
+    this.mayHaveCommitted = true;
     for (const end = Date.now() + PATIENCE_MS; Date.now() < end; await sleep(100)) {
       try {
         return void (await this.post("commit"));
       } catch (error) {
-        if (error instanceof Problem && STATUSES.get(error.error) === 409) throw error;
+        this.mayHaveCommitted = !(error instanceof Problem && STATUSES.get(error.error) === 409);
+        if (!this.mayHaveCommitted) throw error;
       }
     }
     throw new Problem({ error: "unknown", message: `${this.id} may have committed`, id: this.id });
@@ -182,13 +184,16 @@ export async function transact(work) {
   /** @type {number | undefined} */
   let age;
   for (let pause = 2; ; pause = Math.min(2 * pause, 200)) {
+    let txn;
     try {
       const begun = await request("transactions", { age }).catch((error) => {
         throw asProblem(error);
       });
       age = begun.age;
-      return await attempt(new Txn(begun), work);
+      txn = new Txn(begun);
+      return await attempt(txn, work);
     } catch (error) {
+      if (txn?.mayHaveCommitted) throw error;
       const mayPass = error instanceof Problem && (error.retry || error.error === "unavailable");
       if (!(mayPass && Date.now() < end)) throw error;
       age ??= 0;
@@ -209,7 +214,7 @@ async function attempt(txn, work) {
   try {
     result = await work(txn);
   } catch (error) {
-    if (txn.hasAskedToCommit) throw error;
+    if (txn.mayHaveCommitted) throw error;
     // An error such as "out of stock" counts only if what the work has read still stands.
     const doubt = await txn.send("confirm").catch(asProblem);
     await txn.post("abort").catch(() => {}); // Otherwise the idle timer aborts it.

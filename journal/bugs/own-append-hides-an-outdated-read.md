@@ -1,15 +1,9 @@
-# A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update.
+# A call that appends to a key between its read and its `put` can overwrite a parallel call's update
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** loses data.
+**Cause.** The store kept only the last change of each key, and ignored the call's own.
 
-**Promise:** If one call changes a key between a parallel call's read and write of that key, the transaction is vetoed.
+**Fix.** [Parallel calls are serializable](../parallel-calls.md). For nested ones, the store also keeps the last change by another call.
 
-**Steps:** A call reads a key with `get`. A parallel call of the transaction appends `b`. The first appends `a`, and then puts what it has read plus `a`. Both commit, and `b` is gone. By reading, `count`, `add` and then `put` do the same to a counter.
-
-**Repeats:** 3 of 3.
-
-**Control:** Without the first call's `append` it is vetoed.
-
-**Cause:** `Overlaps::changed` in `crates/sdk/src/store/machine/overlaps.rs` keeps only the last call that changed a key. An `add` or `append` after a plain read is allowed, and takes that place, so `is_stale` no longer sees the other call's change.
+**Tests.** `asking_for_a_size_does_not_count_as_reading_the_value_again`, `calls_that_are_not_vetoed_see_and_leave_what_some_serial_order_would`.

@@ -11,3 +11,5 @@ Found by an independent check. Fixed.
 **Cost.** One hash-table entry for each key that a call reads or changes, until the transaction ends. It was not timed.
 
 **Test.** `a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it`, `parallel_calls_of_one_transaction_lose_no_update`.
+
+**Since then** [another rule](../parallel-calls.md) has replaced this fix for parallel calls.

@@ -1,7 +1,9 @@
 # Parallel calls of one transaction can each read a key that the other then writes, and both commit
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-No update is lost, but a rule across two keys can break. The store checks only a write to a key that the same call has read. Checking all of a call's reads would also veto a handler whose nested call changes what it has read, since the store is not told which calls are nested.
+**Cause.** The store checked only a write to a key that the same call had read, and a server's own lock table checked nothing.
 
-`test_parallel_calls_that_each_read_what_the_other_writes_do_not_both_commit` is expected to fail.
+**Fix.** Conflicting calls take turns, and a cycle in their order is a veto. [The design](../parallel-calls.md) has the options and the cost.
+
+**Tests.** `calls_that_fit_no_serial_order_are_vetoed`, `calls_that_are_not_vetoed_see_and_leave_what_some_serial_order_would`, `parallel_calls_take_turns_at_a_lock_and_one_that_comes_back_by_a_token_passes`, Python's `test_parallel_calls.py`, and the conformance case `parallel_calls_are_serializable`.

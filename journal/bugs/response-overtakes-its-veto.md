@@ -9,13 +9,12 @@ The owner's error lacked the statement's SQLSTATE. That run did not print the er
 `Door::enter` returned while the abort was still on its way to the daemon. The response had no receipt, and the owner's report of that could get there first. The first reason stands.
 
 ## The fix
-After work that returns an abort, `enter` waits for one answer from its daemon, for at most 3 s. The proxy, the gateway and the Rust middleware share that code. Python's door has its own, which was not examined.
+A door hands the result over only after its reply is queued. If that reply aborts, it also waits for one answer from its daemon, until the transaction's deadline. Rust's `enter` then returns that abort. Python's door and the gateway's `reply` had the same fault, and wait too.
 
-## What is left
-A second reader found two gaps, which have no test yet. On several threads, `enter` can ask before the abort is queued. And it does not wait after other results that become a veto, such as a rejection after a write. Both need the result to be handed over only once the reply is queued.
+The first fix waited only if the work itself returned an abort. It missed a rejection after a write, a doom and a panic, and on several threads it could ask before the reply was queued.
 
 ## What it costs
 One local round trip for each request that aborts.
 
 ## Tests
-`a_response_without_a_receipt_does_not_overtake_its_veto`. The test that had failed now prints the error, and demands the same.
+`a_response_without_a_receipt_does_not_overtake_its_veto`, `response_of_a_client_that_has_joined_does_not_overtake_its_veto`, `test_a_response_does_not_overtake_its_veto`.

@@ -2,4 +2,10 @@
 
 Found by an independent check. Fixed.
 
-Only the manual has changed: it now names the prefix. The refusal stays, since the daemon recognizes by that prefix the requests whose rights it must check, and a service must not pass one on for its callers.
+**Cause.** That prefix marks the requests that a store answers itself, and whose rights the daemon checks.
+
+**Fix.** The caller's SDK puts a zero byte after the prefix, with which no such request begins, and the server's takes it out.
+
+**Cost.** That byte counts against the limit of 1 MiB. A server with an earlier SDK does not take it out.
+
+**Test.** The conformance case `payloads_arrive_byte_for_byte`.

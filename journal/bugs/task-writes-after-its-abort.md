@@ -1,9 +1,11 @@
 # A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-`end` waits for the handler and for its executor jobs, but not for these. A store refuses them, so only a server with its own state is affected.
+**Cause.** `end` waited only for the handler and its executor jobs. A plain `asyncio.gather` is enough to leave a task behind, if one of its members fails.
 
-Cancelling every task that a handler has started was considered and not built. Libraries start shared tasks from whichever handler first needs them, such as a pool's, and those would die with it.
+**Fix.** A server with its own state notes the tasks, threads and pool jobs that the application's code starts for a transaction. On an abort it cancels the tasks, and waits for all before `end`. What an installed library starts for itself is spared, since a pool's worker serves later transactions too.
 
-`test_a_task_that_a_handler_leaves_behind_changes_nothing_after_its_abort` is expected to fail.
+**Cost.** `create_task`, `Thread.start` and `ThreadPoolExecutor.submit` are wrapped. Shared work that the application first starts in a handler now needs an empty `contextvars.Context`, or it is cancelled, or holds up the abort. Work that a handler passes to something already running, as through a queue, cannot be seen.
+
+**Tests.** `test_what_a_handler_leaves_behind_does_not_outlive_its_abort`, `test_a_task_that_a_library_starts_for_itself_outlives_an_abort`.

@@ -19,6 +19,7 @@ use pyo3::{
     types::{PyBytes, PyMemoryView, PyString},
 };
 
+import_exception!(amalgam._errors, Conflict);
 import_exception!(amalgam._errors, Disconnected);
 import_exception!(amalgam._errors, Overload);
 import_exception!(amalgam._errors, Rejected);
@@ -100,9 +101,10 @@ fn raise(stop: Stop) -> PyErr {
     match stop {
         Stop::Wait(hurdle) => Wait::new_err((Hurdle(hurdle),)),
         Stop::Rejected(why) => Rejected::new_err(why),
-        Stop::Aborted(abort) if abort.reason() == Reason::Overload => {
-            Overload::new_err(abort.detail)
-        }
-        Stop::Aborted(abort) => Vetoed::new_err(abort.detail),
+        Stop::Aborted(abort) => match abort.reason() {
+            Reason::Conflict => Conflict::new_err(abort.detail),
+            Reason::Overload => Overload::new_err(abort.detail),
+            _ => Vetoed::new_err(abort.detail),
+        },
     }
 }

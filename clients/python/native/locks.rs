@@ -1,18 +1,19 @@
 //! The lock table of a server that keeps its own state.
 
 use amalgam::{
-    locks::{self, Acquired, Mode, Rank, Reporter},
+    locks::{self, Acquired, CallOrder, Mode, Rank, Reporter, Turn},
     store,
 };
 use amalgam_wire::deadlock::FromDetector;
 use prost::Message;
 use pyo3::prelude::*;
 
-use crate::{Hurdle, Id, Outbox, Overload, Polled, bytes_of, txn_of};
+use crate::{Hurdle, Id, Outbox, Overload, Polled, bytes_of, raise, txn_of};
 
 #[pyclass]
 pub struct LockTable {
     table: locks::LockTable,
+    order: CallOrder,
     outbox: Outbox,
 }
 
@@ -20,7 +21,7 @@ pub struct LockTable {
 impl LockTable {
     #[new]
     fn new() -> Self {
-        Self { table: locks::LockTable::new(), outbox: Outbox::new() }
+        Self { table: locks::LockTable::new(), order: CallOrder::default(), outbox: Outbox::new() }
     }
 
     fn holds(&self, txn: Id, key: &Bound<PyAny>, exclusive: bool) -> PyResult<bool> {
@@ -44,6 +45,27 @@ impl LockTable {
             Acquired::Granted => None,
             Acquired::Waiting(ticket) => Some(Hurdle(store::Hurdle::Lock(txn, ticket))),
         })
+    }
+
+    fn begin_call(&mut self, txn: Id, call: u64, parent: Option<u64>, timeout_ms: Option<u32>) {
+        self.order.begin(txn_of(txn), call, parent, timeout_ms);
+    }
+
+    fn end_call(&mut self, txn: Id, call: u64) {
+        self.order.end(txn_of(txn), call);
+    }
+
+    fn take_turn(
+        &mut self,
+        txn: Id,
+        call: u64,
+        key: &Bound<PyAny>,
+        exclusive: bool,
+    ) -> PyResult<Option<Hurdle>> {
+        let (txn, key) = (txn_of(txn), bytes_of(key)?);
+        let turn = self.order.lock(self.outbox.now(), (txn, call), &key, mode_of(exclusive));
+        let turn = turn.map_err(|abort| raise(store::Stop::Aborted(abort)))?;
+        Ok((turn == Turn::Later).then_some(Hurdle(store::Hurdle::Call(txn, call))))
     }
 
     fn restore(&mut self, txn: Id, key: &Bound<PyAny>) -> PyResult<bool> {
@@ -80,8 +102,12 @@ impl LockTable {
             self.outbox.send(request);
         }
         let grants = std::iter::from_fn(|| self.table.poll_grant());
-        let cleared = grants.map(|it| Hurdle(store::Hurdle::Lock(it.txn, it.ticket))).collect();
-        self.outbox.take(py, cleared, self.table.wake_at())
+        let grants = grants.map(|it| store::Hurdle::Lock(it.txn, it.ticket));
+        let woken = std::iter::from_fn(|| self.order.poll_woken(self.outbox.now()));
+        let woken = woken.map(|(txn, call)| store::Hurdle::Call(txn, call));
+        let cleared = grants.chain(woken).map(Hurdle).collect();
+        let wake_at = self.table.wake_at().into_iter().chain(self.order.wake_at()).min();
+        self.outbox.take(py, cleared, wake_at)
     }
 }
 

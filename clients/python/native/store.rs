@@ -79,6 +79,7 @@ impl Store {
         if let Some(calls @ 2..) = self.unanswered.remove(&txn) {
             self.unanswered.insert(txn, calls - 1);
         }
+        self.machine.end_call(txn, call);
         let goes_on = !matches!(result.answer, Some(Answer::Aborted(_)));
         let offer = goes_on.then(|| self.machine.offer(txn)).flatten();
         self.has_voted_volatile |= offer.is_some_and(|it| it.vote == Vote::Volatile);

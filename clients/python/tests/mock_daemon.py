@@ -49,7 +49,9 @@ class Daemon:
 
 
 @asynccontextmanager
-async def daemon_for(client: Callable[[Path], Coroutine[Any, Any, Any]]) -> AsyncIterator[Daemon]:
+async def daemon_for(
+    client: Callable[[Path], Coroutine[Any, Any, Any]], **welcome: int
+) -> AsyncIterator[Daemon]:
     """Runs `client` with the socket's path, and welcomes it."""
     accepted: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
     with tempfile.TemporaryDirectory(prefix="amalgam-") as directory:
@@ -62,7 +64,7 @@ async def daemon_for(client: Callable[[Path], Coroutine[Any, Any, Any]]) -> Asyn
                 try:
                     daemon = Daemon(reader, writer)
                     await daemon.hears("hello")
-                    daemon.tell(welcome=local.Welcome(host=0))
+                    daemon.tell(welcome=local.Welcome(host=0, **welcome))
                     yield daemon
                 finally:
                     running.cancel()

@@ -9,6 +9,7 @@ from helpers import once
 
 import amalgam
 from amalgam import Host, Transaction
+from amalgam._link import Link
 
 
 def test_a_checkpoint_keeps_its_work_and_its_locks(cluster: Cluster, host: Host) -> None:
@@ -78,3 +79,20 @@ def test_a_checkpoint_that_has_committed_returns_although_its_answer_is_lost(hos
         steps.append("checkpoint")
         tx.call(1, "inventory", "add tea 1")
     assert (steps, once(host, 1, "inventory", "count tea")) == (["checkpoint"], "1")
+
+
+@pytest.mark.anyio
+async def test_a_step_whose_heir_was_lost_has_no_committed_id(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def lose_the_answer(link: Link, request: object) -> None:
+        await link.ask(request)
+        link.close()
+
+    async with amalgam.AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(amalgam.Failure, match="locks were lost"):
+            async with host.transaction() as tx:
+                await tx.call(1, "inventory", "add tea 1")
+                monkeypatch.setattr("amalgam._transaction.ask_to_own", lose_the_answer)
+                await tx.checkpoint()
+        assert (tx.checkpoints, await host.resolve(str(tx.id))) == (1, False)

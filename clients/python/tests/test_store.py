@@ -115,8 +115,6 @@ def test_idempotent_work_that_could_not_be_repeated_does_not_commit(host: Host) 
         host.transact(divided, key="k", at=(1, "bank"))
     with pytest.raises(TypeError, match="'at'"):
         host.transact(divided, key="k")
-    with pytest.raises(amalgam.Refused, match="for a store itself"):
-        host.transact(lambda tx: tx.call(1, "bank", b"\xffamalgam\xff?"))
     assert once(host, 1, "bank", "count tea") == "0"
 
 

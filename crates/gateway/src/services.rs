@@ -93,7 +93,7 @@ impl Service {
     /// Redeems a token, for a session like that of a call.
     pub async fn join(self: Arc<Self>, token: String) -> Result<Arc<Session>> {
         let (admit, admitted) = oneshot::channel();
-        let (service, (visiting, visit)) = (self.clone(), watch::channel(()));
+        let (service, (visiting, visit)) = (self.clone(), watch::channel(None));
         let work = move |txn, store| async move {
             let deliver = |session: Arc<Session>| async {
                 _ = session.visit.set(visit);
@@ -102,8 +102,7 @@ impl Service {
             service.delegate(txn, store, deliver).await
         };
         let entered = tokio::spawn(async move {
-            let _visiting = visiting;
-            match &self.entrance {
+            let entered = match &self.entrance {
                 Entrance::Nameless(door) => door.enter(&token, |txn| work(txn, None)).await,
                 Entrance::Stateless(door) => {
                     door.enter(&token, |txn| work(Caller::clone(&txn), None)).await
@@ -111,7 +110,10 @@ impl Service {
                 Entrance::Store(door, _) => {
                     door.enter(&token, |txn| work(Caller::clone(&txn), Some(txn))).await
                 }
-            }
+            };
+            _ = visiting
+                .send(entered.clone().err().filter(|it| it.reason() == Some(Reason::Failure)));
+            entered
         });
         match admitted.await {
             Ok(session) => Ok(session),

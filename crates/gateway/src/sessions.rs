@@ -37,8 +37,8 @@ pub struct Session {
     pub store: Option<Access>,
     pub idle: Duration,
     /// If it came in with a token, so that its response goes back by the client's own transport. The channel
-    /// closes when that response may leave.
-    pub visit: OnceLock<watch::Receiver<()>>,
+    /// closes when the call is over, and then has the failure after which no response may leave.
+    pub visit: OnceLock<watch::Receiver<Option<Error>>>,
     activity: watch::Sender<Activity>,
     tokens: Mutex<HashMap<String, IssuedToken>>,
     history: Mutex<History>,
@@ -233,10 +233,12 @@ impl Session {
     }
 
     /// A response must not overtake the abort that its handler has ended with.
-    pub async fn await_end_of_visit(&self) {
+    pub async fn await_end_of_visit(&self) -> Result<()> {
         if let Some(visit) = self.visit.get().filter(|_| self.activity.borrow().is_over) {
             _ = visit.clone().changed().await;
+            return visit.borrow().clone().map_or(Ok(()), Err);
         }
+        Ok(())
     }
 
     pub fn requests(&self) -> usize {

@@ -18,7 +18,7 @@ use crate::{
     Error, Result,
     link::{Link, lock, unexpected},
     owner::Deadline,
-    store::is_built_in,
+    store::escape,
     token::ReceivedDigest,
 };
 
@@ -211,27 +211,13 @@ impl Caller {
         service: &str,
         request: impl Into<Bytes>,
     ) -> Result<Bytes> {
-        self.call_handler(Some(host), service, request.into()).await
+        self.call_unchecked(Some(host), service, escape(request.into())).await
     }
 
     /// Like [`Self::call`], by a name from `amalgam service add`. The daemon finds the host that
     /// runs the service now.
     pub async fn call_service(&self, name: &str, request: impl Into<Bytes>) -> Result<Bytes> {
-        self.call_handler(None, name, request.into()).await
-    }
-
-    async fn call_handler(
-        &self,
-        host: Option<HostId>,
-        service: &str,
-        request: Bytes,
-    ) -> Result<Bytes> {
-        if is_built_in(&request) {
-            return Err(Error::Refused(
-                "the request begins like one that is for a store itself".into(),
-            ));
-        }
-        self.call_unchecked(host, service, request).await
+        self.call_unchecked(None, name, escape(request.into())).await
     }
 
     pub(crate) async fn call_unchecked(
@@ -381,6 +367,19 @@ impl Caller {
 
     pub(crate) fn set_digest(&self, digest: Bytes) {
         lock(&self.progress).digest = Some(digest);
+    }
+
+    pub(crate) fn has_digest(&self) -> bool {
+        lock(&self.progress).digest.is_some()
+    }
+
+    /// Like [`Self::confirm`], for a handler whose own calls are over.
+    pub(crate) async fn confirm_run(&self) -> Result<()> {
+        let asked = self.link.ask(|tag| Confirm { tag, txn: self.txn, within: self.within });
+        match asked.await.and_then(Self::result_of) {
+            Err(Error::Refused(why)) => Err(Abort::new(Reason::Failure, why).into()),
+            confirmed => confirmed.map(drop),
+        }
     }
 
     pub(crate) fn take_digest(&self) -> Option<Bytes> {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Answer, Reason, Secret, TxnId,
+    Abort, Answer, Reason, Secret, Token, TxnId,
     local::{Issue, Notice, Recall},
 };
 use bytes::Bytes;
@@ -21,6 +21,9 @@ pub const TOKEN_HEADER: &str = "amalgam-token";
 pub const RECEIPT_HEADER: &str = "amalgam-receipt";
 /// The one in which it sends [the digest of that response](Caller::digest_response).
 pub const DIGEST_HEADER: &str = "amalgam-digest";
+
+/// A secret that begins so tells the token's bearer that its issuer compares no digest.
+const NO_DIGEST: [u8; 2] = [0xc0, 0xf1];
 
 tokio::task_local! {
     /// The transaction whose request is being sent.
@@ -40,18 +43,18 @@ impl Caller {
     /// dropped after the token was redeemed. An abort drops `send`. So what has no receipt is no
     /// handler's: take it for a failure whatever it says, or [doom](Self::doom) the transaction.
     ///
-    /// For a door on another machine, use [`Self::carry_with_digest`].
+    /// A handler runs again if its machine is rolled back to a snapshot. So the door [confirms](Self::confirm)
+    /// before it lets a response go, which no second run can. [`Self::carry_with_digest`] saves that time.
     pub async fn carry<F: Future>(
         &self,
         send: impl FnOnce(String) -> F,
         has_receipt: impl FnOnce(&F::Output, &str) -> bool,
     ) -> Result<F::Output> {
-        self.carry_comparing(send, has_receipt, |_| None).await
+        self.carry_comparing(send, has_receipt, None::<fn(&F::Output) -> String>).await
     }
 
-    /// Like [`Self::carry`], and makes sure that the response is from the run of the handler whose work
-    /// is in the transaction. A handler runs again if its machine is rolled back to a snapshot, and may
-    /// then do something else than the response that has already left says.
+    /// Like [`Self::carry`], but a digest shows that the response is from the run of the handler whose work
+    /// is in the transaction, so the door need not confirm.
     ///
     /// `digest` takes from a response what its handler got from [`Self::digest_response`], or an empty
     /// string if there is none. The transaction aborts if the run that counts gave another.
@@ -61,7 +64,7 @@ impl Caller {
         has_receipt: impl FnOnce(&F::Output, &str) -> bool,
         digest: impl FnOnce(&F::Output) -> String,
     ) -> Result<F::Output> {
-        self.carry_comparing(send, has_receipt, |response| Some(digest(response))).await
+        self.carry_comparing(send, has_receipt, Some(digest)).await
     }
 
     /// For work behind a [`crate::Door`], once its response is complete, be that a rejection. Returns a short
@@ -79,10 +82,13 @@ impl Caller {
         &self,
         send: impl FnOnce(String) -> F,
         has_receipt: impl FnOnce(&F::Output, &str) -> bool,
-        digest: impl FnOnce(&F::Output) -> Option<String>,
+        digest: Option<impl FnOnce(&F::Output) -> String>,
     ) -> Result<F::Output> {
         let carried = async {
-            let (mut permit, secret) = (self.permit().await?, new_secret()?);
+            let (mut permit, mut secret) = (self.permit().await?, new_secret()?);
+            if digest.is_none() {
+                secret = [&NO_DIGEST, &secret[NO_DIGEST.len()..]].concat().into();
+            }
             let received = permit.received.insert(ReceivedDigest::default()).clone();
             let (txn, within) = (self.id(), self.within);
             let (returned_tag, returned) = self.link.expect(Some(permit));
@@ -108,9 +114,9 @@ impl Caller {
             };
             recalling.recall.has_receipt = has_receipt(&response, &token);
             if recalling.recall.has_receipt
-                && let Some(digest) = digest(&response)
+                && let Some(digest) = digest
             {
-                _ = received.0.set(digest);
+                _ = received.0.set(digest(&response));
             }
             let mut undelivered = Undelivered(recalling.recall.has_receipt.then_some(self));
             drop(recalling);
@@ -191,6 +197,11 @@ impl Drop for Undelivered<'_> {
             caller.doom(Abort::new(Reason::Failure, detail));
         }
     }
+}
+
+/// Whether the token's issuer compares the digest of the response.
+pub(crate) fn expects_digest(token: &str) -> bool {
+    Token::parse(token).is_some_and(|it| !it.secret.starts_with(&NO_DIGEST))
 }
 
 pub(crate) fn new_secret() -> Result<Bytes> {

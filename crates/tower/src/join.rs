@@ -131,7 +131,10 @@ where
         };
         Box::pin(async move {
             let entered = door.enter(token.to_str().unwrap_or_default(), handle).await;
+            let reason = entered.as_ref().err().and_then(Error::reason);
             let response = match responded.try_recv() {
+                // Another run of the handler may count, from before a rollback of this machine.
+                _ if reason == Some(Reason::Failure) => bare(StatusCode::SERVICE_UNAVAILABLE),
                 Ok(Some(response)) => with_receipt(response, token),
                 // The handler started and has no response, so the transaction aborts. Without a
                 // receipt the caller would take the response for lost, and might retry a veto.

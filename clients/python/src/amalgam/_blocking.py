@@ -69,7 +69,9 @@ class Caller:
             sending = functools.partial(send, *positional, **with_token(named, token.text))
             return self._until_abort(token, lambda: receive(sending))
 
-        return cast(R, self._carry(exchange, Received.receipt, Received.digest).unwrap())
+        return cast(
+            R, self._carry(exchange, Received.receipt, Received.digest).unwrap(self._caller._doom)
+        )
 
     def carry(
         self,
@@ -86,7 +88,7 @@ class Caller:
         receipt: Callable[[T], str | None],
         digest: Callable[[T], str | None] | None,
     ) -> T:
-        token = self._bridge.wait(self._caller._issue())
+        token = self._bridge.wait(self._caller._issue(digest is not None))
         try:
             with self._caller._sending():
                 response = send(token)

@@ -1,13 +1,13 @@
 """Calls, as owners and servers alike make them."""
 
 import asyncio
-import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, NoReturn, ParamSpec, TypeVar, cast, overload
 
 from ._bodies import complete_async
+from ._built_in import escape
 from ._callbacks import awaited
 from ._errors import (
     Aborted,
@@ -24,7 +24,7 @@ from ._id import TxnId, id_to_wire
 from ._link import Link, answer, as_bytes, within_limit
 from ._responses import Received, receive_async
 from ._runtime import ensure_own, running_loop
-from ._token import Response, Token, with_token
+from ._token import Response, Token, new_secret, with_token
 from ._unawaited import Operations, must_finish, must_start
 from ._wire import local_pb2 as local
 
@@ -32,8 +32,6 @@ P = ParamSpec("P")
 R = TypeVar("R", bound=Response)
 T = TypeVar("T")
 
-#: A store answers a request that begins so without its handler.
-BUILT_IN_PREFIX = b"\xffamalgam\xff?"
 _SENDING_GRACE_S = 1.0
 #: How long the daemon has to say why a transaction has ended, after its deadline.
 _REASON_WAIT_S = 1.0
@@ -125,16 +123,12 @@ class AsyncCaller:
         If it is then rejected, the transaction is vetoed, since nobody knows what is missing.
         """
         if isinstance(host, str) and request is None:
-            return await self._call(None, host, as_bytes(service), is_built_in=False)
+            return await self._call(None, host, escape(as_bytes(service)))
         if isinstance(host, str) or not isinstance(service, str) or request is None:
             raise TypeError("`call` takes (name, request) or (host, service, request)")
-        return await self._call(host, service, as_bytes(request), is_built_in=False)
+        return await self._call(host, service, escape(as_bytes(request)))
 
-    async def _call(
-        self, host: int | None, service: str, request: bytes, *, is_built_in: bool
-    ) -> bytes:
-        if request.startswith(BUILT_IN_PREFIX) and not is_built_in:
-            raise Refused("the request begins like one that is for a store itself")
+    async def _call(self, host: int | None, service: str, request: bytes) -> bytes:
         if len(service.encode()) > _NAME_BYTES_MAX:
             raise Refused(f"a server's name has at most {_NAME_BYTES_MAX} bytes")
         call = local.Call(
@@ -184,7 +178,7 @@ class AsyncCaller:
             Received.receipt,
             Received.digest,
         )
-        return cast(R, received.unwrap())
+        return cast(R, received.unwrap(self._doom))
 
     @must_finish
     async def carry(
@@ -205,11 +199,11 @@ class AsyncCaller:
         take it for a failure, whatever it says. An abort or a cancellation is raised at once, and
         cancels `send` if that is still running a second later.
 
-        For a door on another machine pass `digest`, which finds what the handler got from
-        `Call.digest_response`. A handler runs again if its machine is rolled back to a snapshot,
-        and the transaction then aborts unless the run that counts made the same response.
+        A handler runs again if its machine is rolled back to a snapshot. So the door confirms
+        before it lets a response go, which no second run can. To save that time pass `digest`,
+        which finds what the handler got from `Call.digest_response`.
         """
-        token = await self._issue()
+        token = await self._issue(digest is not None)
         try:
             with self._sending():
                 sending = asyncio.ensure_future(awaited("send", send(token.text)))
@@ -256,10 +250,10 @@ class AsyncCaller:
         finally:
             _sender.reset(outer)
 
-    async def _issue(self) -> Token:
+    async def _issue(self, compares_digest: bool) -> Token:
         self._ensure_open()
         self._recall_abandoned()
-        txn, secret = id_to_wire(self.id), secrets.token_bytes(16)
+        txn, secret = id_to_wire(self.id), new_secret(compares_digest)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
         returned.add_done_callback(lambda _: self._judge(token))

@@ -30,6 +30,11 @@ def misplacement_of_sender() -> str | None:
     return None
 
 
+def is_known(*apps: object) -> bool:
+    """Whether these checks can see into the application."""
+    return any(hasattr(app, "user_middleware") for app in apps)
+
+
 def _middleware_of(app: object) -> list[Any]:
     """Outermost first."""
     return [it.cls for it in getattr(app, "user_middleware", ())]

@@ -1,6 +1,7 @@
 """Which task has started which. asyncio does not keep that, and has no hook to share for it."""
 
 import asyncio
+import inspect
 import weakref
 from typing import Any
 
@@ -9,7 +10,7 @@ _parents: weakref.WeakKeyDictionary[_Task, weakref.ref[_Task]] = weakref.WeakKey
 
 
 def trace(loop: Any) -> None:
-    if not isinstance(loop.create_task, _Traced):
+    if not isinstance(inspect.unwrap(loop.create_task), _Traced):
         loop.create_task = _Traced(loop.create_task)
 
 

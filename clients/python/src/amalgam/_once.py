@@ -7,7 +7,7 @@ import pickle
 from contextlib import suppress
 from typing import Any, TypedDict
 
-from ._caller import BUILT_IN_PREFIX
+from ._built_in import BUILT_IN_PREFIX
 from ._errors import Rejected, Vetoed
 from ._link import as_bytes
 from ._transaction import AsyncTransaction
@@ -75,7 +75,7 @@ class Once:
         self, tx: AsyncTransaction, request: store_pb2.StoreRequest
     ) -> store_pb2.StoreReply:
         reply = await tx._call(
-            self._host, self._store, BUILT_IN_PREFIX + request.SerializeToString(), is_built_in=True
+            self._host, self._store, BUILT_IN_PREFIX + request.SerializeToString()
         )
         if not reply.startswith(_REPLY_PREFIX):
             server = f"{self._store} on host {self._host}"

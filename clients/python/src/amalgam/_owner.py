@@ -23,7 +23,7 @@ from ._id import TxnId, id_to_wire
 from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
 from ._runtime import running_loop
-from ._transaction import AsyncTransaction, ask_to_own, deadline_after
+from ._transaction import NEVER_ISSUED, AsyncTransaction, ask_to_own, deadline_after
 from ._wire import local_pb2 as local
 from ._wire import txn_pb2
 
@@ -193,6 +193,8 @@ class AsyncHost:
         """
         running_loop()
         txn = TxnId.parse(txn) if isinstance(txn, str) else txn
+        if txn.sequence == NEVER_ISSUED:
+            return False
         with suppress(TimeoutError, Refused):
             async with asyncio.timeout(self.patience):
                 for pause in pauses():

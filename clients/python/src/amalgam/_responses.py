@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
 from ._callbacks import awaited, finished
+from ._errors import Aborted, Vetoed
 from ._token import RECEIPT_HEADER, digest_of, receipt_of, status_of
 
 
@@ -26,7 +27,9 @@ class Received(NamedTuple):
     def digest(self) -> str | None:
         return digest_of(self.response)
 
-    def unwrap(self) -> Any:
+    def unwrap(self, doom: Callable[[Aborted], Aborted]) -> Any:
+        if isinstance(self.error, Aborted):
+            raise doom(self.error)
         if self.error is not None:
             raise self.error
         return self.response
@@ -41,9 +44,10 @@ def receive(send: Callable[[], Any]) -> Received:
     raw = getattr(response, "raw", response)
     if isinstance(plain := getattr(raw, "_fp", raw), http.client.HTTPResponse):
         _buffer(plain)
+        raw.chunked = plain.chunked  # urllib3 would look for the chunks again.
     elif hasattr(response, "aread"):  # httpx
         response.read()
-    return Received(response)
+    return _unless_redirected(Received(response))
 
 
 async def receive_async(send: Callable[[], Awaitable[Any]]) -> Received:
@@ -57,20 +61,29 @@ async def receive_async(send: Callable[[], Awaitable[Any]]) -> Received:
     if hasattr(stream, "unread_data") and (body := await stream.read()):  # aiohttp
         with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
             stream.unread_data(body)
-    return Received(response)
+    return _unless_redirected(Received(response))
 
 
 def _buffer(response: Any) -> None:
-    if not response.isclosed() and (body := response.read()):
-        response.fp = io.BufferedReader(io.BytesIO(body))
+    if not response.isclosed():
+        body = response.read()
+        response.fp = io.BufferedReader(io.BytesIO(body)) if body else None
         response.length, response.chunked = len(body), False
 
 
 def _response_in(error: Exception) -> Received:
-    """Raises the error, unless it only reports the status of a handler's response."""
+    """Raises the error, unless it only reports the status of a response."""
     response: Any = getattr(error, "response", error)
-    if status_of(response) < 400 or RECEIPT_HEADER not in (
-        getattr(response, "headers", None) or ()
-    ):
+    if status_of(response) < 300 or getattr(response, "headers", None) is None:
         raise error
-    return Received(response, error)
+    return _unless_redirected(Received(response, error))
+
+
+def _unless_redirected(received: Received) -> Received:
+    """A token works once. To call the response lost would repeat the transaction in vain."""
+    for earlier in getattr(received.response, "history", None) or ():
+        if RECEIPT_HEADER in earlier.headers:
+            to = earlier.headers.get("location")
+            why = f"a client has followed a handler's redirect to {to}: turn its redirects off"
+            return Received(earlier, Vetoed(why))
+    return received

@@ -1,6 +1,7 @@
 """The caller's end of a call that travels by a transport of its own."""
 
 import asyncio
+import secrets
 from collections.abc import Callable
 from typing import Any, Protocol, TypeVar
 
@@ -14,12 +15,22 @@ T = TypeVar("T")
 TOKEN_HEADER = "amalgam-token"
 RECEIPT_HEADER = "amalgam-receipt"
 DIGEST_HEADER = "amalgam-digest"
+#: A secret that begins so tells the token's bearer that its issuer compares no digest.
+_NO_DIGEST = b"\xc0\xf1"
 _OURS = (TOKEN_HEADER, "cache-control")
 
 
 class Response(Protocol):
     @property
     def headers(self) -> Any: ...
+
+
+def new_secret(compares_digest: bool) -> bytes:
+    return secrets.token_bytes(16) if compares_digest else _NO_DIGEST + secrets.token_bytes(14)
+
+
+def expects_digest(token: str) -> bool:
+    return not token.rpartition("-")[2].lower().startswith(_NO_DIGEST.hex())
 
 
 def with_token(arguments: dict[str, Any], token: str) -> dict[str, Any]:

@@ -31,6 +31,8 @@ if TYPE_CHECKING:
 
 #: The daemon knows more, so it has this much longer than the deadline to give the answer.
 _GRACE_S = 1.0
+#: The sequence number of an heir that was lost before it did anything.
+NEVER_ISSUED = 2**64 - 1
 
 
 class AsyncTransaction(AsyncCaller):
@@ -69,7 +71,8 @@ class AsyncTransaction(AsyncCaller):
         self.checkpoints += 1
         if not isinstance(heir, local.Begun):
             self._abort = self._ending = Failure("its locks were lost after its last checkpoint")
-            self._is_over = False
+            # The next step may save its id, which must not be that of a commit.
+            self.id, self._is_over = self.id._replace(sequence=NEVER_ISSUED), False
             return
         self.id, self._deadline = id_from_wire(heir.txn), deadline_after(timeout)
         self._is_over, self._ending = False, None

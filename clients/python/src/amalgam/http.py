@@ -6,17 +6,19 @@ The caller's end is `tx.request`. The headers are those of Rust's `amalgam-tower
 import asyncio
 import contextvars
 import logging
+import sys
 from collections.abc import Awaitable, Callable, Mapping, MutableMapping
+from contextlib import suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeGuard, TypeVar
 
 from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
-from ._innermost import misplacement, misplacement_of_sender
+from ._innermost import is_known, misplacement, misplacement_of_sender
 from ._runtime import running_loop
 from ._token import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
-from ._workers import await_worker
 from .server import Call, Door
+from .server._offspring import handler
 
 __all__ = ["DIGEST_HEADER", "RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
 
@@ -29,6 +31,10 @@ _App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
 _SCOPE_KEY = "amalgam"
 _REOPENING_PAUSE_S = 0.5
 _ERROR_TURNS = 16
+#: How long an application that may have middleware inside has to fail, after it has ended a body.
+_ERROR_WAIT_S = 1.0
+#: Its file would be closed by the time that the response is sent.
+_ZERO_COPY = "http.response.zerocopysend"
 _NO_RESPONSE = "a handler gave no response"
 
 
@@ -73,6 +79,8 @@ class Join:
         if token is None:
             return await self._app(scope, receive, send)
         scope["headers"] = [header for header in scope["headers"] if header[0] != name]
+        if _ZERO_COPY in (extensions := scope.get("extensions") or {}):
+            scope["extensions"] = {it: extensions[it] for it in extensions if it != _ZERO_COPY}
         body = Held(self._stream_bytes_max)
         await _Visit(self._app, scope, receive, send, token, body).run(self._door)
 
@@ -110,6 +118,11 @@ class _Visit:
         #: Known once the response is complete.
         self._status: asyncio.Future[int] = asyncio.Future()
         self._has_replied = asyncio.Event()
+        #: Completes the response in the application's place, so that this can go on and fail.
+        self._sender: asyncio.Task[None] | None = None
+        self._has_returned = asyncio.Event()
+        #: The exception that was being handled when the response began.
+        self._handled: BaseException | None = None
         self._is_streamed = self._is_client_gone = False
 
     async def run(self, door: Door[Any]) -> None:
@@ -125,15 +138,23 @@ class _Visit:
                 await self._answer_in_its_place()
         finally:
             self._status.cancel()
-            if self._task:
-                self._task.cancel()
+            for task in filter(None, (self._task, self._sender)):
+                task.cancel()
 
     async def _work(self, door: Door[Any], call: Call, given: object) -> None:
         async def run_app() -> None:
-            await self._app(self._scope, self._listen, partial(self._hold, call))
+            try:
+                await self._app(self._scope, self._listen, partial(self._hold, call))
+                self._has_returned.set()
+            finally:
+                if self._sender and (self._has_returned.is_set() or self._status.done()):
+                    await self._sender
+                elif self._sender:
+                    self._sender.cancel()
 
         if not self._status.cancelled():
             self._scope[_SCOPE_KEY] = {door: given}
+            self._context.run(handler.set, handler.get())
             self._task = asyncio.create_task(run_app(), context=self._context)
             either: list[asyncio.Future[Any]] = [self._task, self._status]
             try:
@@ -143,8 +164,6 @@ class _Visit:
                 raise
             finally:
                 # The server's `end` waits for this handler, and so for the application.
-                if self._status.cancelled() and call._threads is not None:
-                    await await_worker(self._task)
                 if self._status.cancelled() and self._task.cancel():
                     await asyncio.wait([self._task])
         if self._task is None or self._status.cancelled():
@@ -167,28 +186,51 @@ class _Visit:
 
     async def _hold(self, call: Call, message: _Message) -> None:
         """The application's `send`. The last message waits until the call has ended."""
-        if self._status.done():
+        if self._status.done() or self._sender:
             raise Refused("the response is over")
         try:
             is_last = self._add(message)
         except Refused as refusal:
             logging.getLogger("amalgam").error("a response is refused: %s", refusal)
             raise call._doom(Vetoed(str(refusal))) from None
-        if is_last and (head := self._head):
-            # If another task has fed the stream and failed, its error takes some turns to get here.
-            for _ in range(_ERROR_TURNS if self._is_streamed else 0):
-                await asyncio.sleep(0)
-            # A gateway may pass on the headers of another response, with that one's receipt.
-            others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
-            others += self._missing_length(head)
-            rest = [{**it, "body": len(it.get("body", b""))} for it in self._tail]
-            bodies = [it.get("body", b"") for it in self._tail]
-            self._digest(call, b"".join([repr((head["status"], others, rest)).encode(), *bodies]))
-            self._status.set_result(head["status"])
-            await self._has_replied.wait()
-            await self._send({**head, "headers": [*others, *self._ours.items()]})
-            for held in self._tail:
-                await self._send(held)
+        if not is_last or not (head := self._head):
+            return
+        # Middleware may end a body cleanly although the endpoint has failed halfway.
+        error = sys.exception()
+        if head["status"] < 400 and _is_failure(error) and error is not self._handled:
+            abort = next((it for it in leaves(error) if isinstance(it, Aborted)), None)
+            raise call._doom(abort or Vetoed(f"a response was completed after {error!r}"))
+        if is_known(self._scope.get("app"), self._app) or self._is_plainly_whole(head):
+            return await self._complete(call, head)
+        self._sender = asyncio.create_task(self._complete_after_return(call, head))
+
+    def _is_plainly_whole(self, head: _Message) -> bool:
+        length = len(self._tail[0].get("body", b""))
+        headers = [(name.lower(), value) for name, value in head.get("headers", ())]
+        return (length and not self._is_streamed) or (b"content-length", b"%d" % length) in headers
+
+    async def _complete_after_return(self, call: Call, head: _Message) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._has_returned.wait(), _ERROR_WAIT_S)
+        await self._complete(call, head)
+
+    async def _complete(self, call: Call, head: _Message) -> None:
+        # If another task has fed the stream and failed, its error takes some turns to get here.
+        for _ in range(_ERROR_TURNS if self._is_streamed else 0):
+            await asyncio.sleep(0)
+        if self._status.done():
+            raise Refused("the response is over")
+        # A gateway may pass on the headers of another response, with that one's receipt.
+        others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
+        others += self._missing_length(head)
+        rest = [{**it, "body": len(it.get("body", b""))} for it in self._tail]
+        bodies = [it.get("body", b"") for it in self._tail]
+        self._digest(call, b"".join([repr((head["status"], others, rest)).encode(), *bodies]))
+        self._status.set_result(head["status"])
+        await self._has_replied.wait()
+        await self._send({**head, "headers": [*others, *self._ours.items()]})
+        for held in self._tail:
+            await self._send(held)
 
     def _missing_length(self, head: _Message) -> list[tuple[bytes, bytes]]:
         """Without one, a body that is cut short in HTTP/1.0 would pass for whole."""
@@ -207,7 +249,7 @@ class _Visit:
             case "http.response.start":
                 if why := misplacement_of_sender() or (self._head and "a response began twice"):
                     raise Refused(why)
-                self._head = message
+                self._head, self._handled = message, sys.exception()
                 return False
             case "http.response.body":
                 self._body.add(message.get("body", b""))
@@ -220,6 +262,8 @@ class _Visit:
             case "http.response.trailers":
                 self._tail.append(message)
                 return not message.get("more_trailers")
+            case "http.response.zerocopysend":
+                raise Refused("a response in a transaction cannot use zerocopysend")
             case _:
                 return False  # Early hints and pushes are optional.
         return not (self._head and self._head.get("trailers"))
@@ -246,6 +290,10 @@ class _Visit:
         headers = [(b"content-type", b"text/plain; charset=utf-8"), *headers]
         await self._send({"type": "http.response.start", "status": status, "headers": headers})
         await self._send({"type": "http.response.body", "body": describe(why).encode()})
+
+
+def _is_failure(error: BaseException | None) -> TypeGuard[BaseException]:
+    return error is not None and not isinstance(error, StopIteration | StopAsyncIteration)
 
 
 async def _keep_open(door: Door[Any]) -> None:

@@ -4,6 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use amalgam::PAYLOAD_BYTES_MAX;
 use amalgam_lab::faults::Fault;
+use amalgam_wire::STORE_REQUEST_PREFIX;
 use data_encoding::HEXLOWER;
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +26,8 @@ pub async fn run_all(suite: &mut Suite<'_>) {
         rejection_lets_the_transaction_go_on,
         half_a_call_never_commits,
         overlapping_calls_lose_no_update,
+        parallel_calls_are_serializable,
+        call_that_comes_back_may_change_what_its_caller_has_read,
         calls_after_an_abort_take_no_effect,
         nested_calls_belong_to_the_transaction,
         store_operations_see_their_own_writes,
@@ -64,8 +67,11 @@ async fn payloads_arrive_byte_for_byte(_: &Suite<'_>, owner: &mut Owner) {
     owner.begin().await;
     let text = "\u{feff} \"é\" \\ \u{1f6a2}\r\n\0".into();
     let largest = |byte| vec![byte; PAYLOAD_BYTES_MAX - 1];
-    for bytes in [text, (0..=255).collect(), largest(0), largest(255)] {
-        let payload = HEXLOWER.encode(&[b"=", &bytes[..]].concat());
+    let plain =
+        [text, (0..=255).collect(), largest(0), largest(255)].map(|it| [b"=", &it[..]].concat());
+    let like_a_stores = [&b""[..], b"\0", b"\x1a\0"].map(|it| [STORE_REQUEST_PREFIX, it].concat());
+    for bytes in plain.iter().chain(&like_a_stores) {
+        let payload = HEXLOWER.encode(bytes);
         let reply = owner.ok(&format!("call 1 {STORE} {payload}")).await;
         assert!(reply == payload, "{payload:.80} came back as {reply:.80}");
     }
@@ -111,6 +117,37 @@ async fn overlapping_calls_lose_no_update(suite: &Suite<'_>, owner: &mut Owner) 
     let request = "get overlap; call 1 cells put overlap 1; put overlap 2";
     assert_eq!(owner.call(1, request).await, "aborted vetoed");
     assert_eq!(suite.get(1, "overlap").await, "none");
+}
+
+async fn parallel_calls_are_serializable(_: &Suite<'_>, owner: &mut Owner) {
+    let vetoed = "aborted vetoed";
+    for (requests, allowed) in [
+        ("put p 1, wait, get p & put q 2, wait, get q", &["12"][..]),
+        ("put r 1, wait, get t & put t 1, wait, get r", &["none1", "1none", vetoed]),
+        (
+            "append u a, wait, append u b & append u c, wait, append u d; call 1 cells get u",
+            &["abcd", "cdab", vetoed],
+        ),
+    ] {
+        owner.begin().await;
+        let request = format!("both 1 cells {}", requests.replace("wait", "call 2 cells ="));
+        let answer = owner.call(0, &request).await;
+        assert!(allowed.contains(&answer.as_str()), "{requests}: {answer}");
+    }
+}
+
+async fn call_that_comes_back_may_change_what_its_caller_has_read(
+    suite: &Suite<'_>,
+    owner: &mut Owner,
+) {
+    for way in ["", "call 2 cells ", "call 0 cells call 2 cells call 0 cells "] {
+        owner.begin().await;
+        let request =
+            format!("put back 1; {way}call 1 cells append back 2; get back; append back 3");
+        assert_eq!(owner.call(1, &request).await, "", "{way}");
+        owner.ok("commit").await;
+        assert_eq!(suite.get(1, "back").await, "123");
+    }
 }
 
 async fn calls_after_an_abort_take_no_effect(suite: &Suite<'_>, owner: &mut Owner) {

@@ -11,6 +11,8 @@ mod gateway;
 mod rust;
 mod suite;
 
+use std::path::Path;
+
 use tokio::process::Command;
 
 use self::{
@@ -57,16 +59,32 @@ async fn java_conforms() {
     .await;
 }
 
-#[tokio::test]
-async fn gateway_conforms() {
+async fn conforms_through_gateways(parts: &[Part], program: &Path, args: &[&str]) {
     let (fleet, mut gateways) = (suite::cluster().await, Vec::new());
     for host in fleet.cluster.hosts() {
         gateways.push(GatewayProcess::start(&fleet, host, &["--store", suite::STORE]).await);
     }
     let command = |host: u32| {
-        let mut command = gateways[host as usize].client("node");
-        command.arg("gateway.mjs");
+        let mut command = gateways[host as usize].client(program);
+        command.args(args);
         command
     };
-    Suite::run(&fleet, ALL_PARTS, Driver::Program(&command)).await;
+    Suite::run(&fleet, parts, Driver::Program(&command)).await;
+}
+
+#[tokio::test]
+async fn gateway_conforms() {
+    conforms_through_gateways(ALL_PARTS, Path::new("node"), &["gateway.mjs"]).await;
+}
+
+#[tokio::test]
+async fn go_client_conforms() {
+    let directory = tempfile::tempdir().unwrap();
+    for (from, name) in [("../../../../../examples/go", "gateway.go"), (".", "driver.go")] {
+        std::fs::copy(format!("{DRIVERS}/{from}/{name}"), directory.path().join(name)).unwrap();
+    }
+    let mut build = Command::new("go");
+    build.args(["build", "-o", "driver", "driver.go", "gateway.go"]).current_dir(&directory);
+    assert!(build.status().await.unwrap().success());
+    conforms_through_gateways(&[Part::Store], &directory.path().join("driver"), &[]).await;
 }

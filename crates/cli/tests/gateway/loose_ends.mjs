@@ -1,7 +1,7 @@
 // The Node example's client, against a gateway that this file plays.
 import assert from "node:assert/strict";
 
-import { transact } from "../../../../examples/node/gateway.mjs";
+import { Problem, transact } from "../../../../examples/node/gateway.mjs";
 
 /** The operations that `transact` sends for this work. `call` gives the response to each call. */
 async function sentFor(work, call) {
@@ -23,3 +23,8 @@ assert.equal(
 assert.equal(await sentFor((txn) => txn.send("checkpoint")), "transactions confirm abort");
 const forget = async (txn) => void txn.send("call");
 assert.equal(await sentFor(forget, () => new Promise(() => {})), "transactions call abort");
+for (const commit of [(txn) => txn.commit(), (txn) => txn.send("commit")]) {
+  const later = [new Problem({ error: "aborted", retry: true, message: "of another transaction" })];
+  const work = (txn) => commit(txn).then(() => later.length && Promise.reject(later.pop()));
+  assert.equal(await sentFor(work), "transactions commit");
+}

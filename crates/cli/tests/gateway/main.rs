@@ -10,6 +10,8 @@ mod fleet;
 mod loose_ends;
 mod process;
 mod refusals;
+#[path = "../sdk/slow_socket.rs"]
+mod slow_socket;
 mod tokens;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

@@ -7,8 +7,9 @@ use amalgam::{
 use serde_json::json;
 
 use crate::{
-    client::{cells, start, summary},
-    fleet::{eventually, obey},
+    client::{Gateway, cells, start, summary},
+    fleet::{Fleet, LIMIT, eventually, obey},
+    slow_socket::slow_way_to,
 };
 
 #[tokio::test]
@@ -69,4 +70,17 @@ async fn client_joins_the_transaction_of_a_rust_owner_once() {
         assert_eq!(txn.commit().await.is_ok(), reason.is_none());
         assert_eq!(fleet.call(1, "cells", "get k").await, value);
     }
+}
+
+#[tokio::test]
+async fn response_of_a_client_that_has_joined_does_not_overtake_its_veto() {
+    let fleet = Fleet::implicit(3, |_| {}).await;
+    let slow = slow_way_to(fleet.cluster.socket(0));
+    let gateway = Gateway::start(&fleet, 0, &["--socket", slow.to_str().unwrap()]).await;
+    let send = async |token: String| {
+        let joined = gateway.handle(&gateway.ok("/v1/join", json!({"token": token})).await);
+        joined.ok("reply", json!({"abort": {"reason": "vetoed", "message": ""}})).await
+    };
+    let txn = fleet.hosts[2].with_timeout(LIMIT).begin().await.unwrap();
+    assert_eq!(txn.carry(send, |_, _| false).await.unwrap_err().reason(), Some(Reason::Vetoed));
 }

@@ -2,7 +2,10 @@
 
 use std::{
     future::{pending, ready},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -39,28 +42,28 @@ async fn an_owner_can_commit_after_its_token_was_refused() {
     assert_eq!(txn.commit().await, Ok(()));
 }
 
-static ARRIVED: Notify = Notify::const_new();
-
-/// A call to it notifies `ARRIVED`, and uses up one request of its caller for good.
-async fn add_hung_store(fleet: &Fleet) {
-    async fn hang(_: Access, _: Bytes) -> Result<Bytes> {
-        ARRIVED.notify_one();
-        pending().await
-    }
-
+/// A call to it sends a notice, and uses up one request of its caller for good.
+async fn add_hung_store(fleet: &Fleet) -> Arc<Notify> {
+    let arrived = Arc::new(Notify::new());
+    let notice = arrived.clone();
+    let hang = move |_: Access, _| {
+        notice.notify_one();
+        pending()
+    };
     tokio::spawn(store::serve(fleet.cluster.socket(0), "hung", Durability::Volatile, hang));
     fleet.wait_for_server(0, "hung").await;
+    arrived
 }
 
 #[tokio::test]
 async fn a_rejection_that_cannot_be_confirmed_is_not_passed_on() {
     let fleet = Fleet::start(&[]).await;
-    add_hung_store(&fleet).await;
+    let arrived = add_hung_store(&fleet).await;
     set_limits(&fleet, "connection.requests = 1").await;
     let host = fleet.hosts[1].with_patience(Duration::ZERO);
     let other = host.with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
     tokio::spawn(async move { other.call(0, "hung", "").await });
-    ARRIVED.notified().await;
+    arrived.notified().await;
     let ended = host.transact(|_| ready(Err::<(), _>(Error::rejected("it may be stale")))).await;
     assert_eq!(ended.unwrap_err().reason(), Some(Reason::Overload));
 }
@@ -99,10 +102,10 @@ async fn a_good_token_that_finds_no_room_gets_503_and_not_403() {
         Ok::<_, BoxError>(Response::new(String::new()))
     });
     let service = JoinLayer::new(&door).layer(service);
-    add_hung_store(&fleet).await;
+    let arrived = add_hung_store(&fleet).await;
     let other = fleet.hosts[0].with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
     tokio::spawn(Carry::new(service.clone(), &other).oneshot(Request::new("hang".to_owned())));
-    ARRIVED.notified().await;
+    arrived.notified().await;
     set_limits(&fleet, "connection.requests = 1").await;
     let txn = fleet.hosts[0].begin().await.unwrap();
     let response = Carry::new(service, &txn).oneshot(Request::new(String::new())).await.unwrap();

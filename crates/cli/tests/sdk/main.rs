@@ -18,6 +18,7 @@ mod meter;
 mod once;
 mod oversize;
 mod owners;
+mod parallel_calls;
 mod probe;
 mod raw_log;
 mod refusals;

@@ -843,6 +843,28 @@ fn a_handlers_confirmation_fails_on_a_host_that_is_set_back() {
     }
 }
 
+/// A door relies on this to let only one run of a handler respond.
+#[test]
+fn only_one_run_of_a_handler_can_confirm() {
+    for (mut scene, snapshot, call) in casts()
+        .map(|cast| twins(cast, |it| it.leave_call_in_hand(it.x)))
+        .chain(casts().map(|cast| {
+            twins(cast, |it| {
+                it.x = it.server(0);
+                it.leave_call_in_hand(it.x)
+            })
+        }))
+    {
+        scene.confirm(scene.x, Some(call));
+        assert_eq!(scene.wait_for_return(scene.x), Ok(()));
+        scene.stage.set_back(scene.x.host, snapshot);
+        scene.stage.pass_ms(1);
+        scene.confirm(scene.x, Some(call));
+        scene.stage.pass_ms(4000);
+        assert_ne!(scene.returned(scene.x), Some(Ok(())));
+    }
+}
+
 /// Host 4 has logged nothing for the call, so it is not found out. It still has a branch from an earlier call, but
 /// has forgotten the lock whose value it passed on.
 #[test]

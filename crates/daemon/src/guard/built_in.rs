@@ -18,6 +18,10 @@ impl Guard {
         call: &mut Call,
     ) -> Result<(), String> {
         let Some(request) = call.payload.strip_prefix(STORE_REQUEST_PREFIX) else { return Ok(()) };
+        // No StoreRequest begins with a zero. This is an escaped request for a handler.
+        if request.starts_with(&[0]) {
+            return Ok(());
+        }
         // It must be whole, or its last field could swallow what is added.
         let request = StoreRequest::decode(request).map_err(|error| error.to_string())?;
         let (identity, uid) = (&client.identity, client.identity.uid);

@@ -134,9 +134,11 @@ async fn reply(handle: Handle, Json(answer): Json<Answer>) -> Response<Replied> 
         return Err(Error::Refused("only a handler may reply".into()).into());
     }
     let session = handle.session().await?;
-    let replied = end_call(&handle, &session, answer).await;
-    session.await_end_of_visit().await;
-    replied
+    let is_abort = matches!(answer, Answer::Abort { .. });
+    match (end_call(&handle, &session, answer).await, session.await_end_of_visit().await) {
+        (Ok(_), Err(failure)) if !is_abort => Err(failure.into()),
+        (replied, _) => replied,
+    }
 }
 
 async fn end_call(handle: &Handle, session: &Session, answer: Answer) -> Response<Replied> {

@@ -3,15 +3,19 @@
 //! [`LockTable`] keeps shared, add and exclusive locks in the server's own process, so a free lock costs
 //! no message. [`OwnWaits`] is for a server whose waits are of another kind: a second lock manager,
 //! or a pool. Neither does I/O or reads a clock: `now` is the time since any fixed moment. Their
-//! driver passes on what [`Reporter`] gives it, in both directions.
+//! driver passes on what [`Reporter`] gives it, in both directions. [`CallOrder`] keeps the parallel calls
+//! of one transaction apart.
 
 mod demand;
 mod lock;
+mod order;
 mod own;
+mod precedence;
 mod reports;
 mod table;
 #[cfg(test)]
 mod tests;
+mod uses;
 
 use std::time::Duration;
 
@@ -21,8 +25,10 @@ use amalgam_wire::{
     deadlock::{Claim, FromDetector, ToDetector},
 };
 use bytes::Bytes;
+pub use order::{CallOrder, Turn};
 pub use own::{Blockers, OwnWaits, WaitId};
 pub use table::LockTable;
+pub(crate) use uses::Keys;
 
 /// How long a wait lasts before the detector hears of it. Every deadlock lasts this much longer,
 /// and every shorter wait is free.

@@ -25,6 +25,7 @@ use crate::{
     caller::call_is_over,
     link::{Link, Socket, lock, unexpected},
     owner::Deadline,
+    token::expects_digest,
 };
 
 /// A way into a server for work that comes with a token instead of a call. Clones are cheap.
@@ -41,8 +42,30 @@ pub(crate) struct Visitors<T> {
     witnesses: Arc<Mutex<FxHashMap<u64, Witness>>>,
 }
 
-/// Takes whether a visitor's reply has aborted the transaction.
-pub(crate) type Witness = oneshot::Sender<bool>;
+/// Awaits the end of a visitor's call.
+pub(crate) struct Witness {
+    /// Takes the abort, if the reply is one.
+    pub replied: oneshot::Sender<Option<Abort>>,
+    pub confirms: Confirms,
+}
+
+/// Whether a visitor confirms before it replies. No run after a rollback of its machine can then do so too.
+#[derive(Clone, Copy)]
+pub(crate) enum Confirms {
+    Never,
+    WithoutDigest,
+    Always,
+}
+
+impl Confirms {
+    pub fn applies_to(self, visitor: &Caller) -> bool {
+        match self {
+            Self::Never => false,
+            Self::WithoutDigest => !visitor.has_digest(),
+            Self::Always => true,
+        }
+    }
+}
 
 type Work<T> = Box<dyn FnOnce(T) -> BoxFuture<'static, Result<Bytes>> + Send>;
 
@@ -63,10 +86,26 @@ impl<T> Door<T> {
     /// `work` should make the whole response, and send [its digest](Caller::digest_response) with it.
     ///
     /// `work` does not run if the token is no good, which is [`Error::Refused`], or cannot be checked
-    /// now, which is [`Error::Aborted`] or [`Error::Disconnected`].
+    /// now, which is [`Error::Aborted`] or [`Error::Disconnected`]. If the call ends in an abort, that is returned
+    /// once the daemon has it. Send no receipt after an abort.
     pub async fn enter<R, F>(
         &self,
         token: &str,
+        work: impl FnOnce(T) -> F + Send + 'static,
+    ) -> Result<R>
+    where
+        R: Send + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        let confirms =
+            if expects_digest(token) { Confirms::WithoutDigest } else { Confirms::Always };
+        self.visit(token, confirms, work).await
+    }
+
+    async fn visit<R, F>(
+        &self,
+        token: &str,
+        confirms: Confirms,
         work: impl FnOnce(T) -> F + Send + 'static,
     ) -> Result<R>
     where
@@ -88,14 +127,15 @@ impl<T> Door<T> {
         let (tag, admitted) = visitors.link.expect(None);
         lock(&visitors.waiting).insert(tag, Box::new(work));
         let (witness, replied) = oneshot::channel();
-        lock(&visitors.witnesses).insert(tag, witness);
+        lock(&visitors.witnesses).insert(tag, Witness { replied: witness, confirms });
         let _leaving = Leaving { visitors: &visitors, tag };
         visitors.link.send(Redeem { tag, token: token.to_owned() });
         match admitted.await? {
             Notice::Invoke(invoke) => {
                 let deadline = Deadline::after(invoke.timeout_ms());
-                if replied.await == Ok(true) {
+                if let Some(abort) = replied.await.map_err(|_| cut_short())? {
                     wait_until_heard(&visitors.link, deadline).await;
+                    return Err(abort.into());
                 }
                 finished.await.map_err(|_| cut_short())?
             }
@@ -115,7 +155,7 @@ impl<T> Door<T> {
         R: Send + 'static,
         F: Future<Output = Result<R>> + Send + 'static,
     {
-        let enter = |token: String| async move { self.enter(&token, work).await };
+        let enter = |token: String| async move { self.visit(&token, Confirms::Never, work).await };
         let result = txn.carry(enter, |_, _| true).await?.map_err(Error::before_commit);
         // If the token was never redeemed, the daemon knows of no abort.
         if let Err(Error::Aborted(abort)) = &result

@@ -15,6 +15,7 @@ use super::{
 use crate::{
     Caller, Error, Result,
     link::{Link, Socket, unexpected},
+    store::unescape,
 };
 
 impl<S: Server> Door<Visit<S>> {
@@ -85,9 +86,10 @@ async fn run<S: Server>(
                             let done = server.last_call(txn.clone()).map_ok(|()| Bytes::new());
                             done.left_future().left_future()
                         }
-                        None => {
-                            server.handle(txn.clone(), invoke.payload).right_future().left_future()
-                        }
+                        None => server
+                            .handle(txn.clone(), unescape(invoke.payload))
+                            .right_future()
+                            .left_future(),
                         Some(tag) => {
                             server.expect_visit(&txn);
                             let visit = Visit { server: server.clone(), txn: txn.clone() };

@@ -21,7 +21,11 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use super::{Offer, backlog::Backlog, door::Witness};
+use super::{
+    Offer,
+    backlog::Backlog,
+    door::{Confirms, Witness},
+};
 use crate::{Caller, Error, Result, caller::within_limit, link::Link};
 
 const PANICKED: &str = "a handler panicked";
@@ -71,7 +75,8 @@ impl<'a> Handlers<'a> {
         afterword: impl FnOnce() -> Afterword + Send + 'a,
     ) {
         let notes_changes = self.notes_changes;
-        let task = self.task(caller.clone(), handler, tidy, move |caller, result| {
+        let confirms = witness.as_ref().map_or(Confirms::Never, |it| it.confirms);
+        let task = self.task(caller.clone(), handler, tidy, confirms, move |caller, result| {
             let answer = match result {
                 // A rejection lets the transaction go on, and half a call must never commit.
                 Some(Err(Error::Rejected(why))) if caller.has_changed() => Error::veto(why).into(),
@@ -95,7 +100,8 @@ impl<'a> Handlers<'a> {
                 (Some(digest), Answer::Reply(_) | Answer::Rejected(_)) => Answer::Reply(digest),
                 (_, answer) => answer,
             };
-            let is_abort = matches!(answer, Answer::Aborted(_));
+            let abort =
+                if let Answer::Aborted(abort) = &answer { Some(abort.clone()) } else { None };
             let result = CallResult { answer: Some(answer), changed_nothing };
             let wants_last_call = wants_last_call.then_some(true);
             caller.link.send(Reply {
@@ -103,7 +109,7 @@ impl<'a> Handlers<'a> {
                 wants_last_call,
                 ..Offer::reply(call, result, offer)
             });
-            _ = witness.map(|it| it.send(is_abort));
+            _ = witness.map(|it| it.replied.send(abort));
         });
         self.backlog.push(caller.id(), caller.timeout_ms, (caller, task));
     }
@@ -119,6 +125,7 @@ impl<'a> Handlers<'a> {
             caller,
             || voter().map(Ok),
             tidy,
+            Confirms::Never,
             |caller, vote| {
                 let Some(vote) = vote else { return };
                 let vote = vote.unwrap_or_else(|error| {
@@ -189,6 +196,7 @@ impl<'a> Handlers<'a> {
         caller: Caller,
         work: impl FnOnce() -> F,
         tidy: impl FnOnce() + Send + 'a,
+        confirms: Confirms,
         conclude: impl FnOnce(&Caller, Option<Result<T>>) + Send + 'a,
     ) -> Task<'a> {
         let key = (caller.id(), self.started);
@@ -211,7 +219,14 @@ impl<'a> Handlers<'a> {
             }
             let settled = caller.settle().await;
             let heard = |value| caller.ensure_all_heard().map(|()| value);
-            let result = result.map(|result| settled.and(result).and_then(heard));
+            let mut result = result.map(|result| settled.and(result).and_then(heard));
+            let has_failed = |it: &Result<T>| matches!(it, Err(error) if error.reason() == Some(Reason::Failure));
+            if result.as_ref().is_some_and(|it| !has_failed(it))
+                && confirms.applies_to(&caller)
+                && let Err(error) = caller.confirm_run().await
+            {
+                result = Some(Err(error));
+            }
             conclude(&caller, result);
             Some(key)
         })

@@ -15,7 +15,10 @@ use crate::{
     Caller, Error, Result,
     caller::call_is_over,
     link::{Link, lock},
-    locks::{Acquired, Blockers, LockTable, Mode, OwnWaits, Rank, Reporter, Ticket, WaitId},
+    locks::{
+        Acquired, Blockers, CallOrder, LockTable, Mode, OwnWaits, Rank, Reporter, Ticket, Turn,
+        WaitId,
+    },
 };
 
 /// Tells the detector who waits for whom in this server. A transaction may be aborted on its word,
@@ -33,6 +36,9 @@ struct Tables {
     locks: LockTable,
     /// The requests for those that wait.
     requests: FxHashMap<TxnId, BTreeMap<Ticket, Request>>,
+    order: CallOrder,
+    /// The calls that wait for a parallel one. Dropping a sender wakes its waiter.
+    turns: FxHashMap<(TxnId, u64), Vec<oneshot::Sender<()>>>,
     /// Only a transaction that waits for this server's answer can wait for anything in it.
     in_hand: FxHashMap<TxnId, InHand>,
 }
@@ -129,14 +135,47 @@ impl Waits {
 
     /// Takes an exclusive lock on `key` from a [`LockTable`], until [`Self::unlock`]. Put it in front of
     /// a lock of your own that is much wanted, and its queue is served in our order and kept short.
+    /// Parallel calls of one transaction take turns at it. An abort [dooms](Caller::doom) the transaction.
     ///
     /// The request is made at once, and not when the future is first polled. It is withdrawn when
     /// the call [is over](Caller::is_over).
     pub fn lock(&self, txn: &Caller, key: &[u8]) -> impl Future<Output = Result<()>> + use<> {
-        let queued = self.request(txn, Bytes::copy_from_slice(key));
+        let (waits, txn, key) = (self.clone(), txn.clone(), Bytes::copy_from_slice(key));
+        let queued = self.request(&txn, key.clone());
         async move {
-            let Some(mut queued) = queued? else { return Ok(()) };
-            (&mut queued.granted).await.map_err(|_| Error::veto("it let go of its locks"))
+            let locked = async {
+                if let Some(mut queued) = queued? {
+                    (&mut queued.granted)
+                        .await
+                        .map_err(|_| Error::veto("it let go of its locks"))?;
+                }
+                waits.take_turn(&txn, &key).await
+            };
+            let locked = locked.await;
+            if let (Err(Error::Aborted(abort)), false) = (&locked, txn.is_over()) {
+                txn.doom(abort.clone());
+            }
+            locked
+        }
+    }
+
+    async fn take_turn(&self, caller: &Caller, key: &Bytes) -> Result<()> {
+        let Some(call) = caller.within.map(|call| (caller.id(), call)) else { return Ok(()) };
+        loop {
+            let woken = {
+                let Tables { order, turns, .. } = &mut *lock(&self.tables);
+                if caller.is_over() {
+                    return Err(call_is_over());
+                }
+                if order.lock(self.clock.elapsed(), call, key, Mode::Exclusive)? == Turn::Now {
+                    return Ok(());
+                }
+                let (waker, woken) = oneshot::channel();
+                turns.entry(call).or_default().push(waker);
+                woken
+            };
+            self.link.wake();
+            _ = woken.await;
         }
     }
 
@@ -176,7 +215,11 @@ impl Waits {
     /// go on waiting, but its transaction does not wait for that, and must not be taken for deadlocked.
     pub(super) fn admit(&self, caller: &Caller) -> impl FnOnce() + Send + use<> {
         let (waits, txn, within) = (self.clone(), caller.id(), caller.within);
-        lock(&self.tables).in_hand.entry(txn).or_default().handlers += 1;
+        let mut tables = lock(&self.tables);
+        tables.in_hand.entry(txn).or_default().handlers += 1;
+        if let Some(call) = within {
+            tables.order.begin(txn, call, caller.parent_call(), caller.timeout_ms);
+        }
         move || {
             // This runs in a turn, and ahead of its flush.
             let mut tables = lock(&waits.tables);
@@ -198,11 +241,15 @@ impl Waits {
 
     /// Sends what is due, and says when more will be.
     pub(super) fn flush(&self) -> Option<Duration> {
-        let (now, Tables { own, locks, .. }) = (self.clock.elapsed(), &mut *lock(&self.tables));
+        let (now, Tables { own, locks, order, turns, .. }) =
+            (self.clock.elapsed(), &mut *lock(&self.tables));
+        while let Some(call) = order.poll_woken(now) {
+            turns.remove(&call);
+        }
         while let Some(request) = own.poll_detector(now).or_else(|| locks.poll_detector(now)) {
             self.link.send(request);
         }
-        own.wake_at().into_iter().chain(locks.wake_at()).min()
+        [own.wake_at(), locks.wake_at(), order.wake_at()].into_iter().flatten().min()
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Tables) -> T) -> T {
@@ -227,6 +274,10 @@ impl Tables {
     }
 
     fn dismiss(&mut self, txn: TxnId, within: Within) {
+        if let Some(call) = within {
+            self.order.end(txn, call);
+            self.turns.remove(&(txn, call));
+        }
         if let Some(requests) = self.requests.get_mut(&txn) {
             let left_behind = requests.extract_if(.., |_, it| it.within == within);
             left_behind.for_each(|(ticket, _)| self.locks.cancel(txn, ticket));

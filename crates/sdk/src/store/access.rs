@@ -182,6 +182,7 @@ impl Access {
         {
             shared.withdraw(call, number);
         }
+        shared.machine.end_call(self.id(), call);
     }
 
     pub(super) fn afterword(&self) -> Afterword {

@@ -182,6 +182,13 @@ impl Escrow {
         pending.insert(txn, stake.with(addition));
     }
 
+    /// How far down and up the pending adds of other transactions may move the counter.
+    pub fn reach_of_others(&self, key: &[u8], txn: TxnId) -> (i128, i128) {
+        self.0
+            .get(key)
+            .map_or((0, 0), |it| (it.down - it.stake(txn).down, it.up - it.stake(txn).up))
+    }
+
     /// The sum of the transaction's adds, modulo 2^64, if it has any.
     pub fn sum(&self, key: &[u8], txn: TxnId) -> Option<i64> {
         Some(self.0.get(key)?.stakes.get(&txn)?.sum as i64)

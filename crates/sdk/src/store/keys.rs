@@ -1,6 +1,6 @@
 //! Ranges of keys, and the keys that the store keeps for itself.
 
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 
 use bytes::Bytes;
 
@@ -33,6 +33,13 @@ impl Space {
     pub fn key(self, pieces: &[&[u8]]) -> Bytes {
         [&[RESERVED, &[self as u8]], pieces].concat().concat().into()
     }
+}
+
+/// Where a range begins or ends.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Edge {
+    Before(Bytes),
+    End,
 }
 
 /// Some neighbouring keys. Keys are in the order of their bytes.
@@ -72,6 +79,10 @@ impl KeyRange {
     /// Whether it has no key.
     pub fn is_empty(&self) -> bool {
         !self.ends_after(&self.start)
+    }
+
+    pub(crate) fn edges(&self) -> Range<Edge> {
+        Edge::Before(self.start.clone())..self.end.clone().map_or(Edge::End, Edge::Before)
     }
 
     pub(super) fn ends_after(&self, key: &[u8]) -> bool {

@@ -44,6 +44,10 @@ pub use self::{
     topic::Topic,
     values::Values,
 };
+pub(crate) use self::{
+    keys::Edge,
+    requests::{escape, unescape},
+};
 use crate::{
     Caller, Result,
     link::{Link, Socket, lock},
@@ -203,7 +207,7 @@ impl<'a> Driver<'a> {
             None if is_built_in(&invoke.payload) => {
                 access.clone().answer(invoke.payload).boxed().right_future()
             }
-            None => handler(access.clone(), invoke.payload).left_future(),
+            None => handler(access.clone(), unescape(invoke.payload)).left_future(),
             Some((tag, visitors)) => visitors.admit(tag, access.clone()).right_future(),
         };
         let (closer, voter) = (access.clone(), access.clone());

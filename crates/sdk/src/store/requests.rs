@@ -4,6 +4,7 @@ use amalgam_wire::{
     Abort, HostId, Reason, STORE_REQUEST_PREFIX,
     store::{StoreReply, StoreRequest, store_request::Kind},
 };
+use bytes::Bytes;
 use prost::Message;
 
 use crate::{Caller, Result};
@@ -12,7 +13,22 @@ pub(super) const REPLY_PREFIX: &[u8] = b"\xffamalgam\xff!";
 
 /// Whether a call's payload is for [the store itself](super::Attempt::answer), and not for its handler.
 pub fn is_built_in(payload: &[u8]) -> bool {
-    payload.starts_with(STORE_REQUEST_PREFIX)
+    payload.strip_prefix(STORE_REQUEST_PREFIX).is_some_and(|rest| !rest.starts_with(&[0]))
+}
+
+/// A request for a handler that begins like one for a store gets a zero after that prefix.
+pub(crate) fn escape(request: Bytes) -> Bytes {
+    match request.strip_prefix(STORE_REQUEST_PREFIX) {
+        Some(rest) => [STORE_REQUEST_PREFIX, &[0], rest].concat().into(),
+        None => request,
+    }
+}
+
+pub(crate) fn unescape(payload: Bytes) -> Bytes {
+    match payload.strip_prefix(STORE_REQUEST_PREFIX) {
+        Some([0, rest @ ..]) => [STORE_REQUEST_PREFIX, rest].concat().into(),
+        _ => payload,
+    }
 }
 
 impl Caller {

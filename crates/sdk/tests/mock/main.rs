@@ -3,5 +3,6 @@
 mod bursts;
 mod counters;
 mod daemon;
+mod doors;
 mod outcomes;
 mod servers;

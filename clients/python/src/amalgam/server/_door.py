@@ -74,9 +74,9 @@ class Door(Generic[T]):
     async def enter(self, token: str, work: Callable[[T], Awaitable[None]]) -> None:
         """Redeems a token, and runs `work` as a handler: what that raises goes to the daemon.
 
-        This raises only if `work` does not run: `Refused` if the token is no good, and `Aborted`
-        or `Disconnected` if it cannot be checked now. If it returns, answer with the receipt,
-        and with what `work` got from `Call.digest_response`.
+        This raises `Refused` if the token is no good, and `Aborted` or `Disconnected` if it cannot
+        be checked now, or if the run cannot be confirmed. Only if it returns, answer with the
+        receipt, and with what `work` got from `Call.digest_response`.
         """
         await self._enter(token, lambda _, given: awaited("work", work(given)))
 

@@ -4,10 +4,12 @@ import abc
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .._errors import (
     Aborted,
+    Error,
     Failure,
     Rejected,
     Vetoed,
@@ -18,10 +20,10 @@ from .._errors import (
 )
 from .._id import TxnId, id_from_wire, id_to_wire
 from .._link import Link, answer, within_limit
+from .._token import expects_digest
 from .._wire import local_pb2 as local
 from .._wire import txn_pb2
 from ._call import Call
-from ._threads import watch_threads
 from ._turns import Turns
 from ._waits import Waits
 
@@ -32,11 +34,19 @@ Work = Callable[[Call], Awaitable[bytes | str]]
 _logger = logging.getLogger("amalgam")
 
 
+@dataclass
+class _Visitor:
+    """Work that has come with a token."""
+
+    work: Work
+    token: str
+    task: asyncio.Task[None] | None = None
+    #: Why no response may leave: another run may count, from before a rollback of this machine.
+    doubt: Aborted | None = None
+
+
 class Handlers(abc.ABC):
     """Runs each handler in a task of its own, and stops it when its transaction ends."""
-
-    #: Whether a thread could change the server's state. It cannot reach that of a store.
-    _has_own_state = False
 
     def __init__(self, link: Link, waits: Waits) -> None:
         self._link, self._waits = link, waits
@@ -45,23 +55,25 @@ class Handlers(abc.ABC):
         self._tasks: set[asyncio.Task[None]] = set()
         #: The handlers and voters of each transaction, with the task of each that has started.
         self._calls: dict[TxnId, dict[Call, asyncio.Future[Any] | None]] = {}
-        #: The work that waits for its token to be checked, and then its task, by tag.
-        self._visitors: dict[int, Work | asyncio.Task[None]] = {}
+        #: The work that waits for its token to be checked, by tag.
+        self._visitors: dict[int, _Visitor] = {}
         #: The tasks that await an `async def end`, or their turn to call it, oldest first.
         self._endings: dict[asyncio.Task[None], None] = {}
 
     async def enter(self, token: str, work: Work) -> None:
-        """Runs `work` as the handler of a token's call. Raises only if that does not begin."""
+        """Runs `work` as the handler of a token's call. Raises if no receipt may be sent."""
         redeem = local.Redeem(token=token)
         asked = self._link.ask(redeem)
-        self._visitors[redeem.tag] = work
+        self._visitors[redeem.tag] = _Visitor(work, token)
         try:
             notice = await answer(asked)
         finally:
             visitor = self._visitors.pop(redeem.tag)
-        if not isinstance(visitor, asyncio.Task):
+        if visitor.task is None:
             raise abort_from_wire(notice.abort)
-        await asyncio.wait([visitor])
+        await asyncio.wait([visitor.task])
+        if visitor.doubt or visitor.task.cancelled():
+            raise visitor.doubt or Failure("a request was cut short")
 
     def take(self, notice: Any) -> None:
         try:
@@ -71,12 +83,8 @@ class Handlers(abc.ABC):
 
     async def finish(self) -> None:
         """The connection is lost. The server still applies the outcomes that it has been sent."""
-        calls = [call for of_txn in self._calls.values() for call in of_txn]
-        threads = [job for call in calls for job in call._threads or ()]
         self._cancel(self._tasks.difference(self._endings))
         await self._await_endings()
-        if threads:
-            await asyncio.wait(threads)
 
     def close(self) -> None:
         self._cancel(self._tasks)
@@ -96,23 +104,24 @@ class Handlers(abc.ABC):
     @abc.abstractmethod
     def _send_reply(self, call: Call, number: int, outcome: bytes | Aborted | Rejected) -> None: ...
 
+    def _watch(self, call: Call) -> None:  # noqa: B027
+        """Its work is about to start in this task. What outlives it cannot reach a store."""
+
     def _may_reject(self, call: Call) -> bool:
         return True
 
     def _start(
-        self, call: Call, number: int, work: Work, is_visitor: bool = False
+        self, call: Call, number: int, work: Work, visitor: _Visitor | None = None
     ) -> asyncio.Task[None]:
         self._calls.setdefault(call.id, {})[call] = None
-        return self._spawn(self._reply(call, number, work, is_visitor))
+        return self._spawn(self._reply(call, number, work, visitor))
 
     def _admit(self, call: Call, invoke: local.Invoke) -> None:
         """Starts the work whose token has been checked."""
-        work = self._visitors.get(invoke.tag)
-        task = self._start(
-            call, invoke.call, work if callable(work) else _cut_short, is_visitor=True
-        )
-        if work:
-            self._visitors[invoke.tag] = task
+        if visitor := self._visitors.get(invoke.tag):
+            visitor.task = self._start(call, invoke.call, visitor.work, visitor)
+        else:
+            self._start(call, invoke.call, _cut_short)
 
     def _call_of(self, invoke: local.Invoke) -> Call:
         txn = id_from_wire(invoke.txn)
@@ -152,7 +161,6 @@ class Handlers(abc.ABC):
             self._waits.withdraw(call)
             if task and (is_unwinding or task.cancel()):
                 stopped.append(task)
-            stopped += call._threads or ()
         return stopped
 
     async def _work(self, call: Call, work: Callable[[], Awaitable[T]]) -> T | Aborted | Rejected:
@@ -166,8 +174,7 @@ class Handlers(abc.ABC):
                     await self._turns.start(call)
                 if self._endings:
                     await self._await_endings()
-                if self._has_own_state:
-                    watch_threads(call)
+                self._watch(call)
                 outcome = await work()
                 await call._veto_unawaited()
         except (Exception, asyncio.CancelledError) as error:
@@ -193,13 +200,28 @@ class Handlers(abc.ABC):
             del self._calls[call.id]
         return Failure("it ended during the call") if call._has_ended else call._abort or outcome
 
-    async def _reply(self, call: Call, number: int, work: Work, is_visitor: bool) -> None:
+    async def _reply(self, call: Call, number: int, work: Work, visitor: _Visitor | None) -> None:
         async def handle() -> bytes:
             return within_limit(await work(call))
 
-        self._send_reply(call, number, outcome := await self._work(call, handle))
-        if is_visitor and isinstance(outcome, Aborted):
+        outcome = await self._work(call, handle)
+        if visitor and not (call._digest and expects_digest(visitor.token)):
+            visitor.doubt = await self._confirm_run(call, outcome)
+            outcome = visitor.doubt or outcome
+        self._send_reply(call, number, outcome)
+        if visitor and isinstance(outcome, Aborted):
             await self._wait_until_heard(call)
+
+    async def _confirm_run(self, call: Call, outcome: object) -> Aborted | None:
+        """Once this has succeeded, it cannot for a second run, after a rollback of the machine."""
+        if isinstance(outcome, Failure):
+            return outcome
+        asked = self._link.ask(local.Confirm(txn=id_to_wire(call.id), within=call._within))
+        try:
+            result = (await answer(asked)).result
+        except Error as error:
+            return Failure(str(error))
+        return abort_from_wire(result.aborted) if result.HasField("aborted") else None
 
     async def _wait_until_heard(self, call: Call) -> None:
         """A response without a receipt would otherwise make the daemon assume a failure.

@@ -3,10 +3,10 @@
 from collections.abc import Coroutine
 from typing import Any
 
-from .._errors import Overload, Unrecoverable, Vetoed
+from .._errors import Aborted, Overload, Unrecoverable, Vetoed
 from .._id import TxnId
 from .._link import Link
-from .._native import LockTable
+from .._native import Hurdle, LockTable
 from .._wire import deadlock_pb2 as deadlock
 from ._call import Call
 from ._waits import Waits
@@ -24,7 +24,10 @@ class Locks:
         self._waits = Waits(link, self._table)
 
     def acquire(self, call: Call, key: bytes, *, exclusive: bool) -> Coroutine[Any, Any, None]:
-        """Waits for a lock, which the call's transaction then has until it ends."""
+        """Waits for a lock, which the call's transaction then has until it ends.
+
+        It also waits for the transaction's parallel calls that have locked the key, to their end.
+        """
 
         async def acquire() -> None:
             # A task can outlive its handler, and a handler can swallow its cancellation.
@@ -39,6 +42,9 @@ class Locks:
                 call._has_waited = True
                 await self._waits.wait(call, hurdle)
                 call._ensure_open()
+            while hurdle := self._take_turn(call, key, exclusive):
+                await self._waits.wait(call, hurdle)
+                call._ensure_open()
 
         call._operations.add(operation := acquire(), must_finish=False)
         return operation
@@ -51,6 +57,21 @@ class Locks:
     def count(self, txn: TxnId) -> int:
         """How many keys a transaction holds or waits for."""
         return self._table.count(txn)
+
+    def _take_turn(self, call: Call, key: bytes, exclusive: bool) -> Hurdle | None:
+        if call._within is None:
+            return None
+        try:
+            return self._table.take_turn(call.id, call._within, key, exclusive)
+        except Aborted as abort:
+            raise call._doom(abort) from None
+
+    def _begin_call(self, call: Call, number: int) -> None:
+        self._table.begin_call(call.id, number, call._parent, call._timeout_ms or None)
+
+    def _end_call(self, call: Call, number: int) -> None:
+        self._table.end_call(call.id, number)
+        self._waits.flush_soon()
 
     def _release(self, txn: TxnId) -> None:
         self._table.release(txn)

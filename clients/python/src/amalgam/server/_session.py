@@ -5,6 +5,7 @@ import inspect
 import logging
 from typing import Any
 
+from .._built_in import unescape
 from .._callbacks import awaited, finished
 from .._errors import (
     Aborted,
@@ -17,6 +18,7 @@ from .._wire import local_pb2 as local
 from ._call import Call
 from ._handlers import Handlers, result_of
 from ._locks import Locks
+from ._offspring import Offspring, watch
 from ._server import Server, Style, Vote
 
 _logger = logging.getLogger("amalgam")
@@ -33,7 +35,7 @@ class Session(Handlers):
         super().__init__(link, locks._waits)
         self._locks, self.server = locks, server
         self._is_stateless = style is Style.STATELESS
-        self._has_own_state = not self._is_stateless
+        self._offspring: dict[TxnId, Offspring] = {}
         #: The calls that are voters. The daemon asks again only after a ballot.
         self._voters: dict[TxnId, Call] = {}
 
@@ -42,16 +44,27 @@ class Session(Handlers):
         for call in self._calls.get(txn, ()):
             call._has_changed = True
 
+    async def finish(self) -> None:
+        stopping = [it.stop for it in self._offspring.values()]
+        await super().finish()
+        await asyncio.gather(*(stop() for stop in stopping))
+
+    def _watch(self, call: Call) -> None:
+        if not self._is_stateless:
+            package = type(self.server).__module__.partition(".")[0]
+            watch(call, self._offspring.setdefault(call.id, Offspring(package)))
+
     def _take(self, notice: Any) -> None:
         match notice:
             case local.Invoke():
                 call = self._call_of(notice)
+                self._locks._begin_call(call, notice.call)
                 if voter := self._voters.get(call.id):
                     voter._is_overtaken = True
                 if notice.HasField("tag"):
                     self._admit(call, notice)
                 else:
-                    handle, request = self.server.handle, notice.payload
+                    handle, request = self.server.handle, unescape(notice.payload)
                     self._start(
                         call, notice.call, lambda it: awaited("handle", handle(it, request))
                     )
@@ -64,7 +77,11 @@ class Session(Handlers):
                 self._stop_calls(id_from_wire(notice.txn))
             case local.End():
                 txn = id_from_wire(notice.txn)
-                if (stopped := self._stop_calls(txn, once=True)) and not notice.committed:
+                stopped = self._stop_calls(txn, once=True)
+                offspring = self._offspring.get(txn) if notice.HasField("reason") else None
+                if offspring and (stopped or offspring.running()):
+                    stopped = [self._spawn(_stop_with_handlers(offspring, stopped))]
+                if stopped and not notice.committed:
                     self._spawn(self._end_after(stopped, txn))
                 else:
                     self._end(txn, notice.committed)
@@ -78,6 +95,8 @@ class Session(Handlers):
 
     def _end(self, txn: TxnId, committed: bool) -> None:
         self._stop_calls(txn)
+        if offspring := self._offspring.pop(txn, None):
+            offspring.is_open = False
         if self._endings:
             rest = self._end_in_turn(next(reversed(self._endings)), txn, committed)
         elif inspect.isawaitable(ending := self.server.end(txn, committed)):
@@ -107,11 +126,14 @@ class Session(Handlers):
         """
         _, running = await asyncio.wait(stopped, timeout=_UNWINDING_S)
         if running and not self._is_stateless:
-            _logger.warning("%s has aborted, and keeps its locks until its handlers stop", txn)
+            _logger.warning(
+                "%s has aborted, and keeps its locks until its handlers and their threads stop", txn
+            )
             await asyncio.wait(running)
         self._end(txn, False)
 
     def _send_reply(self, call: Call, number: int, outcome: bytes | Aborted | Rejected) -> None:
+        self._locks._end_call(call, number)
         offer = None if isinstance(outcome, Aborted) else self._offer(call)
         result = result_of(call, outcome, self._is_stateless or offer == Vote.READ_ONLY.value)
         reply = local.Reply(call=number, result=result, offer=offer)
@@ -141,3 +163,10 @@ class Session(Handlers):
         if vote is Vote.READ_ONLY and not keep_locks and not call._is_overtaken:
             self._end(call.id, False)
         self._link.send(local.Ballot(txn=id_to_wire(call.id), vote=vote.value))
+
+
+async def _stop_with_handlers(offspring: Offspring, handlers: list[asyncio.Future[Any]]) -> None:
+    """The handlers go first, since they cancel and await tasks of their own."""
+    if handlers:
+        await asyncio.wait(handlers)
+    await offspring.stop()

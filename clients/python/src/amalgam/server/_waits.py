@@ -14,6 +14,7 @@ class Waits:
         self._by_call: dict[Call, dict[asyncio.Future[None], Hurdle]] = {}
         self._is_due = False
         self._alarm: asyncio.TimerHandle | None = None
+        self._alarm_at = 0.0
 
     async def wait(self, call: Call, hurdle: Hurdle) -> None:
         """Returns when the hurdle is cleared, or the call is withdrawn."""
@@ -51,9 +52,12 @@ class Waits:
         for hurdle in cleared:
             for waiter in self._by_hurdle.pop(hurdle, ()):
                 _wake(waiter)
-        # Waits fall due in the order in which they began, so an alarm is never set too late.
-        if delay is not None and not self._alarm:
-            self._alarm = self._link.loop.call_later(delay, self._ring)
+        if delay is not None:
+            due = self._link.loop.time() + delay
+            if not self._alarm or due < self._alarm_at:
+                if self._alarm:
+                    self._alarm.cancel()
+                self._alarm, self._alarm_at = self._link.loop.call_later(delay, self._ring), due
 
     def _ring(self) -> None:
         self._alarm = None

@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, NoReturn, TypeVar
 
+from .._built_in import is_built_in, unescape
 from .._callbacks import awaited
-from .._caller import BUILT_IN_PREFIX
 from .._errors import Aborted, Rejected
 from .._id import TxnId
 from .._link import LARGE_BYTES, Link, Path
@@ -109,11 +109,11 @@ class _Session(Handlers):
 
     def _handle(self, request: bytes, call: Call) -> Awaitable[bytes | str]:
         access = Access(self._store, self._waits, call)
-        if request.startswith(BUILT_IN_PREFIX):
+        if is_built_in(request):
             return access._run(self._store.answer, request, is_write=True)
         if self._handler is None:
             raise Rejected("this store takes only requests that come with a token")
-        return awaited("handler", self._handler(access, request))
+        return awaited("handler", self._handler(access, unescape(request)))
 
     def _send_reply(self, call: Call, number: int, outcome: bytes | Aborted | Rejected) -> None:
         self._store.reply(call.id, number, result_of(call, outcome, True).SerializeToString())

@@ -70,13 +70,17 @@ async def step(access, words):
             return b"".join([b"%s=%s," % entry async for entry in access.scan(prefix=prefix)])
         case ["call", host, service, *rest]:
             return await access.tx.call(int(host), service, " ".join(rest))
+        case ["both", host, service, *rest]:
+            requests = " ".join(rest).replace(", ", "; ").split(" & ")
+            calls = [access.tx.call(int(host), service, it) for it in requests]
+            return b"".join(await asyncio.gather(*calls))
         case ["reject"]:
             raise amalgam.Rejected("no")
     raise RuntimeError("the handler was told to fail")
 
 
 async def handle(access, request):
-    if request.startswith(b"="):
+    if request.startswith((b"=", b"\xff")):
         return request
     return [await step(access, each.split(" ")) for each in request.decode().split("; ")][-1]
 

@@ -63,6 +63,10 @@ async function step(txn, verb, key, value, ...rest) {
       const call = { host: Number(key), service: value, request: rest.join(" ") };
       return (await txn.send("call", call)).reply;
     }
+    case "both": {
+      const requests = rest.join(" ").replaceAll(", ", "; ").split(" & ");
+      return (await Promise.all(requests.map((it) => step(txn, "call", key, value, it)))).join("");
+    }
     case "reject":
       throw new Problem({ error: "rejected", message: "no" });
     default:
@@ -73,7 +77,7 @@ async function step(txn, verb, key, value, ...rest) {
 if (process.argv[2] === "store") {
   await serve(process.argv[3], async (txn, payload) => {
     const text = bytes(payload).toString();
-    if (text.startsWith("=")) return payload;
+    if (text.startsWith("=") || bytes(payload)[0] === 0xff) return payload;
     let result;
     for (const each of text.split("; ")) result = await step(txn, ...each.split(" "));
     return result;

@@ -52,7 +52,7 @@ async fn obey(host: &Host, txn: &mut Option<Transaction>, line: &str) -> Result<
 
 pub async fn handle(store: Access, request: Bytes) -> Result<Bytes> {
     let mut result = request.clone();
-    if !request.starts_with(b"=") {
+    if !matches!(request.first(), Some(b'=' | 0xff)) {
         for each in str::from_utf8(&request).unwrap().split("; ") {
             result = step(&store, &each.split(' ').collect::<Vec<_>>()).await?;
         }
@@ -78,6 +78,12 @@ async fn step(store: &Access, words: &[&str]) -> Result<Bytes> {
         }
         ["call", at, service, rest @ ..] => {
             store.call(at.parse().unwrap(), service, rest.join(" ")).await
+        }
+        ["both", at, service, rest @ ..] => {
+            let requests = rest.join(" ").replace(", ", "; ");
+            let call = |it: &str| store.call(at.parse().unwrap(), service, it.to_owned());
+            let calls = Vec::from_iter(requests.split(" & ").map(call));
+            Ok(futures::future::try_join_all(calls).await?.concat().into())
         }
         ["reject"] => Err(Error::rejected("no")),
         _ => panic!("the handler was told to fail"),

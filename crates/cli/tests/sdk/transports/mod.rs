@@ -1,5 +1,6 @@
 //! Transactions over HTTP and gRPC, with real axum, hyper and tonic.
 
+mod framing;
 mod grpc;
 mod http;
 mod responses;

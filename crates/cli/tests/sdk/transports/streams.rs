@@ -45,7 +45,7 @@ async fn transfer(Extension(txn): Extension<Access>, Path(how): Path<String>) ->
     Body::from_stream(stream::iter([Ok("do".to_owned())]).chain(stream::once(rest)))
 }
 
-async fn transfers(fleet: &Fleet) -> Site {
+pub async fn transfers(fleet: &Fleet) -> Site {
     let mut site = Site::new(fleet, 1);
     site.run(async |socket, listener| {
         let door = Door::<Access>::new();

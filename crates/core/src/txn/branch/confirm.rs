@@ -31,7 +31,8 @@ impl Branch {
     pub fn confirm(&mut self, cx: &mut Context, shared: &mut Shared, caller: Caller) {
         cx.out.count("views_confirmed");
         let stamp = shared.next_stamp();
-        self.pledge = shared.proofs.pledge(cx, digest_of("confirm", (self.txn, stamp)));
+        // With the time, a handler that runs again after a rollback cannot make the same pledge.
+        self.pledge = shared.proofs.pledge(cx, digest_of("confirm", (self.txn, stamp, cx.now.0)));
         let audit = caller.within().map(|_| Audit {
             host: cx.config.host,
             number: stamp.sequence,

@@ -15,7 +15,7 @@ use prost::Message;
 
 use super::{Cursor, Hurdle, Machine, Operation, Page, Step};
 use crate::{
-    locks::Mode,
+    locks::{Keys, Mode},
     store::{
         Addition, CounterError, ENTRY_BYTES_MAX,
         counters::{COUNTER_BYTES_MAX, count_of},
@@ -93,12 +93,11 @@ impl Attempt<'_> {
             .zip(inclusive(bounds.end_bound(), -1, i64::MAX))
             .filter(|(floor, ceiling)| floor <= ceiling)
             .ok_or_else(empty)?;
-        let answer = self.machine.add(self.now, self.txn, key, Addition { delta, floor, ceiling });
-        let is_added = answer.into_result()?.map_err(|error| misused("add to", key, error))?;
-        if is_added {
-            self.note_change(key, false)?;
-        }
-        Ok(is_added)
+        let addition = Addition { delta, floor, ceiling };
+        self.machine.await_turn(self.now, (self.txn, self.call), Keys::One(key), Mode::Add)?;
+        let answer = self.machine.add(self.now, self.txn, key, addition).into_result()?;
+        self.note_addition(key, (answer == Ok(true)).then_some(addition))?;
+        answer.map_err(|error| misused("add to", key, error))
     }
 
     /// Reads a counter.
@@ -109,7 +108,7 @@ impl Attempt<'_> {
 
     /// Reads and locks the next page of a scan. It may be empty although the cursor is not finished.
     pub fn scan(&mut self, cursor: &mut Cursor) -> Result<Page, Stop> {
-        Ok(self.machine.scan(self.now, self.txn, self.call, cursor)?)
+        self.machine.scan(self.now, self.txn, self.call, cursor)
     }
 
     /// Answers a [request for the store itself](crate::store::is_built_in). `time` is by the machine's clock.

@@ -11,9 +11,10 @@ use bytes::{Buf, Bytes, BytesMut};
 use super::{
     Attempt, Machine, Operation, Stop, TxnId,
     attempt::{check_key, check_size},
+    overlaps::Sight,
 };
 use crate::{
-    locks::Mode,
+    locks::{Keys, Mode},
     store::{ENTRY_BYTES_MAX, keys::Space, values::Value},
 };
 
@@ -28,7 +29,8 @@ const KEY_BYTES_MAX: usize = 1024;
 impl Attempt<'_> {
     /// Reads a key under a lock of this mode.
     pub fn get(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
-        let head = self.read_head(key, mode)?;
+        let sight = if mode == Mode::Shared { Sight::Whole } else { Sight::ForUpdate };
+        let head = self.read_head(key, sight)?;
         Ok(head.map(|head| self.machine.slice(self.txn, key, head, 0, usize::MAX)))
     }
 
@@ -39,13 +41,13 @@ impl Attempt<'_> {
         offset: usize,
         len: usize,
     ) -> Result<Option<Bytes>, Stop> {
-        let head = self.read_head(key, Mode::Shared)?;
+        let head = self.read_head(key, Sight::Slice)?;
         Ok(head.map(|head| self.machine.slice(self.txn, key, head, offset, len)))
     }
 
     /// How many bytes a value has.
     pub fn size(&mut self, key: &Bytes) -> Result<Option<usize>, Stop> {
-        let head = self.read_head(key, Mode::Shared)?;
+        let head = self.read_head(key, Sight::Size)?;
         Ok(head
             .map(|head| self.machine.size_with_pieces(self.txn, key, &head).unwrap_or(head.len())))
     }
@@ -95,15 +97,18 @@ impl Attempt<'_> {
     }
 
     /// Like [`Self::head`], for a value that the handler gets to see.
-    fn read_head(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
+    fn read_head(&mut self, key: &Bytes, sight: Sight) -> Result<Option<Bytes>, Stop> {
+        let mode = if matches!(sight, Sight::ForUpdate) { Mode::Exclusive } else { Mode::Shared };
         let head = self.head(key, mode)?;
-        self.machine.part(self.txn).overlaps.note_read(self.call, key, mode != Mode::Shared);
+        self.machine.part(self.txn).overlaps.note_read(self.call, key, sight);
         Ok(head)
     }
 
     fn head(&mut self, key: &Bytes, mode: Mode) -> Result<Option<Bytes>, Stop> {
         check_key(key)?;
-        self.execute(Operation::Read(key.clone(), mode))
+        let head = self.execute(Operation::Read(key.clone(), mode))?;
+        self.machine.take_turn(self.now, (self.txn, self.call), Keys::One(key), mode)?;
+        Ok(head)
     }
 
     fn extend(&mut self, key: &Bytes, head: &[u8], size: usize, mut bytes: Bytes) {

@@ -44,7 +44,7 @@ use super::{
 use crate::{
     Error, Result,
     link::unexpected,
-    locks::{LockTable, Mode, Rank, Reporter, Ticket},
+    locks::{CallOrder, LockTable, Mode, Rank, Reporter, Ticket},
     server::Offer,
 };
 
@@ -76,6 +76,8 @@ pub enum Hurdle {
     Lock(TxnId, Ticket),
     /// Its large transaction's turn at the log. Several operations may wait for the same.
     Log(TxnId),
+    /// The turn of the call with this number, among the parallel calls of its transaction.
+    Call(TxnId, u64),
 }
 
 /// A store for the life of one connection.
@@ -94,6 +96,7 @@ pub struct Machine {
     /// The sum of theirs.
     growth_bytes: u64,
     locks: LockTable,
+    order: CallOrder,
     ranges: Ranges,
     further_waits: FurtherWaits,
     results: Results,
@@ -164,6 +167,7 @@ impl Machine {
             parts: FxHashMap::default(),
             growth_bytes: 0,
             locks: LockTable::new(),
+            order: CallOrder::default(),
             ranges: Ranges::default(),
             further_waits: FurtherWaits::default(),
             results: Results::default(),
@@ -247,6 +251,9 @@ impl Machine {
         if self.is_serving() {
             self.results.serving_since.get_or_insert(now);
         }
+        while let Some((txn, call)) = self.order.poll_woken(now) {
+            self.cleared.push_back(Hurdle::Call(txn, call));
+        }
         self.requests.pop_front().or_else(|| {
             let report = self.locks.poll_detector(now);
             let further = || self.further_waits.poll_detector(now, &self.locks, &self.ranges);
@@ -254,9 +261,12 @@ impl Machine {
         })
     }
 
-    /// When [`Self::poll_request`] will have a wait to report.
+    /// When [`Self::poll_request`] will have a wait to report or to end.
     pub fn wake_at(&self) -> Option<Duration> {
-        self.locks.wake_at().into_iter().chain(self.further_waits.wake_at(&self.ranges)).min()
+        [self.locks.wake_at(), self.further_waits.wake_at(&self.ranges), self.order.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether an operation that did not wait has left the driver something to poll: an add may give
@@ -406,6 +416,7 @@ impl Machine {
         part.rank = Rank { age: invoke.age, marks: invoke.marks.into() };
         part.late |= invoke.late;
         part.voted = false;
+        self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
     }
 
     fn vote(&mut self, txn: TxnId, keep_locks: bool) {
@@ -445,6 +456,7 @@ impl Machine {
         self.ranges.release(txn, part.claimed);
         self.further_waits.release(txn);
         self.locks.release(txn);
+        self.order.forget(txn);
     }
 
     fn bequeath(&mut self, &Bequeath { txn, committed, heir }: &Bequeath) {

@@ -18,11 +18,11 @@ use itertools::{EitherOrBoth, Itertools};
 use rangemap::RangeSet;
 use rustc_hash::FxBuildHasher;
 
-use super::{HEAD_BYTES_MIN, Machine, Step};
+use super::{HEAD_BYTES_MIN, Machine, Step, Stop};
 use crate::{
-    locks::Mode,
+    locks::{Keys, Mode},
     store::{
-        KeyRange,
+        Edge, KeyRange,
         keys::{AFTER_RESERVED, RESERVED, Space},
         values::Value,
     },
@@ -72,12 +72,6 @@ impl Iterator for Page {
         let (key, value) = self.lengths.next()?;
         Some((self.bytes.split_to(key), self.bytes.split_to(value)))
     }
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Edge {
-    Before(Bytes),
-    End,
 }
 
 struct Scanner {
@@ -138,13 +132,13 @@ impl Machine {
     }
 
     /// Reads and locks the next page. It may be empty although more follows.
-    pub(super) fn scan<T>(
+    pub(super) fn scan(
         &mut self,
         now: Duration,
         txn: TxnId,
         call: u64,
         cursor: &mut Cursor,
-    ) -> Result<Page, Step<T>> {
+    ) -> Result<Page, Stop> {
         self.admit(txn, false)?;
         let Some(rest) = &cursor.rest else { return Ok(Page::default()) };
         self.ranges.claimed.get_or_insert_with(|| {
@@ -157,18 +151,17 @@ impl Machine {
         let read = KeyRange { end: next.clone().or(rest.end.clone()), ..rest.clone() };
         if let Some(locked) = self.first_locked_by_another(txn, &read) {
             if locked == rest.start {
-                return self.lock_key(now, txn, &locked, Mode::Shared).map(|()| Page::default());
+                self.lock_key(now, txn, &locked, Mode::Shared)?;
+                return Ok(Page::default());
             }
             next = Some(locked);
             (page, _) =
                 self.read_page(txn, &KeyRange { end: next.clone(), ..read }, cursor.page_entries);
         }
-        let (start, end) = (rest.start.clone(), next.clone().or(rest.end.clone()));
-        self.lock_range(
-            txn,
-            Edge::Before(start.clone())..end.clone().map_or(Edge::End, Edge::Before),
-        )?;
-        self.part(txn).overlaps.note_scan(call, KeyRange { start, end });
+        let read = KeyRange { end: next.clone().or(rest.end.clone()), ..rest.clone() };
+        self.take_turn(now, (txn, call), Keys::Range(&read), Mode::Shared)?;
+        self.lock_range(txn, read.edges())?;
+        self.part(txn).overlaps.note_scan(call, read);
         cursor.rest = next.map(|start| KeyRange { start, end: rest.end.clone() });
         cursor.page_entries = match page.bytes.len() {
             PAGE_BYTES.. => PAGE_ENTRIES_MAX,

@@ -1,23 +1,60 @@
 //! Calls of one transaction that overlap.
 
+use itertools::Itertools;
+
 use super::*;
 
-/// Each step is a call's number and a verb, all on one key. Returns the transaction's vote.
+/// Returns what the call sees.
+fn perform(it: &mut Attempt, verb: &str, key: &Bytes, value: &Bytes) -> Result<String, Stop> {
+    Ok(match verb {
+        "get" => format!("{:?}", it.get(key, Mode::Exclusive)?),
+        "peek" => format!("{:?}", it.get(key, Mode::Shared)?),
+        "size" => format!("{:?}", it.size(key)?),
+        "slice" => format!("{:?}", it.get_slice(key, 0, 1)?),
+        "scan" => {
+            let page = it.scan(&mut Cursor::new(KeyRange::default().with_prefix(key)))?;
+            format!("{:?}", page.collect_vec())
+        }
+        "put" => it.put(key, Some(value)).map(|()| String::new())?,
+        "delete" => it.put(key, None).map(|()| String::new())?,
+        "append" => it.append(key, value).map(|()| String::new())?,
+        "take" => it.add(key, -1, 0..)?.to_string(),
+        _ => it.add(key, 1, ..)?.to_string(),
+    })
+}
+
+impl Rig {
+    fn invoke(&mut self, call: u64, parent: Option<u64>) {
+        self.tell(Invoke { txn: id(1), call, parent, ..Invoke::default() });
+    }
+
+    /// A step is a verb, and a key after a colon unless that is `k`.
+    fn try_step(&mut self, call: u64, step: &str) -> Result<String, Stop> {
+        let (verb, key) = step.split_once(':').unwrap_or((step, "k"));
+        let mut it = self.machine.attempt(self.now, id(1), call);
+        perform(&mut it, verb, &key.to_owned().into(), &call.to_string().into())
+    }
+
+    /// The same for a call whose patience runs out if it must wait.
+    fn insist(&mut self, call: u64, step: &str) -> Result<String, Stop> {
+        self.try_step(call, step).or_else(|stop| {
+            let Stop::Wait(_) = stop else { return Err(stop) };
+            self.now += Duration::from_secs(1);
+            self.try_step(call, step)
+        })
+    }
+}
+
+/// Each step begins with its call's number. Call 8 is made from within 1, and 9 from within 2.
 fn vote_after(steps: &str) -> Vote {
-    let (mut rig, key) = (Rig::new(Durability::Recoverable), &Bytes::from("k"));
-    rig.tell(Invoke { txn: id(1), ..Invoke::default() });
+    let mut rig = Rig::new(Durability::Recoverable);
     for step in steps.split(' ') {
-        let (call, verb) = step.split_at(1);
-        let mut it = rig.machine.attempt(rig.now, id(1), call.parse().unwrap());
-        _ = match verb {
-            "get" => it.get(key, Mode::Exclusive).map(drop),
-            "size" => it.size(key).map(drop),
-            "scan" => it.scan(&mut Cursor::new(KeyRange::default())).map(drop),
-            "put" => it.put(key, Some(&"1".into())),
-            "delete" => it.put(key, None),
-            "append" => it.append(key, &"1".into()),
-            _ => it.add(key, 1, ..).map(drop),
-        };
+        let (call, step) = (step[..1].parse().unwrap(), &step[1..]);
+        rig.invoke(call, (call >= 8).then(|| call - 7));
+        match step {
+            "end" => rig.machine.end_call(id(1), call),
+            _ => drop(rig.insist(call, step)),
+        }
     }
     rig.vote(1)
 }
@@ -27,6 +64,8 @@ fn a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it() {
     for read in ["get", "size", "scan"] {
         for write in ["put", "delete", "append", "add"] {
             let steps = format!("1{read} 2{read} 2{write} 1{write}");
+            assert_eq!(vote_after(&steps), Vote::Abort, "{steps}");
+            let steps = format!("1{read} 8{read} 8{write} 8end 1{write}");
             let is_vetoed = read == "get" || ["put", "delete"].contains(&write);
             assert_eq!(vote_after(&steps) == Vote::Abort, is_vetoed, "{steps}");
         }
@@ -37,29 +76,100 @@ fn a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it() {
 fn calls_that_lose_no_update_may_overlap() {
     for steps in [
         "1get 1put 2get 2put",
-        "1get 2put 1get 1put",
+        "1get 8put 8end 1get 1put",
         "1add 2add 1add",
         "1get 2get 2put 2put",
-        "1scan 2put 1scan 1put",
+        "1scan 8put 8end 1scan 1put",
+        "1peek 2peek 1get:a 2get:b 2put:b 1put:a 2peek 1peek",
+        "1get:a 8get:b 8put:a 8end 1put:b",
+        "3put:a 3put:b 3end 1take:a 2take:b 1take:b 2take:a",
     ] {
         assert_eq!(vote_after(steps), Vote::Recoverable, "{steps}");
     }
 }
 
 #[test]
-fn a_plain_read_does_not_hide_a_read_for_update() {
-    for write in ["append", "add"] {
-        for steps in
-            [format!("1get 1size 2{write} 1{write}"), format!("1get 2{write} 1size 1{write}")]
-        {
-            assert_eq!(vote_after(&steps), Vote::Abort, "{steps}");
-        }
-        assert_eq!(vote_after(&format!("1get 2{write} 1get 1{write}")), Vote::Recoverable);
+fn calls_that_fit_no_serial_order_are_vetoed() {
+    for steps in [
+        "1peek:a 2peek:b 1put:b 2put:a",
+        "1scan:a 2scan:b 2put:a1 2end 1put:b1",
+        "1peek:a 2peek:b 3peek:c 1put:b 1end 2put:c 2end 3put:a",
+        "1put:a 2peek:a 2peek:b 2end 1put:b",
+        "1peek:a 2peek:b 8put:b 8end 9put:a",
+        "1take:a 2take:b 1add:b 2add:a",
+        "1add:a 2add:b 1take:b 2take:a",
+        "1put:a 2peek:a 2end 3put:b 3end 1peek:b",
+    ] {
+        assert_eq!(vote_after(steps), Vote::Abort, "{steps}");
     }
 }
 
 #[test]
-#[should_panic(expected = "an update is lost")]
+fn a_plain_read_does_not_hide_a_read_for_update() {
+    for (other, write) in [2, 8].into_iter().cartesian_product(["append", "add"]) {
+        let change = format!("{other}{write} {other}end");
+        for steps in
+            [format!("1get 1size {change} 1{write}"), format!("1get {change} 1size 1{write}")]
+        {
+            assert_eq!(vote_after(&steps), Vote::Abort, "{steps}");
+        }
+        assert_eq!(vote_after(&format!("1get 8{write} 8end 1get 1{write}")), Vote::Recoverable);
+    }
+}
+
+#[test]
 fn asking_for_a_size_does_not_count_as_reading_the_value_again() {
+    for (other, part) in [2, 8].into_iter().cartesian_product(["size", "slice", "add"]) {
+        let steps = format!("1peek {other}put {other}end 1{part} 1put");
+        assert_eq!(vote_after(&steps), Vote::Abort, "an update is lost: {steps}");
+    }
     assert_eq!(vote_after("1get 2put 1size 1put"), Vote::Abort, "an update is lost");
+}
+
+#[test]
+fn a_call_waits_for_a_parallel_one_until_that_ends_or_for_a_second() {
+    for has_ended in [true, false] {
+        let (mut rig, hurdle) = (Rig::new(Durability::Recoverable), Hurdle::Call(id(1), 2));
+        (1..=2).for_each(|call| rig.invoke(call, None));
+        rig.try_step(1, "put").unwrap();
+        assert_eq!(rig.try_step(2, "get"), Err(Stop::Wait(hurdle)));
+        assert_eq!(rig.machine.wake_at(), Some(Duration::from_secs(1)));
+        match has_ended {
+            true => rig.machine.end_call(id(1), 1),
+            false => rig.now += Duration::from_secs(1),
+        }
+        rig.serve_requests();
+        assert_eq!(rig.machine.poll_cleared(), Some(hurdle));
+        assert_eq!(rig.try_step(2, "get").unwrap(), r#"Some(b"1")"#);
+    }
+}
+
+/// What each call has seen, and then the values, unless the transaction is vetoed.
+fn sights_after<'a>(steps: impl Iterator<Item = &'a (u64, String)>) -> Option<[Vec<String>; 4]> {
+    let (mut rig, mut sights) = (Rig::new(Durability::Volatile), <[Vec<String>; 4]>::default());
+    (0..4).for_each(|call| rig.invoke(call, None));
+    let last = ["a", "b"].map(|key| (0, format!("peek:{key}")));
+    for (call, step) in steps.cloned().chain(last) {
+        sights[call as usize].push(rig.insist(call, &step).ok()?);
+    }
+    Some(sights)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn calls_that_are_not_vetoed_see_and_leave_what_some_serial_order_would(
+        steps in prop::collection::vec(
+            (1..4u64, "(get|peek|size|scan|put|delete|append|add|add|take|take):[ab]"),
+            0..9,
+        ),
+    ) {
+        if let sights @ Some(_) = sights_after(steps.iter()) {
+            let serially = |order: Vec<u64>| {
+                sights_after(steps.iter().sorted_by_key(|(call, _)| order[*call as usize - 1]))
+            };
+            prop_assert!((0..3).permutations(3).map(serially).contains(&sights));
+        }
+    }
 }

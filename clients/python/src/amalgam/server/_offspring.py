@@ -1,0 +1,163 @@
+"""Finds the tasks and threads that handlers start, so that none outlives its transaction's abort.
+
+Otherwise it could overwrite what others commit, once the server has undone the transaction and
+freed its locks. Python has no hook for this, so the functions that start such work are wrapped.
+What no handler starts passes untouched, and so does what a library starts for itself, such as a
+pool's worker, which other transactions share.
+"""
+
+import asyncio
+import functools
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
+from importlib import import_module
+from types import FrameType
+from typing import Any
+
+from ._call import Call
+
+_POLL_S = 0.005
+#: These start work for whoever has called them.
+_AGENTS = {"anyio", "asyncio", "threading", "uvloop"}
+_KEPT_MIN = 32
+
+
+class Offspring:
+    """What the handlers of one transaction have started."""
+
+    def __init__(self, package: str) -> None:
+        #: The server's own, which is no library even if it is installed as one.
+        self.package = package
+        self.is_open = True
+        self._running: dict[Any, Callable[[], bool]] = {}
+        self._kept_max = _KEPT_MIN
+
+    def add(self, work: Any, is_done: Callable[[], bool]) -> None:
+        """Any thread may call this."""
+        self._running[work] = is_done
+        if len(self._running) > self._kept_max:
+            self._kept_max = 2 * len(self.running()) + _KEPT_MIN
+
+    def running(self) -> list[Any]:
+        for work, is_done in self._running.copy().items():
+            if is_done():
+                self._running.pop(work, None)
+        return list(self._running)
+
+    async def stop(self) -> None:
+        """Cancels the tasks, and waits for them and for the threads."""
+        cancelled: set[asyncio.Task[Any]] = set()
+        while running := self.running():
+            for task in {it for it in running if isinstance(it, asyncio.Task)} - cancelled:
+                task.cancel()
+                cancelled.add(task)
+            await asyncio.sleep(_POLL_S)
+
+    def owns(self, frame: FrameType | None) -> bool:
+        """Whether this code is the application's, or works for code that is."""
+        while frame and _is_agent(frame):
+            frame = frame.f_back
+        if frame is None:
+            return False
+        package, path = _package_of(frame), frame.f_code.co_filename
+        is_installed = "site-packages" in path or "dist-packages" in path
+        is_library = is_installed or package in sys.stdlib_module_names or package == "amalgam"
+        return package == self.package or not is_library
+
+
+#: The handler that the running code works for.
+handler: ContextVar[tuple[Call, Offspring] | None] = ContextVar("amalgam_handler", default=None)
+
+
+def watch(call: Call, offspring: Offspring) -> None:
+    """Applies to this task and its children. The reply also waits for their executor jobs."""
+    call._threads = set()
+    handler.set((call, offspring))
+    _wrap(call._link.loop, "run_in_executor", _note_job)
+    _wrap(call._link.loop, "create_task", _note_task)
+    _wrap(ThreadPoolExecutor, "submit", _note_submission)
+    _wrap(threading.Thread, "start", _note_thread)
+    if "anyio" in sys.modules:
+        _wrap_anyio()
+
+
+@functools.cache
+def _wrap_anyio() -> None:
+    """Its threads run `def` endpoints, and go on if the task that awaits them is cancelled."""
+    backend = import_module("anyio._backends._asyncio").AsyncIOBackend
+    run = backend.run_sync_in_worker_thread
+
+    async def watched(work: Any, *args: Any, **kwargs: Any) -> Any:
+        if not (found := handler.get()) or not found[1].is_open:
+            return await run(work, *args, **kwargs)
+        working, is_awaited = threading.Lock(), True
+
+        def guarded(*arguments: Any) -> Any:
+            with working:
+                return work(*arguments) if is_awaited else None
+
+        found[1].add(guarded, lambda: not is_awaited and not working.locked())
+        try:
+            return await run(guarded, *args, **kwargs)
+        finally:
+            is_awaited = False
+
+    backend.run_sync_in_worker_thread = staticmethod(watched)
+
+
+def _wrap(owner: Any, name: str, note: Callable[[Call, Offspring, Any, Any], Any]) -> None:
+    start = getattr(owner, name)
+    if hasattr(start, "_amalgam_watches"):
+        return
+
+    @functools.wraps(start)
+    def watched(*args: Any, **kwargs: Any) -> Any:
+        started = start(*args, **kwargs)
+        context = kwargs.get("context") if name == "create_task" else None
+        found = handler.get() if context is None else context.get(handler)
+        return note(found[0], found[1], args, started) if found and found[1].is_open else started
+
+    vars(watched)["_amalgam_watches"] = True
+    setattr(owner, name, watched)
+
+
+def _note_job(call: Call, offspring: Offspring, _: Any, job: asyncio.Future[Any]) -> Any:
+    if call._threads is not None:
+        call._threads.add(job)
+        job.add_done_callback(call._threads.discard)
+    elif not offspring.owns(sys._getframe()) and asyncio.current_task() not in offspring._running:
+        return job
+    offspring.add(job, job.done)
+    return asyncio.shield(job)
+
+
+def _note_task(_: Call, offspring: Offspring, __: Any, task: asyncio.Task[Any]) -> Any:
+    code = getattr(task.get_coro(), "cr_frame", None)
+    if offspring.owns(sys._getframe()) or offspring.owns(code):
+        offspring.add(task, task.done)
+    return task
+
+
+def _note_submission(_: Call, offspring: Offspring, __: Any, job: Any) -> Any:
+    if offspring.owns(sys._getframe()):
+        offspring.add(job, job.done)
+    return job
+
+
+def _note_thread(_: Call, offspring: Offspring, args: Any, __: Any) -> None:
+    if offspring.owns(sys._getframe()) and not type(args[0]).__module__.startswith("anyio"):
+        offspring.add(args[0], lambda: not args[0].is_alive())
+
+
+def _package_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def _is_agent(frame: FrameType) -> bool:
+    """The search must not go on past the event loop, to the code that runs that."""
+    module = frame.f_globals.get("__name__")
+    is_loop = module in ("asyncio.events", "asyncio.runners")
+    return module == __name__ or (_package_of(frame) in _AGENTS and not is_loop)

@@ -1,0 +1,132 @@
+# mypy: allow-untyped-defs, allow-untyped-calls, no-check-untyped-defs
+"""Nothing that a handler has started changes its server after an abort."""
+
+import asyncio
+import contextvars
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import anyio
+import httpx
+import pytest
+from helpers import once_async, serving
+
+from amalgam import Aborted, AsyncHost, Vetoed
+from amalgam.http import Join
+from amalgam.server import Server, Style, Vote, door
+
+pytestmark = pytest.mark.anyio
+
+
+class Sign(Server):
+    def __init__(self):
+        self.events, self.ended, self.pool = [], asyncio.Event(), ThreadPoolExecutor()
+
+    async def paint(self):
+        await self.ended.wait()
+        self.events.append("painted")
+
+    def paint_slowly(self):
+        time.sleep(0.5)
+        self.events.append("painted")
+
+    async def handle(self, call, request):
+        match request:
+            case b"task":
+                self.task = asyncio.create_task(self.paint())
+            case b"gather":
+                self.task = asyncio.gather(self.paint(), return_exceptions=True)
+            case b"shared":
+                self.task = asyncio.create_task(self.paint(), context=contextvars.Context())
+            case b"thread":
+                threading.Thread(target=self.paint_slowly, daemon=True).start()
+            case b"pool":
+                self.pool.submit(self.paint_slowly)
+            case b"veto":
+                raise Vetoed("no")
+        return b""
+
+    async def vote(self, call):
+        return Vote.VOLATILE
+
+    def end(self, txn, committed):
+        self.events.append("ended")
+        self.ended.set()
+
+
+@pytest.mark.parametrize(
+    ("requests", "events"),
+    [
+        ("task veto", "ended"),
+        ("gather veto", "ended"),
+        ("thread veto", "painted ended"),
+        ("pool veto", "painted ended"),
+        ("shared veto", "ended painted"),
+        ("task", "ended painted"),
+    ],
+)
+async def test_what_a_handler_leaves_behind_does_not_outlive_its_abort(cluster, requests, events):
+    sign, host = Sign(), AsyncHost(cluster.socket(0))
+    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, sign):
+        with suppress(Vetoed):
+            async with host.transaction() as tx:
+                for request in requests.split():
+                    await tx.call(1, "sign", request)
+        await sign.ended.wait()
+        if hasattr(sign, "task"):
+            await asyncio.wait([sign.task])
+        assert sign.events == events.split()
+
+
+async def test_a_task_that_a_library_starts_for_itself_outlives_an_abort(cluster):
+    library = {"__name__": "pool", "asyncio": asyncio}
+    code = "def start(): return asyncio.create_task(asyncio.Event().wait())"
+    exec(compile(code, "/lib/site-packages/pool.py", "exec"), library)
+
+    class Client(Sign):
+        async def handle(self, call, request):
+            self.task = library["start"]()
+            raise Vetoed("no")
+
+    server, host = Client(), AsyncHost(cluster.socket(0))
+    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, server):
+        with pytest.raises(Vetoed):
+            await once_async(host, 1, "sign", "")
+        await server.ended.wait()
+        assert server.task.cancel()
+
+
+@pytest.mark.parametrize("to_thread", [asyncio.to_thread, anyio.to_thread.run_sync])
+async def test_an_endpoints_thread_does_not_outlive_its_abort(cluster, to_thread):
+    sign, has_begun = Sign(), threading.Event()
+
+    async def recover(_):
+        return sign
+
+    async def app(scope, receive, send):
+        await to_thread(lambda: (has_begun.set(), sign.paint_slowly()))
+
+    join = Join(app, door("sign", Style.TWO_PHASE, recover, socket=cluster.socket(1)))
+    await join._start({"type": "http"}, None, None)
+    await asyncio.to_thread(cluster.await_server, 1, "sign")
+    requests = []
+
+    async def outer(*arguments):
+        requests.append(asyncio.current_task())
+        await join(*arguments)
+
+    client = httpx.AsyncClient(transport=httpx.ASGITransport(outer), base_url="http://sign")
+    async with client, AsyncHost(cluster.socket(0)) as host:
+        with suppress(KeyError):
+            async with host.transaction() as tx:
+                request = asyncio.create_task(tx.request(client.post, "/"))
+                await asyncio.to_thread(has_begun.wait)
+                requests[0].cancel()
+                raise KeyError
+        await sign.ended.wait()
+        with suppress(Aborted):
+            await request
+    join._serving.cancel()
+    assert sign.events == ["painted", "ended"]
