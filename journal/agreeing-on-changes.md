@@ -16,14 +16,25 @@ Only the last was built.
 
 ## The choice
 A change of a host's state, of a service's list or of the authority takes the next *slot*. The command checks against a map with all earlier slots, and bids. A loser checks again.
-Bids are ordinary decrees with two more fields. The previous release stores and spreads them unread, so the protocol keeps its version. Commands of that release take no slots, and can still race.
+Bids are ordinary decrees with more fields, which the previous release stores and spreads unread. Commands of that release take no slots, and can still race.
 
 **The quorum is a plain majority**, with the lowest id as the tie-break. New ids need a margin of two, against a host that is restored between two bids. Two hosts of three fail that, and could then not even resume one.
 `remove --dead --accept-data-loss` needs no quorum, since with one replica most hosts may be lost for good.
 
 **An interrupted command leaves its proposal.** At first the next command delivered it, as Paxos says, after checking it again. That was wrong: [`fleet drain` completed a removal](bugs/drain-completes-an-abandoned-removal.md) that its operator had abandoned.
-Now only its own command delivers a proposal. Another waits 10 s, and then gives the slot a decree that does nothing. A host that has this refuses the late delivery.
-That departs from Paxos in one case. If the decree reaches only hosts that the second command cannot reach, and gossip has not spread it, both commands' changes take effect.
+Next, another command waited 10 s and then dropped the proposal, and a host that knew this refused a late delivery. That was wrong too: [one host that did not know](bugs/cut-off-host-lets-a-dropped-removal-in.md) let the decree in for all.
+
+| to drop a proposal safely | |
+| --- | --- |
+| Hear from every host first | One host that is down would block all changes after any interruption |
+| Hosts obey only after a further decree which says that a majority has the first | That decree can reach only a silent host just as well |
+| Hosts count each other's acceptances | It needs a protocol between hosts that have no links at rest, and the map would depend on more than its decrees |
+| **One arbiter** | chosen, and the only one that was built |
+
+A proposal names one host that answers. It is chosen when that host takes the decree, which it does only if it has no decree that the command lacks, and so no later bid. A later command may drop the proposal once the arbiter has its bid and lacks the decree. It still waits 10 s first, so that two commands do not keep outbidding each other.
+
+If the arbiter is silent, the proposal may be chosen. The same command, run again, proposes it anew with another arbiter. Another command does so only for a drain or a resumption, and otherwise refuses. An arbiter that has been replaced, or is being removed as dead, may have told anybody, so then all other hosts must answer.
+A daemon of 0.2.0 cannot refuse a late decree. It is the arbiter only if no later one answers, and its proposal is dropped only once it has been upgraded.
 
 **The directory is only a cache.** A decree from there is given to nobody until some host shows it. Commands that only look still pass on what one host has to the others, as gossip would.
 Without that, `show --wait` would wait for links that idle hosts do not make.

@@ -1,6 +1,6 @@
 # After `fleet accept-loss`, `amalgam outcome` calls an acknowledged commit aborted while another host still has its half
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs. **Control:** with no restore it says "committed".
 
 **Cause, from reading:** `may_be_lost` comes only from `given_up_terms`, which the last resort sets, and from the cluster's first term. `Comparison::accept_losses` (`crates/core/src/comparison/mod.rs`) knows that the log has lost commits, and skips terms, but records none as given up.
+
+**The fix:** whoever answers for a log that has begun a new generation marks each abort from before the skipped terms as possibly lost.
+
+**What it costs:** true aborts from before the restore are called unknown too.
+
+**Test:** `copies_of_different_times_are_not_served_until_the_operator_accepts_the_loss`.

@@ -1,6 +1,6 @@
 # If the guardians of an added host lose their disks while it is down, `backup` exits with 0 and takes a cut without that host's data
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** if the guardian only restarts, there is no cut.
 
 **Cause, from reading:** `Backup::arm` (`crates/daemon/src/operator/backup/mod.rs`) excuses a host by `has_left_no_trace`, which also holds if its guardians have lost their disks. `add` and `replace` tell the two apart with `has_surely_never_started`.
+
+**The fix:** an empty replica may be a lost one, so a host passes for unstarted only if more of its guardians answer than have such a replica, or three do. A cut is also spoiled if any of its logs has seen that host.
+
+**What it costs:** with two or three replicas, a host that has never started stops backups once all its guardians have restarted. The error says to start it or remove it.
+
+**Test:** `an_added_host_whose_guardian_has_lost_its_disk_does_not_pass_for_empty`.

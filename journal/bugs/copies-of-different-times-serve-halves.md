@@ -1,16 +1,22 @@
-# Hosts that are restored from copies of different times can serve half of a transaction
+# A transaction could read half of another from hosts that were restored from copies of different times
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test. Fixed.
 
 ## How it showed
-A transaction writes on two hosts. The whole group of one is restored from before it, and the two cannot reach each other. A reader on a third host sees the write on one and not on the other, and commits.
-[The manual](../../docs/recovery.md#restoring-a-whole-cluster) lists losses that the hosts miss even when they meet.
+A transaction wrote on two hosts. The whole group of one was restored from before it, and the two could not reach each other. A reader on a third host saw the write on one and not on the other, and committed.
 
 ## The cause
-Only the other host knows of the lost commit, and a restored host waits just 2 s for its answer.
+Only the other host knows of the lost commit, and a restored host waits just 2 s for its answer. After the operator's word it does not wait at all.
 
 ## The fix
-None was tried. To wait for every host would keep the fleet closed after any power loss that leaves one down. A reader could carry what each host has seen of the other. `amalgam backup` makes copies of one moment.
+A host's ballots name the hosts with which it has yet to compare its log. A transaction that has used both of such a pair aborts before the reply is shown. The host that notices carries their question, so a retry either succeeds or finds that they refuse to serve.
+A host of 0.2.0 neither makes that check nor passes the names on. [Old data on one host alone](old-copies-without-a-witness.md) is another matter.
+
+## What was tried
+At first a host asked again only on a sign of life. The simulator found transactions that then aborted long after a cut had healed. To wait for every host would keep the fleet closed after any power loss that leaves one group down.
+
+## What it costs
+A look at an empty list for each ballot. While a whole group stays down after a power loss, its hosts are asked every second, and ballots have a byte or two for each. A transaction just after a reboot may need one retry.
 
 ## Tests
-`a_third_host_reads_no_half_of_a_transaction_from_copies_that_have_yet_to_meet` is expected to fail. No test plays the losses that are never noticed.
+`a_third_host_reads_no_half_of_a_transaction_from_copies_that_have_yet_to_meet`.

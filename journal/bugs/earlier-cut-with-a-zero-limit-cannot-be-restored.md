@@ -1,6 +1,6 @@
 # A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs. **Control:** with a limit of 1 it is restored.
 
 **Cause, from reading:** `Remains::options` (`crates/daemon/src/setup/rescue.rs`) takes the cut's config if it exists, and fails if this release refuses it. `--configs` is used only for one that is missing. `Cut::verify` checks the configs' checksums, but does not parse them.
+
+**The fix:** `restore` and `rescue` make such a limit 1, and say so. `verify` reads each config as they do.
+
+**What it costs:** nothing.
+
+**Test:** `a_limit_of_zero_in_a_config_of_the_previous_release_stops_no_new_cluster`, through `rescue`, which shares that code.

@@ -1,19 +1,24 @@
-# An operator's mistaken word that machines are off, or that no disk was restored, can lose commits
+# An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better
 
 Found by an independent check of the manual, and then played in a test. Open.
 
 ## How it showed
-`fleet refound` gives up a log that three hosts still write behind a cut, if the operator says that their machines are off.
-After the same word to `fleet reopen`, a host whose machine is rolled back commits with the members that were left out. Those commits are later set aside.
-`fleet vouch`, `adopted_by` and `disks_are_never_restored` rest on such a word too.
+`fleet refound` gave up a log that three hosts still wrote behind a cut, on the word that their machines were off. After the same word to `fleet reopen`, a host whose machine was rolled back committed with the members that were left out.
 
-## The cause
-A host that is cut off looks like one that is off, to the survivors and often to the operator. A disk that was rolled back looks like one that lags.
+## What is checked
+`reopen`, `refound`, `remove --dead` and `replace --old-machine-is-off` now have every host that answers call the silent ones, and refuse if one of those replies within a second. Before, only the operator and one survivor tried.
+The first two also [need most of the fleet, and shut the silent hosts out](last-resort-behind-a-cut.md). A word about disks never overrules a marker or [another host's log](old-copies-without-a-witness.md).
 
-## The fix
-The commands [need most of the fleet, and shut the silent hosts out first](last-resort-behind-a-cut.md). That does not reach hosts behind a cut.
-No survivor can do better, since it hears the same as if they were dead. The command would need evidence from outside, such as a power switch. That was not tried.
+## Why no fix exists
+1. Three machines of a group burn.
+2. At that same moment they are cut off from all other hosts and from the operator, and go on committing.
+
+The rest of the fleet has the same disks, and gets the same messages, in both. The command exists for the first, and so acts in the second. Only something outside the network could tell them apart, such as a power switch.
+The word about disks has [two such histories](old-copies-without-a-witness.md) too.
+
+## What it costs
+Each of those commands takes a second longer.
 
 ## Tests
 `a_survivor_that_is_cut_off_with_the_operator_refuses_the_last_resort` and `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out` are expected to fail.
-The first asks only the survivor, and not the whole command. The other three words have no expected failure.
+`a_host_that_only_the_operator_misses_is_not_taken_for_dead` and `a_log_is_not_given_up_while_a_host_outside_its_group_reaches_its_members` pass.

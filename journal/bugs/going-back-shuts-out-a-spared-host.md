@@ -1,6 +1,6 @@
 # After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs. **Control:** if host 3 is up during the rotation, both go back, and all is well.
 
 **Cause, from reading:** the previous release takes `Retire` for final, and ignores `spared`. `retire_authorities` (`crates/daemon/src/operator/certificates.rs`) only checks what runs at that moment. Nothing stops or warns of going back while a certificate is spared.
+
+**The fix:** certificates are spared only from protocol 11 on, when no host can go back.
+
+**What it costs:** until the upgrade is finalized, [the old key stays good](old-authority-outlasts-an-upgrade.md) while a host is down and not replaced.
+
+**Test:** `no_certificate_is_spared_while_a_host_may_go_back_to_a_release_that_would_refuse_it`.

@@ -1,14 +1,15 @@
-# A service whose process hangs does not fail over
+# A service whose process hung did not fail over
 
-Found by an independent reading. Open.
+Found by an independent reading. Fixed.
 
 ## The cause
-A host counts as able while a process holds the server's name. It cannot tell a hung process from a slow handler, since the local protocol has no ping.
+A host counted as able while a process held the server's name.
 
-## What was tried
-Nothing was built. A ping would need every SDK, and would still miss a hung handler behind a live event loop. `service move` works meanwhile.
+## The fix
+A process that works answers a call once it hears that the transaction has ended. If it owes such an answer, and gives none at all for 5 s, its host lets a standby take over. That needs no ping, and so works with every SDK. A server with volatile data stays, since it may be only slow and a failover would lose that data.
 
-A service also stays closed while the log of any host on its list has no majority. That cannot change: the silent host may have served since, and have the only new copy.
+## What it costs
+A handler that blocks its whole process for 5 s past a deadline causes a failover. Each reply adds to a counter.
 
 ## Tests
-`a_service_whose_process_hangs_fails_over` is expected to fail.
+`a_service_whose_process_hangs_fails_over`, `a_service_stays_with_a_process_whose_call_waits_until_its_deadline` and `a_service_with_volatile_data_stays_with_a_process_that_may_be_only_slow`.

@@ -1,6 +1,6 @@
 # An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs. **Control:** with no cut the host commits.
 
 **Cause, from reading:** an idle group sends nothing, and a lost link does not make its leader doubt its majority. `readiness` (`crates/daemon/src/telemetry/http.rs`) repeats that standing. `Fleet::is_open` and `stalled` count the members that the operator reaches, and only `fleet show` has the links tested.
+
+**The fix:** each scrape has the host poll its guardians, and `/readyz` and `/soundz` wait up to 0.9 s for a majority. The `service` commands first have each listed host do the same. `fleet reopen` is unchanged, since that log does have a majority: its three guardians.
+
+**What it costs:** one poll of an idle host's guardians for each scrape.
+
+**Test:** `an_idle_host_that_is_cut_off_is_not_called_ready`.

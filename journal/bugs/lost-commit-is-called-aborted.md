@@ -9,7 +9,7 @@ The owner had been told "committed".
 Any transaction of an earlier term without a decision counts as aborted, as participants need.
 
 ## The fix
-The command says "unknown" for a transaction from before the cluster's first term. Services still hear "aborted", which is what became of it here. It says the same for the terms that `fleet refound` has skipped. A roster remembers only its latest founding, so a later `reopen` or `refound` of that log hides those.
+The command says "unknown" for a transaction from before the cluster's first term. Services still hear "aborted", which is what became of it here. It says the same for the terms that `fleet refound` has skipped. A roster remembers only its latest founding, so after a later `reopen` or `refound` of that log all earlier terms count.
 
 ## What it costs
 True aborts from before the cut are called unknown too.

@@ -3,15 +3,16 @@
 Found by an independent reading. Open.
 
 ## How it showed
-A whole copyset is put back to an earlier copy while the other hosts are down, and the operator vouches that no disk was restored. It serves its old data.
-A false word to `reopen` or `refound`, or a false `disks_are_never_restored`, loses commits in the same way.
+A whole copyset was put back to an earlier copy while the other hosts were down, and the operator vouched that no disk was restored. It served its old data.
 
-## The cause
-The disks in reach hold the same bytes as after a power loss at the time of the copy, and then they must serve. Only another host's log can tell the two apart, and only for commits that it has seen.
+## Why no fix exists
+1. All hosts of a group lose power. They start again, and the other hosts are down.
+2. Their disks are copied at that same moment. They start, and commit a transaction that no other host takes part in. They lose power, get the copies back, and start. The other hosts are down.
 
-## What was tried
-No fix exists where there is no witness. The commands now check one more part of the operator's word: a host that refuses their orders no longer passes for off or dead.
-Hosts could wait for the whole fleet before they serve, but then one dead host would keep all others closed after a power loss.
+Every byte on every disk in reach, and every message, is the same in both. So is the operator's directory, since no command ran in between. The group must serve in the first, so it serves in the second. Nor would it help to wait for the other hosts, whose disks are the same too.
+
+## What is checked
+Wherever the histories differ. A machine that has not rebooted has its marker, and a replica that was not restored has its log. A host that took part has a watermark, which is compared whatever the operator has said. [No transaction uses both hosts](copies-of-different-times-serve-halves.md) before that. [The manual](../../docs/recovery.md#restoring-a-whole-cluster) lists what watermarks miss.
 
 ## Tests
 `a_restored_group_notices_the_loss_of_a_commit_that_no_other_host_has_seen` is expected to fail.

@@ -1,15 +1,18 @@
-# No backup can be taken while one host's log has a full disk
+# No backup could be taken while one host's log had a full disk
 
-Found by an independent check. Open.
-
-## How it showed
-The command said that the host was silent.
+Found by an independent check. Fixed.
 
 ## The cause
-The host cannot log the cut, and its guardians stand in only once it has stopped.
+The host could not log the cut, and its guardians stand in only once it has stopped.
+
+## The fix
+Such a log stands still, so the host pins its ledger as it is. A majority confirms that it still leads, in place of committing the record.
 
 ## What was tried
-The command now names the disk and the way out. Room kept for the record would run out after some cuts. The guardians could stand in only by deposing a host that still answers reads.
+At first the command only named the disk. Room kept for the record would run out after some cuts.
+
+## What it costs
+Nothing.
 
 ## Tests
-`a_backup_is_taken_beside_a_full_disk` is expected to fail.
+`a_backup_is_taken_beside_a_full_disk`.

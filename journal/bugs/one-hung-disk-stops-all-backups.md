@@ -16,4 +16,4 @@ Found by an independent check. Fixed.
 
 **What it costs:** each such cut waits 3 s for the host first. That replica keeps nothing for the backup, so a checkpoint there spoils the attempt.
 
-**Test:** `a_guardian_supplies_the_records_of_a_cut_only_if_its_log_reaches_that`. The tests' slow disk still reads, so only the independent check shows the command's part.
+**Test:** `a_guardian_supplies_the_records_of_a_cut_only_if_its_log_reaches_that`. `a_backup_is_taken_beside_a_disk_that_hangs` shows the command's part.

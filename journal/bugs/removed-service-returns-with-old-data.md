@@ -1,6 +1,6 @@
 # A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs. **Control:** while the removed host's log is kept, calls fail.
 
 **Cause, from reading:** `Candidate::ask` (`crates/core/src/failover/claim.rs`) leaves dissolved groups out, so the host's own old copy is the newest that it finds. `choose` goes by that copy's list, although the map's list is empty and no longer has this host.
+
+**The fix:** a claim gives up if the map's list is empty and its copy's list has a host whose log is dissolved.
+
+**What it costs:** nothing.
+
+**Test:** `a_service_that_was_removed_with_its_only_host_never_opens_from_an_old_copy`.

@@ -1,12 +1,15 @@
-# `fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since
+# `fleet replace` missed an edit that only the dead host's config had, if no `fleet` command had run since
 
-Found by an independent reading. Open.
+Found by an independent reading. Fixed.
 
 ## The cause
-Only that machine and the operator's copy hold a config.
+Only that machine and the operator's copy held a config.
 
-## What was tried
-Edits that other hosts share are [found](replace-revives-a-revoked-right.md). For the rest, each daemon would have to log its config at every start and reload. That is a new record, and was not built.
+## The fix
+A daemon sends its guardians the config that it has loaded, at each start and reload, and they store it. `replace` takes that unless the operator's copy is later. A config grants rights, so two guardians must agree, or else the command stops and shows the file. Daemons of 0.2.0 neither send nor keep one.
+
+## What it costs
+One small file on each guardian, written off the event loop. Guardians can read any secret in the config, as they can all the host's data.
 
 ## Tests
-`a_replacement_has_an_edit_that_no_command_has_seen` is expected to fail.
+`a_replacement_has_an_edit_that_no_command_has_seen` and `a_replacement_has_an_edit_that_was_only_reloaded_although_its_guardians_have_restarted`.

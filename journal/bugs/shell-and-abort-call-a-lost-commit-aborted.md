@@ -1,6 +1,6 @@
 # After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 4 of 4 runs after a restore, and 1 of 1 after `refound`. **Control:** of a transaction from before the cut, all three say that it has committed.
 
 **Cause, from reading:** only `ask` in `crates/cli/src/inspect/outcome.rs` calls `Probe::may_have_lost`. The shell and `abort` print the plain outcome.
+
+**The fix:** `abort` uses the words of `outcome`, and exits with 1. The shell goes through the SDK, which calls such a transaction forgotten.
+
+**What it costs:** nothing.
+
+**Test:** `copies_of_different_times_are_not_served_until_the_operator_accepts_the_loss`, for `abort`.

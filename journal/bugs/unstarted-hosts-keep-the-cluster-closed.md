@@ -1,15 +1,15 @@
-# Four hosts that reboot stay closed if two hosts were added and have not started yet
+# Four hosts that rebooted stayed closed if two hosts had been added and had not started yet
 
-Found by an independent check. Open.
-
-## How it showed
-Every host that had ever run was back, and none opened. Starting an added host ends the wait, and so does vouching.
+Found by an independent check. Fixed.
 
 ## The cause
-A group of four asks hosts outside it whether its members have changed, and wants one of two outsiders to answer. [The same rule](whole-group-waits-for-the-fleet.md) makes a group wait for the rest of the fleet.
+A group of four [asks hosts outside it](whole-group-waits-for-the-fleet.md) whether its members have changed, and wanted one of the two outsiders to answer.
 
-## What was tried
-Nothing was built. The four hold the same disks as if they had been restored from the moment after the `add`, while the new hosts had since taken seats in their groups. That takes more bad disks than a group bears, so the rule could be eased, but it was not modelled.
+## The fix
+A recovery that has heard all other hosts of its panel does without one of which no guardian has an entry, if each of those has its own log. To mislead it, all three guardians must be restored from before that host's first start. The same disks from just before the `add` would not have asked it either. A move still needs the full census.
+
+## What it costs
+From the second round on, a census also asks the silent hosts' guardians.
 
 ## Tests
-`four_hosts_open_after_a_reboot_although_two_added_ones_have_yet_to_start` is expected to fail.
+`four_hosts_open_after_a_reboot_although_two_added_ones_have_yet_to_start`. The rule was not added to the models.

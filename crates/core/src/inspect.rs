@@ -19,7 +19,11 @@ use amalgam_wire::{
 use prost::Message as _;
 
 use crate::{
-    SessionId, State, Time, context::Context, deadlock::Detector, replica::Standing, txn::Table,
+    SessionId, State, Time,
+    context::Context,
+    deadlock::Detector,
+    replica::{Standing, Ticket},
+    txn::Table,
 };
 
 /// These keep the making of a report short.
@@ -57,6 +61,8 @@ pub(crate) struct Inspector {
     /// The hosts that have asked this one, which take turns.
     askers: VecDeque<(HostId, VecDeque<Asked>)>,
     rested_at: Time,
+    /// See [`Question::polls`].
+    confirmation: Ticket,
     processes: BTreeMap<SessionId, Process>,
     /// Each with the time of its end.
     slow: VecDeque<(Time, Slow)>,
@@ -72,6 +78,7 @@ impl Inspector {
             under_way: BTreeMap::new(),
             askers: VecDeque::new(),
             rested_at: now,
+            confirmation: Ticket::default(),
             processes: BTreeMap::new(),
             slow: VecDeque::new(),
             vm_generation: None,
@@ -102,6 +109,12 @@ impl Inspector {
                 cx.notify(session, Inspected { tag, host, report: None, removed: true });
             }
             Some(_) => {
+                if question.polls()
+                    && host == cx.config.host
+                    && self.confirmation <= cx.replicas.confirmed()
+                {
+                    self.confirmation = cx.replicas.confirm();
+                }
                 question.about.truncate(ABOUT_MAX);
                 self.last_id = self.last_id.wrapping_add(1);
                 let errand = Errand { id: self.last_id, tag, question: Some(question) };
@@ -241,6 +254,7 @@ impl Inspector {
             protocol: Some(PEER_VERSION),
             active_protocol: Some(cx.config.placement.protocol()),
             vm_generation: self.vm_generation,
+            is_unconfirmed: (cx.replicas.confirmed() < self.confirmation).then_some(true),
             ..Summary::default()
         };
         let figures = question.figures.then(|| Figures {

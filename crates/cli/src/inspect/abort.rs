@@ -51,17 +51,18 @@ pub fn run(Args { txn: named, json, daemons }: Args) -> Result<bool> {
             break outcome;
         }
     };
-    let is_aborted = outcome == Outcome::Aborted;
+    let words = outcome::explain(&mut probe, txn, outcome)?;
+    let is_aborted = words == outcome::words(Outcome::Aborted);
     if json {
-        text::print_json(&json!({ "txn": txn, "outcome": outcome::word(outcome) }))?;
+        text::print_json(&json!({ "txn": txn, "outcome": outcome::first_word(words) }))?;
     } else {
         if txn != named {
             text::print(&format!(
                 "{named} is committed by a checkpoint, and its locks went to {txn}."
             ))?;
         }
-        let refusal = if is_aborted { "" } else { " was NOT aborted. It" };
-        text::print(&format!("{txn}{refusal} is {}.", outcome::words(outcome)))?;
+        let refusal = if outcome == Outcome::Aborted { "" } else { " was NOT aborted. It" };
+        text::print(&format!("{txn}{refusal} is {words}."))?;
     }
     Ok(is_aborted)
 }

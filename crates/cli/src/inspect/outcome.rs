@@ -42,7 +42,13 @@ pub fn run(args: Args) -> Result<bool> {
 /// The outcome in words.
 pub fn ask(daemons: &Daemons, host: Option<HostId>, txn: TxnId) -> Result<&'static str> {
     let mut probe = connect(daemons, host)?;
-    Ok(match probe.outcome(txn)? {
+    let outcome = probe.outcome(txn)?;
+    explain(&mut probe, txn, outcome)
+}
+
+/// Like [`words`], but a commit that may have been lost is not called aborted.
+pub fn explain(probe: &mut Probe, txn: TxnId, outcome: Outcome) -> Result<&'static str> {
+    Ok(match outcome {
         Outcome::Aborted if probe.may_have_lost(txn)? => {
             "unknown: it is from before a restore, a rescue or the last resort. This cluster has no \
              commit of it, and treats it as aborted"
@@ -66,7 +72,7 @@ pub fn word(outcome: Outcome) -> &'static str {
     first_word(words(outcome))
 }
 
-fn first_word(sentence: &str) -> &str {
+pub fn first_word(sentence: &str) -> &str {
     // No log records the commit of a transaction that changed nothing.
     if sentence == words(Outcome::Aborted) {
         return "aborted_or_read_only";

@@ -65,6 +65,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let patience = Duration::from_secs(args.timeout.into());
     let mut fleet = Fleet::open(Layout(args.dir), patience, |news| eprintln!("{news}"))?;
     fleet.ensure_answers()?;
+    fleet.check_services();
     let changed = match &args.command {
         Command::Add { name, is: (server, host), standby } => {
             fleet.add_service(name, (server, *host), standby).map(|()| Some(name))?

@@ -149,3 +149,13 @@ fn replacing_a_silent_host_lets_any_operator_end_the_old_key() {
     fleet(first.path(), "replace 3");
     assert_eq!(fleet(second.path(), "rotate 0")["authorities"].to_string(), "[1]");
 }
+
+#[test]
+fn no_certificate_is_spared_while_a_host_may_go_back_to_a_release_that_would_refuse_it() {
+    let cluster = Fixture::plain(4);
+    cluster.during(Fault::Kill, &cluster.hosts(), || crate::upgrade::forget_protocol(&cluster));
+    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
+    refused(cluster.directory(), "rotate --authority", "STILL GOOD");
+    fleet(cluster.directory(), "replace 3");
+    assert_eq!(fleet(cluster.directory(), "rotate 0")["authorities"].to_string(), "[1]");
+}

@@ -254,3 +254,20 @@ fn a_collector_with_tls_or_an_unknown_path_is_refused() {
         ["line 2", why].iter().for_each(|part| assert_says(&said, part));
     }
 }
+
+#[test]
+fn an_idle_host_that_is_cut_off_is_not_called_ready() {
+    let (cluster, [address]) = (Fixture::rigged(4), free_addresses());
+    let config = cluster.layout().config(1);
+    let text = format!("metrics = {address:?}\n{}", fs::read_to_string(&config).unwrap());
+    cluster.during(Fault::Kill, &[1], || fs::write(&config, text).unwrap());
+    crate::backup::run(cluster.directory(), "service add money --is billing@1 --dir .");
+    let is_ready = || get(&address, "/readyz").unwrap() == "ready\n";
+    let is_listed = || amalgam(cluster.directory(), &["service", "list", "--dir", "."]).0;
+    for says_well in [&is_ready as &dyn Fn() -> bool, &is_listed] {
+        crate::fleet::fleet(cluster.directory(), "show --wait");
+        crate::backup::wait_until(is_listed);
+        cluster.during(Fault::Cut { one_way: false }, &[1], || assert!(!says_well()));
+    }
+    crate::backup::wait_until(is_ready);
+}

@@ -144,3 +144,32 @@ fn the_unit_keeps_a_superseded_copy_down_through_a_reboot() {
         assert_eq!(directory.path().join("superseded").exists(), is_marked);
     }
 }
+
+#[test]
+fn a_config_is_installed_however_an_editor_has_spelled_it() {
+    let directory = one_host();
+    let config = directory.path().join("host-0/amalgam.toml");
+    let text = fs::read_to_string(&config).unwrap().replace("\nauthority", "\n  authority");
+    let text = text.replace("\"host.key\"", "'host.key' # secret").replace("socket = ", "socket=");
+    fs::write(config, format!("\u{feff}{}", text.replace('\n', " \r\n"))).unwrap();
+    let is_sound = |config: &str| {
+        let config = amalgam_daemon::HostConfig::load(&directory.path().join(config)).unwrap();
+        assert_eq!(config.socket, Path::new("/run/amalgam/socket"));
+        matches!(config.verify_log().unwrap(), amalgam_daemon::Finding::Sound(_))
+    };
+
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/container/amalgam-container");
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", &format!("tar -c -C host-0 . | sh {script} install")])
+        .current_dir(&directory);
+    assert!(shell.env("AMALGAM_VOLUME", directory.path()).status().unwrap().success());
+    assert!(is_sound("host/amalgam.toml"));
+
+    assert_eq!(install(directory.path()), (true, String::new()));
+    assert!(is_sound("etc/amalgam.toml"));
+    assert_says(
+        fs::read_to_string(directory.path().join("etc/amalgam.toml")).unwrap(),
+        "state/host.key",
+    );
+}

@@ -361,3 +361,16 @@ fn a_rescue_doubts_the_disks_of_hosts_that_have_since_lost_their_seats() {
     let line = said.lines().find(|it| it.starts_with("The log of host 0 ")).unwrap();
     assert!(!line.contains("has every commit"), "it calls a log whole that lacks a commit");
 }
+
+#[test]
+fn a_limit_of_zero_in_a_config_of_the_previous_release_stops_no_new_cluster() {
+    let old = Fixture::plain(1);
+    old.deposit(0, &[0]);
+    old.terminate(0).unwrap();
+    let config = old.layout().config(0);
+    fs::write(&config, fs::read_to_string(&config).unwrap() + "[limits.user]\nwaits = 0\n")
+        .unwrap();
+    let (new, said) = rescue(&old, &[0], "");
+    assert_says(said, "limits.user.waits is 1");
+    assert_eq!(new.balance(0), 1);
+}

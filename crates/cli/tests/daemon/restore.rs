@@ -16,7 +16,7 @@ fn copies_of_different_times_are_not_served_until_the_operator_accepts_the_loss(
     cluster.deposit(0, &[1, 6]);
     fleet(cluster.directory(), "show --wait");
     let early = cluster.snapshot(&low, Instant::now()).unwrap();
-    (0..10).for_each(|_| _ = cluster.deposit(0, &[1, 6]));
+    let lost = [(); 10].map(|()| cluster.deposit(0, &[1, 6]))[9].to_string();
     let down = high.map(|host| cluster.terminate(host).unwrap());
     high.into_iter().for_each(|host| cluster.lose_marker(host).unwrap());
     let restored = cluster.apply(Fault::Rollback(early), &low).unwrap();
@@ -41,6 +41,10 @@ fn copies_of_different_times_are_not_served_until_the_operator_accepts_the_loss(
     cluster.during(Fault::Kill, &cluster.hosts(), || ());
     cluster.deposit(0, &[1, 6]);
     assert_eq!([1, 6].map(|host| cluster.balance(host)), [2, 12]);
+    for (command, host) in [("outcome", "host-0"), ("outcome", "host-6"), ("abort", "host-6")] {
+        let (succeeded, said) = amalgam(cluster.directory(), &[command, &lost, "--dir", host]);
+        assert!(!succeeded && said.contains("unknown"), "{command}: {said}");
+    }
 }
 
 #[test]

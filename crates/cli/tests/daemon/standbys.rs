@@ -305,3 +305,34 @@ fn a_standby_whose_own_log_has_a_gap_leaves_the_service_to_the_next() {
     let _stopped = cluster.terminate(1).unwrap();
     assert_eq!(ask(&cluster, 1, "billing", "balance acme"), "1");
 }
+
+#[test]
+fn a_service_that_was_removed_with_its_only_host_never_opens_from_an_old_copy() {
+    let cluster = Fixture::start(5, |mut spec| {
+        spec.settings.outcome_retention_s = Some(2);
+        spec
+    });
+    let (directory, show) =
+        (cluster.directory(), || crate::fleet::fleet(cluster.directory(), "show --wait"));
+    let first = crate::backup::start_store(&cluster, 1, "shelf");
+    ask(&cluster, 1, "shelf", "tea=old");
+    run(directory, "service add quay --is shelf@1 --standby 2 --dir .");
+    let second = crate::backup::start_store(&cluster, 2, "shelf");
+    drop(first);
+    crate::backup::wait_until(|| {
+        amalgam(directory, &["service", "list", "--dir", "."]).1.contains("shelf   2")
+    });
+    ask(&cluster, 2, "shelf", "tea=new");
+    run(directory, "service add quay --is shelf@2 --dir .");
+    drop(second);
+    crate::fleet::fleet(directory, "remove 2 --yes --accept-data-loss");
+    crate::backup::wait_until(|| {
+        show()["groups"].as_array().unwrap().iter().all(|it| it["ward"] != 2)
+    });
+
+    let claims = || cluster.status(1).unwrap().counters["service_claims"];
+    let serves = || cluster.status(1).unwrap().servers.contains(&"shelf".into());
+    let (before, _again) = (claims(), crate::backup::start_store(&cluster, 1, "shelf"));
+    crate::backup::wait_until(|| claims() > before + 1 || serves());
+    assert!(!serves(), "it has opened with its old copy");
+}

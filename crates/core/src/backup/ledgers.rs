@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use amalgam_wire::{HostId, Outcome, record::Loss};
+use amalgam_wire::{HostId, Outcome, TxnId, record::Loss};
 
 use crate::ledger::{Ledger, Settlement};
 
@@ -21,6 +21,12 @@ impl Ledgers {
             let own = self.0.get(&lacking.host).map(Ledger::watermarks);
             own.is_some_and(|it| it.generation() <= lacking.generation && it.lacks(lacking))
         })
+    }
+
+    /// Whether the cut has no log of this host, although another log has seen some of it.
+    pub fn misses(&self, host: HostId) -> bool {
+        !self.0.contains_key(&host)
+            && self.0.values().any(|it| !it.watermarks().seen().of(host).is_empty())
     }
 
     /// The latest term that any of them knows of.
@@ -46,12 +52,14 @@ impl Ledgers {
         is_newest && ledger.stream(server).is_some_and(|it| it.tail < it.next)
     }
 
-    /// Ends the server's open transactions as their birth hosts' ledgers say. None if there is no such server, or
-    /// its host has yet to collect the redo of a format before 8.
+    /// Ends the server's open transactions as their birth hosts' ledgers say. None if there is no such server.
     pub fn settle(&self, host: HostId, server: &str) -> Option<Settlement> {
-        let parts = self.0.values().flat_map(|birth| birth.held().of_host(host, None));
-        self.0.get(&host)?.settle(server, parts, |txn| {
-            Some(self.0.get(&txn.birth).is_some_and(|it| it.outcome(txn) == Outcome::Committed))
-        })
+        let ledger = self.0.get(&host)?;
+        let parts = || self.0.values().flat_map(|birth| birth.held().of_host(host, None));
+        let has_committed = |txn: TxnId| {
+            self.0.get(&txn.birth).is_some_and(|it| it.outcome(txn) == Outcome::Committed)
+        };
+        (ledger.settle_unnamed(server, parts(), has_committed))
+            .or_else(|| ledger.settle(server, parts(), |txn| Some(has_committed(txn))))
     }
 }

@@ -47,9 +47,6 @@ pub(super) fn handle_step(cx: &mut Context, from: HostId, step: RollCallStep) {
         Comparing::Question if host == own || cx.replicas.guardians(host).contains(&own) => {
             if host == own {
                 cx.comparison.check(asker, &step.marks, &cx.replicas);
-                if from != asker && cx.comparison.roll_call.note_question(asker) {
-                    send(cx, from, question(cx, asker));
-                }
             } else {
                 cx.replicas.doubt(cx.now, host, &mut cx.out);
             }
@@ -71,7 +68,7 @@ pub(super) fn flush(cx: &mut Context) {
     for host in Vec::from_iter(cx.comparison.exchange.unanswered.keys().copied()) {
         answer_for(cx, host);
     }
-    if let Some((hosts, since)) = cx.comparison.roll_call.take_round(cx.now) {
+    if let Some((hosts, since)) = cx.comparison.roll_call.take_round(cx.now, &cx.config.placement) {
         for host in hosts {
             if relays::are_used(&cx.config) {
                 let relay = relays::choose(cx, host, since);

@@ -2,21 +2,22 @@
 //! serves. That is so when three of its replicas, or most, have started without proof, as after a reboot.
 //!
 //! Guardians [answer](super::exchange) for a host that is down. A dead group must not keep it closed either, so it waits
-//! only a short time. It asks each silent host again when that shows a sign of life. It does not wait at all if the
-//! operator rules a restore out. Until two hosts have compared, no transaction may use both.
+//! only a short time. It goes on asking, and does so at once when a silent host shows a sign of life. It does not wait at
+//! all if the operator rules a restore out. Until two hosts have compared, no transaction may use both.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use amalgam_wire::{HostId, peer::Message, replica::Body};
 
 use crate::{
-    Config, State, Time, relays,
+    Config, Placement, State, Time, relays,
     replica::{BAD_DISKS_BORNE, Quorums, Replicas, STRAGGLER_WAIT},
 };
 
 const WAIT: Duration = Duration::from_secs(2);
 const ASK_INTERVAL: Duration = Duration::from_millis(150);
 const ASK_INTERVAL_RELAYED: Duration = Duration::from_millis(500);
+const ASK_INTERVAL_OPEN: Duration = Duration::from_millis(500);
 
 pub struct RollCall {
     host: HostId,
@@ -35,13 +36,11 @@ pub struct RollCall {
 
 /// The time in which a host asks all others, again and again.
 struct Rounds {
-    /// Those for which no guardian has answered either.
-    awaited: BTreeSet<HostId>,
     since: Time,
     until: Time,
     interval: Duration,
     ask_at: Time,
-    /// Otherwise it asks once, and opens meanwhile.
+    /// Otherwise it opens meanwhile.
     must_wait: bool,
 }
 
@@ -69,11 +68,13 @@ impl RollCall {
     }
 
     pub fn note_message(&mut self, from: HostId, message: &Message) {
-        if matches!(message, Message::Call(_))
-            || matches!(message, Message::Return(it) if !it.ballots.is_empty())
+        if !self.is_waiting()
+            && (matches!(message, Message::Call(_))
+                || matches!(message, Message::Return(it) if !it.ballots.is_empty()))
         {
             // Its watermarks have come first on this link.
             self.uncompared.remove(&from);
+            self.rounds.take_if(|_| self.uncompared.is_empty());
         }
         if let (Some(unproven), Message::Replica(message)) = (&mut self.unproven, message) {
             let lacks_proof = match &message.body {
@@ -107,7 +108,6 @@ impl RollCall {
         let may_wait = Quorums::of(guardians.len() + 1).recovers_by_count();
         let until = now + if may_wait { WAIT + STRAGGLER_WAIT } else { WAIT };
         self.rounds = (!self.silent.is_empty()).then(|| Rounds {
-            awaited: self.silent.clone(),
             since: now,
             until,
             interval: if relays::are_used(config) { ASK_INTERVAL_RELAYED } else { ASK_INTERVAL },
@@ -124,16 +124,11 @@ impl RollCall {
             self.silent.remove(&host);
             self.returned.remove(&host);
         }
-        self.rounds.take_if(|it| it.awaited.remove(&host) && it.awaited.is_empty());
+        self.rounds.take_if(|_| self.uncompared.is_empty());
     }
 
     pub fn uncompared(&self) -> &BTreeSet<HostId> {
         &self.uncompared
-    }
-
-    /// A question has come from this host. True if it is to be asked in turn.
-    pub fn note_question(&mut self, asker: HostId) -> bool {
-        self.uncompared.contains(&asker) && self.asked.insert(asker)
     }
 
     pub fn handle_link_lost(&mut self, peer: HostId) {
@@ -145,19 +140,25 @@ impl RollCall {
     }
 
     /// The hosts to ask now, if a round is due, and since when they have been awaited.
-    pub fn take_round(&mut self, now: Time) -> Option<(BTreeSet<HostId>, Time)> {
-        let rounds = self.rounds.take_if(|it| it.ask_at <= now)?;
-        let Rounds { since, until, interval, .. } = rounds;
-        if now >= until {
-            let silent = Vec::from_iter(rounds.awaited.iter().take(16));
+    pub fn take_round(&mut self, now: Time, map: &Placement) -> Option<(BTreeSet<HostId>, Time)> {
+        let mut rounds = self.rounds.take_if(|it| it.ask_at <= now)?;
+        self.uncompared.retain(|&it| map.state(it) != Some(State::Removed));
+        if rounds.must_wait && now >= rounds.until {
+            let silent = Vec::from_iter(self.uncompared.iter().take(16));
             tracing::warn!(?silent, "opens without having compared its log with these hosts'");
-            self.asked.clear();
-            return None;
+            rounds.must_wait = false;
         }
-        let (hosts, ask_at) = (rounds.awaited.clone(), (now + interval).min(until));
-        self.asked.extend(&hosts);
-        self.rounds = rounds.must_wait.then_some(Rounds { ask_at, ..rounds });
-        Some((hosts, since))
+        match now < rounds.until {
+            true => self.asked.extend(&self.uncompared),
+            false => self.asked.clear(),
+        }
+        rounds.ask_at = match rounds.must_wait {
+            true => (now + rounds.interval).min(rounds.until),
+            false => now + ASK_INTERVAL_OPEN,
+        };
+        let since = rounds.since;
+        self.rounds = (!self.uncompared.is_empty()).then_some(rounds);
+        Some((self.uncompared.clone(), since))
     }
 
     /// The hosts to ask now because they are back. There is a link to each.

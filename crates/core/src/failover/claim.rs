@@ -245,6 +245,12 @@ impl Candidate {
         // The operator has given up whatever a removed host's log held when it was dissolved.
         let mut groups =
             BTreeSet::from_iter(claim.awaited().filter(|&it| !cx.replicas.is_dissolved(it)));
+        if claim.awaited().any(|it| cx.replicas.is_dissolved(it))
+            && service_of(cx, &self.server).is_some_and(|it| it.candidates.is_empty())
+        {
+            self.setback = Some("the service was removed with its only host");
+            return self.give_up(cx);
+        }
         // A log that has lost its end may have lost a change of the list, and then only the map leads to the newest copy.
         let wanted = service_of(cx, &self.server).into_iter().flat_map(|it| &it.candidates);
         groups.extend(wanted.filter(|&it| !claim.answers.contains_key(it) && is_member(cx, *it)));

@@ -306,6 +306,11 @@ impl Host {
         self.cx.replicas.kept_bytes = bytes;
     }
 
+    /// What the driver has last said of that.
+    pub fn kept_bytes(&self) -> u64 {
+        self.cx.replicas.kept_bytes
+    }
+
     /// The last turns before a stop, in which only the disk has work. True once there is none.
     pub fn come_to_rest(&mut self, now: Time) -> bool {
         self.cx.replicas.come_to_rest(now, &mut self.cx.out)

@@ -67,6 +67,26 @@ impl Ledger {
         })
     }
 
+    /// The same for a log of a format before 8 that was not stopped in order, or else none. Its votes were not all
+    /// logged, and its parts have no names, but their records keep their numbers.
+    pub fn settle_unnamed<'a>(
+        &self,
+        server: &str,
+        parts: impl Iterator<Item = &'a Part>,
+        has_committed: impl Fn(TxnId) -> bool,
+    ) -> Option<Settlement> {
+        let stream = self.stream(server).filter(|_| !self.trusted.is_empty())?;
+        let redo = parts.flat_map(|it| &it.redo).filter(|it| it.server == server);
+        let missing = BTreeMap::from_iter(redo.map(|it| (it.lsn, it))).split_off(&stream.next);
+        let collected = missing.into_values().zip(stream.next..);
+        let aborted = self.writers(server).filter(|&(txn, ..)| !has_committed(txn));
+        Some(Settlement {
+            aborted: stream.aborted.clone(),
+            aborted_from: aborted.map(|(txn, _, first)| (txn, first)).collect(),
+            collected: collected.map(|(it, lsn)| Data { lsn, ..it.clone() }).collect(),
+        })
+    }
+
     /// The server's first record that has no fate yet.
     pub fn first_undecided(&self, server: &str) -> Option<Lsn> {
         self.writers(server).map(|(.., first)| first).min()

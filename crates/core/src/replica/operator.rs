@@ -216,6 +216,17 @@ impl Replicas {
         self.changed_rosters().filter_map(terms).collect()
     }
 
+    /// Whether the birth host's log has begun a new generation since, other than by its latest last resort. That skips
+    /// far more terms than a restore can have lost.
+    pub fn has_accepted_loss_since(&self, txn: amalgam_wire::TxnId) -> bool {
+        self.ledger(txn.birth).is_some_and(|ledger| {
+            let generation = ledger.watermarks().generation();
+            ledger.term().saturating_sub(txn.term) >= super::group::LEAP / 2
+                && generation > 0
+                && self.roster(txn.birth).is_some_and(|it| it.founded != generation)
+        })
+    }
+
     /// The last resort, for a group whose majority is gone for good: this replica becomes the truth,
     /// and the other members start from nothing. Returns what may be lost, in plain words.
     pub fn refound(

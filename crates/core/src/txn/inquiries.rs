@@ -203,7 +203,12 @@ impl Inquiries {
         }
         let held = cx.replicas.ledger(txn.birth).filter(|_| outcome == Outcome::Committed);
         let parts = held.into_iter().flat_map(|ledger| ledger.held().of_txn(txn));
-        Some(Verdict { parts: parts.map(Part::without_redo).collect(), ..plain(txn, outcome) })
+        let is_lost = outcome == Outcome::Aborted && cx.replicas.has_accepted_loss_since(txn);
+        Some(Verdict {
+            parts: parts.map(Part::without_redo).collect(),
+            may_be_lost: is_lost.then_some(true),
+            ..plain(txn, outcome)
+        })
     }
 
     fn outcome(&mut self, cx: &mut Context, table: &Table, txn: TxnId) -> Option<Outcome> {
@@ -280,7 +285,7 @@ impl Inquiries {
                 let is_given_up = verdict.outcome() == Outcome::Aborted
                     && (cx.replicas.given_up_terms().iter())
                         .any(|it| it.birth == birth && (it.from..it.below).contains(&term));
-                let may_be_lost = is_given_up.then_some(true);
+                let may_be_lost = is_given_up.then_some(true).or(verdict.may_be_lost);
                 cx.notify(session, Known { tag, outcome: verdict.outcome, may_be_lost })
             }
         }
@@ -288,5 +293,5 @@ impl Inquiries {
 }
 
 fn plain(txn: TxnId, outcome: Outcome) -> Verdict {
-    Verdict { txn, outcome: outcome.into(), parts: Vec::new() }
+    Verdict { txn, outcome: outcome.into(), ..Verdict::default() }
 }

@@ -53,7 +53,7 @@ fn votes_acknowledgements_and_outcomes_count_only_from_those_whose_word_they_are
         stage.vote(server, Vote::Recoverable);
         steal(&mut stage);
         for outcome in [Outcome::Committed, Outcome::Aborted] {
-            let verdicts = vec![Verdict { txn, outcome: outcome.into(), parts: Vec::new() }];
+            let verdicts = vec![Verdict { txn, outcome: outcome.into(), ..Default::default() }];
             stage.input(1, Input::Message(IMPOSTOR, Verdicts { verdicts, news: None }.into()));
         }
         let abort = peer::Abort { txn, ..Default::default() };

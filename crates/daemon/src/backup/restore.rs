@@ -14,7 +14,7 @@ use prost::Message;
 use super::{Archive, CutName, Manifest, Narrate, Progress, Run, fresh_files::FreshFiles};
 use crate::{
     Cluster, Member, certificate,
-    setup::{Logs, Remains, in_parallel},
+    setup::{Logs, Options, Remains, in_parallel},
 };
 
 /// One cut, whose manifest and ledgers are intact and agree. Its records are checked as they are read.
@@ -72,6 +72,7 @@ impl<'a> Cut<'a> {
             !self.configs()?.is_empty(),
             "it has no host's config, so `restore` needs --configs"
         );
+        self.configs()?.values().try_for_each(|it| Options::read_stored(it).map(drop))?;
         let progress = Progress::new("verified", self.manifest.bytes(), self.narrate);
         in_parallel(&Vec::from_iter(self.ledgers.0.keys()), |&&host| {
             self.all_records(host).try_for_each(|run| run.map(|it| progress.add(bytes_of(&it))))

@@ -23,6 +23,8 @@ use crate::{
 /// A link that is cut, or whose other end has stolen the old key, never shows the new one. It must not
 /// keep that key good for long.
 const PROVING_TIME: Duration = Duration::from_secs(5);
+/// The version of the protocol that has `Retire.spared`.
+const SPARING_SINCE: u32 = 11;
 
 impl Fleet {
     /// Makes a new authority, and replaces the key in the directory. The old one can sign until
@@ -152,11 +154,10 @@ impl Fleet {
         } else if let Err(why) = self.ensure_certificates_are_known(behind()) {
             (self.narrate)(&format!("the old authority is not retired: {why}"));
             return Ok(());
-        } else if !spared.is_empty()
-            && !self.replies.values().flatten().all(|it| it.answer.spares_certificates())
-        {
+        } else if !spared.is_empty() && self.protocol() < SPARING_SINCE {
             (self.narrate)(
-                "the old authority is not retired: hosts of the previous release would shut out those that were missed. Finish the upgrade, or replace the missed hosts",
+                "the old authority is not retired: the previous release would shut out the hosts that \
+                 were missed. Bring those back or replace them, or finalize the upgrade",
             );
             return Ok(());
         }

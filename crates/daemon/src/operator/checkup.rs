@@ -3,10 +3,12 @@
 //! is made to write, and each leader to hear from all its followers.
 
 use std::{
+    collections::BTreeSet,
     thread,
     time::{Duration, Instant},
 };
 
+use amalgam_core::replica::quorum;
 use amalgam_wire::fleet::Check;
 use anyhow::Result;
 
@@ -33,6 +35,25 @@ impl Fleet {
             }
             thread::sleep(pause);
             pause = (2 * pause).min(super::POLL_PAUSE);
+        }
+    }
+
+    /// Lets each host of a named service find out whether it still reaches its guardians.
+    pub fn check_services(&mut self) {
+        let hosts = self.cluster.services().into_iter().flat_map(|it| it.candidates);
+        let mut unsure = BTreeSet::from_iter(hosts.filter(|&it| self.is_open(it)));
+        let (began, mut action) = (Instant::now(), Some(Check {}.into()));
+        while !unsure.is_empty() && began.elapsed() < PATIENCE {
+            let replies = self.tell(unsure.iter().map(|&host| (host, action.clone())));
+            self.replies.extend(replies.into_iter().filter(|(_, reply)| reply.is_ok()));
+            unsure.retain(|&host| {
+                let own = self.replicas().find(|&(at, it)| (at, it.group) == (host, host));
+                own.is_some_and(|(_, it)| {
+                    it.members.len() - it.unanswered.len() < quorum(it.members.len())
+                })
+            });
+            action = None;
+            thread::sleep(PAUSE);
         }
     }
 

@@ -91,8 +91,8 @@ impl Fleet {
         Ok(())
     }
 
-    /// Fails if a new decree would rest on unconfirmed ones. It sets those aside that were dropped.
-    pub(super) fn prepare_to_sign(&mut self, lock: &Lock) -> Result<()> {
+    /// Fails if the map may have changes that a restore has undone.
+    pub(super) fn ensure_confirmed(&self) -> Result<()> {
         ensure!(
             self.unconfirmed.is_empty(),
             "{}, and too few hosts answer to tell why. If the hosts were restored from earlier copies, \
@@ -100,6 +100,12 @@ impl Fleet {
              and restart them",
             self.unconfirmed_in_words()
         );
+        Ok(())
+    }
+
+    /// Fails if a new decree would rest on unconfirmed ones. It sets those aside that were dropped.
+    pub(super) fn prepare_to_sign(&mut self, lock: &Lock) -> Result<()> {
+        self.ensure_confirmed()?;
         if !self.disowned.is_empty() {
             // Another command may have been just about to deliver them.
             self.exchange()?;

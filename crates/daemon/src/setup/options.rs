@@ -36,7 +36,30 @@ impl Options {
 
     /// Those of a config file, and in words what they are.
     pub(crate) fn read(path: &Path) -> Result<(Self, String)> {
-        let read = || Self::parse(&fs::read_to_string(path)?);
+        Self::read_with(path, Self::parse)
+    }
+
+    /// The same for a config in a backup, which cannot be edited. 0.2.0 took limits of 0, which become 1.
+    pub(crate) fn read_stored(path: &Path) -> Result<(Self, String)> {
+        let mut lifted = Vec::new();
+        let (options, account) = Self::read_with(path, |text| {
+            let mut keys = Self { table: text.parse()?, paths: Vec::new() }.by_key();
+            for (key, value) in keys.iter_mut().filter(|(key, _)| key.starts_with("limits.")) {
+                if value.as_integer() == Some(0) {
+                    *value = 1.into();
+                    lifted.push(format!(" Its {key} is 1, since 0 is no longer allowed."));
+                }
+            }
+            match lifted.is_empty() {
+                true => Self::parse(text),
+                false => Self::parse(&Self::from_keys(keys).table.to_string()),
+            }
+        })?;
+        Ok((options, account + &lifted.concat()))
+    }
+
+    fn read_with(path: &Path, parse: impl FnOnce(&str) -> Result<Self>) -> Result<(Self, String)> {
+        let read = || parse(&fs::read_to_string(path)?);
         let options = read().with_context(|| format!("cannot use {}", path.display()))?;
         let mut account = format!("Its config is from {}: {options}.", path.display());
         if !options.paths.is_empty() {

@@ -202,7 +202,7 @@ impl<L: Logs> Remains<L> {
             let own = self.configs.get(&host).cloned();
             let copy = configs.map(|it| it.join(host_name(host)).with_extension("toml"));
             if let Some(path) = own.into_iter().chain(copy).find(|path| path.exists()) {
-                known.insert(host, Options::read(&path)?);
+                known.insert(host, Options::read_stored(&path)?);
             }
         }
         ensure!(

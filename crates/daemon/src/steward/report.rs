@@ -8,7 +8,6 @@ use amalgam_wire::{
 };
 
 use super::{Parts, Steward};
-use crate::disk::wreck;
 
 /// So many of the servers that lack records are named to the operator.
 const SERVERS_NAMED_MAX: usize = 16;
@@ -35,13 +34,12 @@ impl Steward {
             holds_redo_of: host.holds_redo_of().into_iter().collect(),
             troubles: troubles(host, &status),
             owes_force: Some(host.replicas().owes_force()),
-            kept_bytes: Some(wreck::bytes(&self.config.log)),
+            kept_bytes: Some(host.kept_bytes()),
             unproven_peers,
             settings: self.settings.clone(),
             upgrade_awaits: Vec::new(),
             backup: None,
             hailed: self.hailed.iter().copied().collect(),
-            spares_certificates: Some(true),
             services: host.service_states(),
             protocol: Some(PEER_VERSION),
             logs_with_losses: host.logs_with_losses().into_iter().collect(),

@@ -32,6 +32,9 @@ use crate::{
 const LOOP_PATIENCE: Duration = Duration::from_secs(2);
 /// However many scrape, the event loop is asked no more often than this.
 const FRESH: Duration = Duration::from_millis(100);
+/// A host whose majority takes longer is not ready. Kubernetes gives a probe one second.
+const POLL_PATIENCE: Duration = Duration::from_millis(900);
+const POLL_PAUSE: Duration = Duration::from_millis(5);
 const CONNECTIONS_MAX: usize = 32;
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
 const REQUEST_BYTES_MAX: usize = 16 << 10;
@@ -79,8 +82,8 @@ fn respond(path: &str, source: &mut Source) -> Response<Full<Bytes>> {
     let answer = match path {
         "/metrics" => source.metrics(),
         "/healthz" => source.report().map(|_| "ok\n".into()),
-        "/readyz" => source.report().and_then(readiness),
-        "/soundz" => source.report().and_then(soundness),
+        "/readyz" => source.confirmed_report().and_then(readiness),
+        "/soundz" => source.confirmed_report().and_then(soundness),
         _ => {
             return text(
                 StatusCode::NOT_FOUND,
@@ -136,6 +139,28 @@ impl Source {
         metrics::render(self.report()?, expires).map_err(|error| error.to_string())
     }
 
+    /// An idle host believes that it is open, even if it has long been cut off.
+    fn confirmed_report(&mut self) -> Result<&Report, String> {
+        let is_unsure = |it: &Report| it.summary.open && it.summary.is_unconfirmed();
+        self.report()?;
+        while let Some((at, Ok(report))) = &mut self.latest
+            && let Some(probe) = self.probe.as_mut().filter(|_| is_unsure(report))
+        {
+            std::thread::sleep(POLL_PAUSE);
+            match probe.inspect(Question::default()) {
+                Ok(later) if is_unsure(&later) && at.elapsed() >= POLL_PATIENCE => {
+                    return Err("no majority of its log's replicas answers".into());
+                }
+                Ok(later) => report.summary = later.summary,
+                Err(error) => {
+                    self.probe = None;
+                    return Err(error.to_string());
+                }
+            }
+        }
+        self.latest.as_ref().expect("it has just been made").1.as_ref().map_err(String::clone)
+    }
+
     fn report(&mut self) -> Result<&Report, String> {
         let latest =
             self.latest.take().filter(|(at, _)| at.elapsed() < FRESH).unwrap_or_else(|| {
@@ -148,8 +173,12 @@ impl Source {
     fn ask(&mut self) -> Result<Report> {
         let connect = || Probe::connect(&self.socket, LOOP_PATIENCE);
         let mut probe = self.probe.take().map_or_else(connect, Ok)?;
-        let report =
-            probe.inspect(Question { figures: true, streams: true, ..Default::default() })?;
+        let report = probe.inspect(Question {
+            figures: true,
+            streams: true,
+            polls: Some(true),
+            ..Default::default()
+        })?;
         self.probe = Some(probe);
         Ok(report)
     }

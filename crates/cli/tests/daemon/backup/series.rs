@@ -112,3 +112,38 @@ fn a_backup_is_taken_beside_a_disk_that_hangs() {
     run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
     assert_eq!(super::restore(cluster.directory(), 1).balance(1), 1);
 }
+
+#[test]
+fn a_host_that_never_started_holds_up_no_backup_while_one_of_its_five_guardians_is_down() {
+    let six = amalgam_lab::cluster::Hosts::New { count: 6, replicas: Some(6) };
+    let cluster = Fixture::start(6, |spec| amalgam_lab::cluster::Spec { hosts: six, ..spec });
+    cluster.deposit(0, &[1]);
+    add(cluster.directory());
+    let _dead = cluster.apply(Fault::Kill, &[2]).unwrap();
+    run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
+    assert_eq!(super::restore(cluster.directory(), 1).balance(1), 1);
+}
+
+#[test]
+fn an_added_host_whose_guardian_has_lost_its_disk_does_not_pass_for_empty() {
+    let pairs = amalgam_lab::cluster::Hosts::New { count: 4, replicas: Some(2) };
+    let cluster = Fixture::start(4, |spec| amalgam_lab::cluster::Spec { hosts: pairs, ..spec });
+    let added = crate::fleet::start(cluster.directory(), add(cluster.directory()));
+    cluster.deposit(1, &[1, 4]);
+    let guardian = crate::fleet::members(&fleet(cluster.directory(), "show --wait"), 4)[1];
+    drop(added);
+    cluster.heal(cluster.apply(Fault::Wipe, &[guardian]).unwrap()).unwrap();
+    cluster.deposit(guardian, &[guardian]);
+    refused(cluster.directory(), &format!("{BACK_UP} --timeout 2"), "no cut was taken");
+}
+
+#[test]
+fn no_cut_has_a_change_that_only_the_operators_directory_has() {
+    let cluster = Fixture::plain(4);
+    let drain = amalgam_wire::fleet::Restate { host: 3, state: 1, clock: 1, is_unsettled: None };
+    let file = crate::authorities::changes_with(&cluster, drain.into(), Some(0));
+    fs::write(cluster.directory().join("cluster.changes"), file).unwrap();
+    let _dead = cluster.apply(Fault::Kill, &[0, 1]).unwrap();
+    let why = "has changes that no host which answers has";
+    refused(cluster.directory(), &format!("{BACK_UP} --timeout 1"), why);
+}

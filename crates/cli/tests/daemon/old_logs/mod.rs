@@ -11,7 +11,10 @@ use amalgam_lab::{
     cluster::{Hosts, LocalCluster, Spec},
     faults::Fault,
 };
-use amalgam_wire::HostId;
+use amalgam_wire::{
+    Answer, HostId,
+    local::{Call, Notice},
+};
 use tempfile::TempDir;
 
 use crate::{fixture::*, fleet::fleet};
@@ -107,6 +110,49 @@ fn half_of_those_logs_are_rescued_with_every_commit() {
         let (succeeded, said) = amalgam(old.path(), &Vec::from_iter(rescue.split(' ')));
         assert!(succeeded, "{said}");
         assert_whole(&start(&old.path().join("new")), old.path());
+    }
+}
+
+#[test]
+fn the_service_of_a_host_that_died_before_the_upgrade_is_restored_alone() {
+    let old = unpack(7);
+    let daemon = |host| {
+        let mut daemon = Command::new(BINARY);
+        daemon.args(["daemon", &format!("host-{host}/amalgam.toml")]).current_dir(&old);
+        crate::access::Process(daemon.spawn().unwrap())
+    };
+    let daemons = [0, 2, 3].map(daemon);
+    crate::backup::wait_until(|| {
+        crate::fleet::try_fleet(old.path(), "upgrade --without 1");
+        amalgam(old.path(), &["backup", "--dir", ".", "--to", "vault", "--timeout", "1"]).0
+    });
+    crate::backup::run(
+        old.path(),
+        "restore vault --dir . --service billing --host 1 --as copy --onto 2",
+    );
+    drop(daemons);
+
+    // The copy must have what the host's own recovery finds.
+    let cluster = start(old.path());
+    let _copy = crate::backup::start_store(&cluster, 2, "copy");
+    let _stopped = cluster.apply(Fault::KillService(0), &[1]).unwrap();
+    crate::backup::wait_until(|| cluster.status(1).unwrap().servers.is_empty());
+    let _original = crate::backup::start_store(&cluster, 1, "billing");
+    for owner in [0, 2, 3] {
+        let read = |host, name: &str| {
+            eventually(|| {
+                let Txn { mut probe, id: txn } = cluster.begin(0)?;
+                let (service, payload) = (name.into(), owner.to_string().into());
+                let call = Call { tag: 2, txn, host: Some(host), service, payload, within: None };
+                let Notice::Returned(returned) = probe.ask(call)? else { panic!("no answer") };
+                match returned.result.answer {
+                    Some(Answer::Reply(balance)) => Ok(balance),
+                    other => anyhow::bail!("{other:?}"),
+                }
+            })
+        };
+        assert!(!read(1, "billing").is_empty());
+        assert_eq!(read(2, "copy"), read(1, "billing"));
     }
 }
 

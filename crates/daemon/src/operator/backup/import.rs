@@ -40,8 +40,7 @@ impl Fleet {
     ) -> Result<()> {
         self.ensure_present(host)?;
         let settlement = (cut.ledgers.settle(old_host, old_name))
-            .with_context(|| format!("this cut cannot supply {old_name:?} alone, since host {old_host} had not run since the \
-                 upgrade from a log format before 8. Restore the whole cluster, and back that up"))?;
+            .with_context(|| format!("this cut has no {old_name:?} on host {old_host}"))?;
         let stream = &cut.ledgers.0[&old_host].streams()[old_name];
         ensure!(
             stream.restoring.is_none(),

@@ -16,6 +16,7 @@ use std::{
 use amalgam_core::{
     backup::{BUSY_WITH_ANOTHER, Ledgers},
     ledger::Ledger,
+    replica::quorum,
 };
 use amalgam_wire::{
     HostId,
@@ -41,6 +42,9 @@ const WASTE_MAX: Duration = Duration::from_secs(10);
 
 /// Another machine that adds cuts may have a clock that is so far ahead.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+
+/// So many guardians of a log may have lost their disks at once.
+const LOST_DISKS_MAX: usize = 2;
 
 /// What each host has said when it confirmed a cut.
 type Replies = BTreeMap<HostId, BackupReply>;
@@ -117,6 +121,10 @@ impl Backup {
 
     fn attempt(&mut self) -> Result<Taken> {
         let (fleet, cut) = (&self.fleet, clock::unique_seed());
+        fleet
+            .ensure_answers()
+            .and_then(|()| fleet.ensure_confirmed())
+            .map_err(|why| Spoiled(format!("{why:#}")))?;
         let manifest = self.begin_manifest()?;
         let mut answering =
             Vec::from_iter(fleet.cluster.present().filter(|&it| fleet.is_running(it)));
@@ -208,6 +216,9 @@ impl Backup {
             let (host, witness) = (loss.lacking.host, loss.witness);
             bail!(Spoiled(format!("host {witness} has seen more of host {host} than the cut has")));
         }
+        if let Some(host) = self.fleet.cluster.present().find(|&it| ledgers.misses(it)) {
+            bail!(Spoiled(format!("host {host} has run, but its guardians have lost its log")));
+        }
         let map = self.fleet.cluster.placement();
         for (&host, ledger) in &ledgers.0 {
             if let Some(server) = ledger
@@ -250,8 +261,6 @@ impl Backup {
             lacking.retain(|it| !reply.dissolved.contains(it));
         }
         // A host that has never run has an empty log. If it starts now, its first message spoils the cut.
-        let is_unborn =
-            |fleet: &Fleet, host| !fleet.is_running(host) && fleet.has_left_no_trace(host);
         if lacking.iter().any(|&host| is_unborn(fleet, host)) {
             self.fleet.canvass()?;
             lacking.retain(|&host| !is_unborn(&self.fleet, host));
@@ -263,7 +272,13 @@ impl Backup {
             Some(Err(error)) => format!("{error:#}"),
             None => "removed".into(),
         };
-        bail!(Spoiled(format!("neither host {host} ({why}) nor its guardians supply its log")))
+        let advice = match fleet.cluster.is_founder(*host) {
+            true => "",
+            false => ". If it has yet to be started, start it or remove it",
+        };
+        bail!(Spoiled(format!(
+            "neither host {host} ({why}) nor its guardians supply its log{advice}"
+        )))
     }
 
     /// A host whose disk hangs takes the cut, but reads no records. Its guardians have them too.
@@ -307,6 +322,21 @@ impl Backup {
         })?;
         Ok(logs.into_iter().flatten().collect())
     }
+}
+
+/// Whether a host was added and has never run. Every commit would be on one of the guardians that answer.
+fn is_unborn(fleet: &Fleet, host: HostId) -> bool {
+    let guardians = fleet.cluster.placement().guardians(host).to_vec();
+    let answering = guardians.iter().filter(|&&it| fleet.reply(it).is_some()).count();
+    let replicas = Vec::from_iter(fleet.replicas().filter(|(_, it)| it.group == host));
+    // A guardian that restarts makes an empty replica, whether or not it has lost one.
+    let may_have_lost = replicas.len().min(LOST_DISKS_MAX);
+    let seats = guardians.len() + 1;
+    !fleet.is_running(host)
+        && !fleet.cluster.is_founder(host)
+        && fleet.epoch(host) == 0
+        && replicas.iter().all(|(_, it)| it.index == 0)
+        && answering > may_have_lost.max(seats - quorum(seats))
 }
 
 /// All at once. Each runs to its end, also if another fails.
