@@ -23,8 +23,6 @@ Nobody has attacked the fixes since c70f80fc, nor the last ones to Java's pool. 
 
 Leads that nobody followed:
 - Ids now start at a random number, but `has_yet_to_issue` looks only 2^32 ahead. After a restore in place, work under a lost id may keep its locks until the term ends.
-- `service move --accept-data-loss` signs its decree before it checks `--to`.
-- Daemons of f5844a5e do not know a change's slot, so during an upgrade [a dropped removal](bugs/cut-off-host-lets-a-dropped-removal-in.md) may need no cut link.
 - A Rust handler's `LISTEN` may outlive its transaction.
 
 ## At f5844a5e

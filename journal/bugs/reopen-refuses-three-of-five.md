@@ -1,6 +1,6 @@
 # A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** hang or crash.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs, and once during `grow`. **Control:** with four replicas it is reopened.
 
 **Cause, from reading:** such a group needs four replicas, but `note_roll` (`crates/core/src/replica/group/sounding.rs`) counts three as a majority, so `SoundOut` is always refused. A leader goes by its polls instead, which is why the case needs a dead ward. `choose_survivor` in `operator/refounding.rs` and `only_waits_for` in `operator/removal.rs` also count a plain majority.
+
+**The fix:** `note_roll` counts what a commit takes. `refound` rightly refuses, since three of five have every commit and can be reopened.
+
+**What it costs:** nothing.
+
+**Test:** `a_log_of_five_replicas_is_reopened_without_its_host_and_one_guardian`.

@@ -137,7 +137,12 @@ impl Heckler {
             11 => {
                 let outcome = OUTCOMES[rng.random_range(0..4)].into();
                 peer::Verdicts {
-                    verdicts: vec![peer::Verdict { txn, outcome, parts: self.parts(rng, txn) }],
+                    verdicts: vec![peer::Verdict {
+                        txn,
+                        outcome,
+                        parts: self.parts(rng, txn),
+                        may_be_lost: None,
+                    }],
                     news: None,
                 }
                 .into()

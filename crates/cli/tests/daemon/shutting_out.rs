@@ -150,3 +150,15 @@ fn a_log_is_not_given_up_while_a_host_outside_its_group_reaches_its_members() {
     refused(operator.path(), &format!("{} {}", COMMANDS[0], off(&[0, 1, 2])), "it answers host");
     assert_eq!(cluster.balance(0), 1);
 }
+
+#[test]
+fn a_log_of_five_replicas_is_reopened_without_its_host_and_one_guardian() {
+    let hosts = amalgam_lab::cluster::Hosts::New { count: 8, replicas: Some(5) };
+    let cluster = Fixture::start(8, |spec| amalgam_lab::cluster::Spec { hosts, ..spec });
+    let txn = cluster.deposit(1, &[1]);
+    let group = members(&fleet(cluster.directory(), "show --wait"), 1);
+    let _dead = cluster.apply(Fault::Kill, &group[..2]).unwrap();
+    fleet(cluster.directory(), &format!("reopen 1 --no-disk-was-restored {}", off(&group[..2])));
+    let outcome = eventually(|| decided(cluster.probe(group[2]).outcome(txn)?));
+    assert_eq!(outcome, amalgam_wire::Outcome::Committed);
+}

@@ -336,3 +336,21 @@ fn a_service_that_was_removed_with_its_only_host_never_opens_from_an_old_copy() 
     crate::backup::wait_until(|| claims() > before + 1 || serves());
     assert!(!serves(), "it has opened with its old copy");
 }
+
+#[test]
+fn consent_to_a_loss_is_not_kept_if_nothing_was_lost() {
+    let cluster = Fixture::plain(4);
+    cluster.deposit(0, &[1]);
+    run(cluster.directory(), "service add money --is billing@1 --dir .");
+    let _stopped = cluster.apply(Fault::KillService(0), &[1]).unwrap();
+    // After a restart with no process, no host holds the service.
+    cluster.heal(cluster.apply(Fault::KillManager, &[1]).unwrap()).unwrap();
+    crate::backup::wait_until(|| cluster.status(1).is_ok_and(|it| it.open));
+    for (to, why) in [(9, "there is no host 9"), (1, "no process")] {
+        let command =
+            format!("service move money --to {to} --accept-data-loss --dir . --timeout 1");
+        crate::backup::refused(cluster.directory(), &command, why);
+        let map = amalgam_daemon::Cluster::load(&cluster.layout().cluster_file()).unwrap();
+        assert_eq!(map.services()[0].given_up_after, None);
+    }
+}

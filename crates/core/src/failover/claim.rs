@@ -517,6 +517,7 @@ impl Candidate {
             has_process: cx.servers[self.id].is_held(),
             number: copy.map(|it| it.number),
             candidates: copy.map_or(Vec::new(), |it| it.candidates.clone()),
+            is_whole: copy.map(|it| it.is_whole),
             obstacle: self.obstacle(cx, transfers),
         })
     }

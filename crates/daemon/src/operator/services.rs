@@ -111,11 +111,22 @@ impl Fleet {
             if fleet.holder(&service).is_some() {
                 return Ok(None);
             }
-            let is_unheard = |&&host: &&HostId| fleet.ensure_present(host).is_ok() && !fleet.is_open(host);
+            let is_unheard =
+                |&&host: &&HostId| fleet.ensure_present(host).is_ok() && !fleet.is_open(host);
             if let Some(host) = service.hosts.iter().find(is_unheard) {
-                bail!("host {host} is not open, and may have the newest copy of {name}; bring it back or replace it");
+                bail!(
+                    "host {host} is not open, and may have the newest copy of {name}; bring it \
+                     back or replace it"
+                );
             }
-            let given_up_after = Some(fleet.newest_copy(&service).map_or(0, |(_, it)| it.number()));
+            let newest = fleet.newest_copy(&service).map(|(_, it)| it);
+            // The operator's consent stays in the map, where it must not cover a later loss.
+            if newest.is_some_and(|it| {
+                it.is_whole() && service.candidates.iter().all(|host| it.candidates.contains(host))
+            }) {
+                return Ok(None);
+            }
+            let given_up_after = Some(newest.map_or(0, |it| it.number()));
             let naming = fleet.naming(&service, service.candidates.clone());
             Ok(Some(NameService { given_up_after, ..naming }.into()))
         })

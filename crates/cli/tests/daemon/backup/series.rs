@@ -128,12 +128,13 @@ fn a_host_that_never_started_holds_up_no_backup_while_one_of_its_five_guardians_
 fn an_added_host_whose_guardian_has_lost_its_disk_does_not_pass_for_empty() {
     let pairs = amalgam_lab::cluster::Hosts::New { count: 4, replicas: Some(2) };
     let cluster = Fixture::start(4, |spec| amalgam_lab::cluster::Spec { hosts: pairs, ..spec });
-    let added = crate::fleet::start(cluster.directory(), add(cluster.directory()));
+    let operator = crate::fleet::another_operator(&cluster);
+    let added = crate::fleet::start(operator.path(), add(operator.path()));
     cluster.deposit(1, &[1, 4]);
     let guardian = crate::fleet::members(&fleet(cluster.directory(), "show --wait"), 4)[1];
     drop(added);
     cluster.heal(cluster.apply(Fault::Wipe, &[guardian]).unwrap()).unwrap();
-    cluster.deposit(guardian, &[guardian]);
+    cluster.wait_ready(LIMIT).unwrap();
     refused(cluster.directory(), &format!("{BACK_UP} --timeout 2"), "no cut was taken");
 }
 

@@ -124,6 +124,7 @@ fn the_service_of_a_host_that_died_before_the_upgrade_is_restored_alone() {
     let daemons = [0, 2, 3].map(daemon);
     crate::backup::wait_until(|| {
         crate::fleet::try_fleet(old.path(), "upgrade --without 1");
+        crate::fleet::try_fleet(old.path(), "vouch --no-disk-was-restored --old-machines-are-off");
         amalgam(old.path(), &["backup", "--dir", ".", "--to", "vault", "--timeout", "1"]).0
     });
     crate::backup::run(

@@ -73,7 +73,7 @@ impl Group {
 
     /// An answer counts in any term, and during a recovery too.
     pub(super) fn note_roll(&mut self, from: Seat, body: &Body) {
-        let (votes, majority) = (self.role.votes(), self.quorums.majority);
+        let (votes, quorum) = (self.role.votes(), self.quorums.commit);
         let Some(Sounding { roll, .. }) = &mut self.sounding else { return };
         match body {
             Body::InCharge(_) => roll.is_led = true,
@@ -84,7 +84,7 @@ impl Group {
             }
             _ => return,
         }
-        let has_majority = roll.is_led || roll.voters.len() + usize::from(votes) >= majority;
+        let has_majority = roll.is_led || roll.voters.len() + usize::from(votes) >= quorum;
         if has_majority && (roll.has_whole_voter || votes && !self.store.lacks_records()) {
             *roll = Roll::default();
         }
