@@ -548,7 +548,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`relay --drain` exits with 0 and leaves a committed event behind](drain-misses-an-acknowledged-event.md) | fixed |
 |  | [`fleet drain` succeeded although the host had refused the change](drained-host-still-begins-work.md) | fixed |
 |  | [A `retire` that only counted made backups forget a database](dry-retire-hides-a-missing-restore-point.md) | fixed |
-|  | [A host with an empty disk makes a new log before the rest of the fleet is upgraded](empty-log-is-upgraded-alone.md) | **open** |
+|  | [A host with an empty disk makes a new log before the rest of the fleet is upgraded](empty-log-is-upgraded-alone.md) | fixed |
 |  | [Events come out of order after a power loss or a takeover](events-out-of-order-after-a-power-loss.md) | fixed |
 |  | [Expired idempotency keys keep a store full](expired-keys-keep-a-store-full.md) | fixed |
 |  | [A stream of server-sent events that fails halfway is retried](failed-event-stream-is-retried.md) | fixed |
@@ -624,7 +624,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that was added while the service was down was called ready](new-standby-is-ready-but-never-takes-over.md) | fixed |
 |  | [The example clients take a proxy's error for the gateway's](node-client-misses-a-lost-response.md) | fixed |
 |  | [A backup was silent about a PostgreSQL adapter that makes no restore points](old-adapter-gets-no-restore-point.md) | fixed |
-|  | [No backup can be taken while one host's log has a full disk](one-full-disk-stops-all-backups.md) | **open** |
+|  | [No backup can be taken while one host's log has a full disk](one-full-disk-stops-all-backups.md) | fixed |
 |  | [The udev rule waited for a reboot, and probes failed with only IPv6](package-and-container-miss-devices.md) | fixed |
 |  | [Parallel calls of one transaction lose an update in a store](parallel-calls-lose-an-update.md) | fixed |
 |  | [A transaction failed for lack of a right after it had found a key absent and changed its role](postgres-absent-key-is-checked-in-another-role.md) | fixed |
@@ -764,7 +764,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A client that made checkpoints could hold a lock for ever](checkpoints-outlast-the-time-limit.md) | fixed |
 |  | [A handler that aborted with the reason `deadlock` vetoed the work, which was then not retried](claimed-deadlock-becomes-a-veto.md) | fixed |
 |  | [A handler's `confirm` succeeded although it had read what a forgotten call wrote](confirm-missed-a-forgotten-write.md) | fixed |
-|  | [Hosts that are restored from copies of different times can serve half of a transaction](copies-of-different-times-serve-halves.md) | **open** |
+|  | [Hosts that are restored from copies of different times can serve half of a transaction](copies-of-different-times-serve-halves.md) | fixed |
 |  | [A host that kept crashing could stop cleaning its log for good](crash-loop-stopped-cleaning.md) | fixed |
 |  | [A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data](dropped-removal-still-takes-effect.md) | fixed |
 |  | [A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read](erased-force-beside-an-unreadable-mirror.md) | fixed |
@@ -777,7 +777,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that is only slow, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | **open** |
 |  | [A handler on a rolled-back machine or an old copy of a host, or one that is called from there, can see half of a transaction](handler-on-a-stale-machine-sees-a-mix.md) | **open** |
 |  | [After a rollback, a checkpoint's locks could go to a transaction that had already voted](heir-voted-before-it-had-the-locks.md) | fixed |
-|  | [A service whose process hangs does not fail over](hung-service-does-not-fail-over.md) | **open** |
+|  | [A service whose process hangs does not fail over](hung-service-does-not-fail-over.md) | fixed |
 |  | [Large replies on a slow link aborted as `failure`, with no fault](large-replies-fail-on-a-slow-link.md) | fixed |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | **open** |
 |  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | **open** |
@@ -798,7 +798,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | **open** |
 |  | [Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself](postgres-second-commit-on-a-new-connection.md) | **open** |
 |  | [The commands called a reader aborted whose owner had been told that it committed](reader-is-committed-then-aborted.md) | fixed |
-|  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | **open** |
+|  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
 |  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | fixed |
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
@@ -807,7 +807,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | **open** |
-|  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | **open** |
+|  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | fixed |
 |  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | fixed |
 |  | [A store now vetoes parallel calls that read a key and then `add` or `append` to it, although they lose no update](add-after-a-read-is-vetoed.md) | fixed |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | **open** |
@@ -818,11 +818,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a relay's process group gets SIGHUP, its delivery now keeps running, and lands after later events](hung-up-relay-leaves-its-delivery-running.md) | fixed |
 |  | [A Python transaction still commits without a rejected call of an unawaited task, if that task uses `wait_for`, a `TaskGroup` or `as_completed`](nested-task-hides-a-rejection.md) | fixed |
 |  | [During a rolling upgrade, an owner of the earlier release gets another result than the first for an idempotent request, or is told that it was rejected](older-owner-misreads-a-saved-result.md) | fixed |
-|  | [Parallel calls of one transaction can each read a key that the other then writes, and both commit](parallel-calls-skew-two-keys.md) | **open** |
-|  | [With `carry` and no digest, an owner can commit with the response of a run that a VM rollback has undone](plain-carry-misses-a-rollback.md) | **open** |
+|  | [Parallel calls of one transaction can each read a key that the other then writes, and both commit](parallel-calls-skew-two-keys.md) | fixed |
+|  | [With `carry` and no digest, an owner can commit with the response of a run that a VM rollback has undone](plain-carry-misses-a-rollback.md) | fixed |
 |  | [The guide's `Meter` never checkpoints under a steady load](sample-never-checkpoints.md) | fixed |
 |  | [The manual says that a request may be any bytes, but one prefix is refused](some-requests-cannot-be-sent.md) | fixed |
-|  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | **open** |
+|  | [A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort](task-writes-after-its-abort.md) | fixed |
 |  | [`fleet drain` of another host, or `fleet resume`, silently completes an abandoned removal, and puts later commits out of reach](drain-completes-an-abandoned-removal.md) | fixed |
 |  | [`fleet rotate` retires the old authority without sparing a host that is down, and so locks that host out](rotate-locks-out-a-host-that-is-down.md) | fixed |
 |  | [An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger](computed-setting-name-vetoes-commits.md) | fixed |
@@ -833,10 +833,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema](functions-reset-drops-a-logins-setting.md) | fixed |
 |  | [SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE](set-transaction-fails-as-a-first-statement.md) | fixed |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | **open** |
-|  | [A change to the fleet that has reached only silent hosts can take effect after a later one that conflicts with it](change-on-a-silent-host-returns.md) | **open** |
-|  | [A dropped removal still takes effect through one host that was cut off, and a named service vanishes with its data](cut-off-host-lets-a-dropped-removal-in.md) | **open** |
+|  | [A change to the fleet that has reached only silent hosts can take effect after a later one that conflicts with it](change-on-a-silent-host-returns.md) | fixed |
+|  | [A dropped removal still takes effect through one host that was cut off, and a named service vanishes with its data](cut-off-host-lets-a-dropped-removal-in.md) | fixed |
 |  | [An old authority's key stays good while a host is down, if daemons of 0.2.0 run or that host's certificate is unknown](old-authority-outlasts-an-upgrade.md) | **open** |
-|  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | **open** |
+|  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | fixed |
 |  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
 |  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
@@ -860,39 +860,39 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object](parallel-calls-lose-an-unnoticed-update.md) | **open** |
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
 |  | [The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value](setting-of-unknown-scope-is-dropped.md) | **open** |
-|  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | **open** |
+|  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
 |  | [A statement's error through the PostgreSQL proxy could reach its owner as `failure`](response-overtakes-its-veto.md) | fixed |
-|  | [After `fleet accept-loss`, `amalgam outcome` calls an acknowledged commit aborted while another host still has its half](accepted-loss-calls-a-commit-aborted.md) | **open** |
-|  | [If the guardians of an added host lose their disks while it is down, `backup` exits with 0 and takes a cut without that host's data](backup-takes-a-stalled-log-for-an-unborn-one.md) | **open** |
-|  | [A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact](earlier-cut-with-a-zero-limit-cannot-be-restored.md) | **open** |
-|  | [A Python HTTP endpoint's work in `asyncio.to_thread` outlives its abort, and overwrites a later commit](endpoints-thread-writes-after-its-abort.md) | **open** |
-|  | [After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out](going-back-shuts-out-a-spared-host.md) | **open** |
-|  | [An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well](idle-cut-off-host-passes-for-ready.md) | **open** |
+|  | [After `fleet accept-loss`, `amalgam outcome` calls an acknowledged commit aborted while another host still has its half](accepted-loss-calls-a-commit-aborted.md) | fixed |
+|  | [If the guardians of an added host lose their disks while it is down, `backup` exits with 0 and takes a cut without that host's data](backup-takes-a-stalled-log-for-an-unborn-one.md) | fixed |
+|  | [A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact](earlier-cut-with-a-zero-limit-cannot-be-restored.md) | fixed |
+|  | [A Python HTTP endpoint's work in `asyncio.to_thread` outlives its abort, and overwrites a later commit](endpoints-thread-writes-after-its-abort.md) | fixed |
+|  | [After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out](going-back-shuts-out-a-spared-host.md) | fixed |
+|  | [An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well](idle-cut-off-host-passes-for-ready.md) | fixed |
 |  | [A Java transaction at the default level sees half of a commit, and commits, if its PostgreSQL database is also behind the proxy](java-pool-beside-the-proxy-sees-a-mix.md) | fixed |
 |  | [After a promotion, a Java pool goes back to the former PostgreSQL primary when that restarts, and confirms a commit there](java-pool-returns-to-a-former-primary.md) | fixed |
 |  | [A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed](java-unlogged-table-loses-a-commit.md) | fixed |
 |  | [A Java pool votes although its PREPARE has reached no synchronous standby, so a failover loses the confirmed commit](java-vote-that-no-standby-has.md) | fixed |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table](parallel-triggers-update-is-lost.md) | **open** |
 |  | [Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date](parallel-upsert-by-a-date-loses-an-update.md) | **open** |
-|  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer, and the transaction commits](raising-client-passes-a-foreign-404.md) | **open** |
-|  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | **open** |
-|  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | **open** |
-|  | [With requests and `stream=True`, `tx.request` garbles a chunked response, so the owner reads an empty body or gets an error](streamed-chunked-response-is-misread.md) | **open** |
-|  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | **open** |
+|  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer, and the transaction commits](raising-client-passes-a-foreign-404.md) | fixed |
+|  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | fixed |
+|  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | fixed |
+|  | [With requests and `stream=True`, `tx.request` garbles a chunked response, so the owner reads an empty body or gets an error](streamed-chunked-response-is-misread.md) | fixed |
+|  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | fixed |
 |  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | fixed |
-|  | [After a daemon's crash in a Python checkpoint, the next step has the committed step's id, so `resolve` calls work committed that never ran](heir-keeps-a-committed-id.md) | **open** |
+|  | [After a daemon's crash in a Python checkpoint, the next step has the committed step's id, so `resolve` calls work committed that never ran](heir-keeps-a-committed-id.md) | fixed |
 |  | [Recovery can lose the commit of a MariaDB connection that a Java program has enlisted itself](java-enlisted-commit-lost-as-its-session-closes.md) | fixed |
 |  | [A Java pool serves a database while its dump is still being loaded, so transactions miss confirmed commits, and commit](java-half-loaded-dump-is-served.md) | **open** |
 |  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch, so a failover leaves half of it](java-local-synchronous-commit-skips-the-standby.md) | **open** |
 |  | [A Java pool for a database other than MariaDB, MySQL and PostgreSQL does not notice a lost commit](java-other-database-loses-a-commit-unnoticed.md) | fixed |
-|  | [The Node client's `transact` runs its work again after that work has committed, so it takes effect twice](node-transact-repeats-a-commit.md) | **open** |
-|  | [A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | **open** |
+|  | [The Node client's `transact` runs its work again after that work has committed, so it takes effect twice](node-transact-repeats-a-commit.md) | fixed |
+|  | [A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | fixed |
 |  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events](paused-relay-delivers-beside-its-successor.md) | fixed |
 |  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | fixed |
 |  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | **open** |
 |  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | **open** |
 |  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | **open** |
-|  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | **open** |
+|  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | fixed |
 |  | [A Java cycle through a suspended transaction lasts until a deadline](java-cycle-through-a-suspended-transaction.md) | fixed |
 |  | [A Java program that dies or stands still keeps its PostgreSQL database from all other programs](java-dead-program-keeps-the-turn.md) | fixed |
 |  | [MariaDB's driver 3 can replay a Java branch on a new connection, and so hide that it has lost its locks](java-driver-replays-a-branch.md) | fixed |
@@ -905,13 +905,21 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a relay is killed, its slow delivery runs on, and lands after later events](killed-relays-delivery-lands-after-later-events.md) | fixed |
 |  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | **open** |
 |  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch](parallel-update-before-a-fetch-is-lost.md) | **open** |
-|  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | **open** |
+|  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | fixed |
 |  | [If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0](backup-calls-a-refusing-host-down.md) | **open** |
 |  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | **open** |
 |  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever](java-pool-cannot-start-beside-its-prepared-branch.md) | **open** |
 |  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | **open** |
 |  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | **open** |
 |  | [After a group is restored whole, a transaction of its lost run can stay undecided](far-id-stayed-undecided.md) | fixed |
+|  | [While most hosts are down, `backup` believes a removal that a restore has undone, and its cut restores without that host](backup-believes-an-undone-removal.md) | fixed |
+|  | [`service move --accept-data-loss` left its consent in the map although nothing was lost](consent-outlives-a-move.md) | fixed |
+|  | [`restore --service` refused the service of a host that had died before an upgrade from a log format before 8](excused-hosts-service-cannot-be-restored.md) | fixed |
+|  | [A Python client that follows a handler's redirect makes `transact` retry until its patience ends](followed-redirect-is-retried.md) | fixed |
+|  | [In Python frameworks other than Starlette, middleware inside `Join` that ends a body after an error commits half of a handler's work](inner-middleware-commits-half-an-endpoint.md) | fixed |
+|  | [`amalgam-install-host` and `amalgam-container install` exit with 0 but leave a host that cannot start, if its config is valid but spelled another way](install-scripts-break-configs-that-a-daemon-takes.md) | fixed |
+|  | [After a restore, a rescue or the last resort, the SDKs call a lost commit aborted](sdks-call-a-lost-commit-aborted.md) | fixed |
+|  | [While an added host has not started, one dead host stops all backups](unstarted-host-and-a-dead-one-stop-backups.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
