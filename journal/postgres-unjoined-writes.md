@@ -16,3 +16,6 @@ The losing ones were judged on paper.
 
 ## What was guessed wrong
 We expected unjoined writes after an aborted join to be rare. Three of our own five driver programs made one. At first they were refused for a minute, which [stopped sound work](bugs/one-abort-stops-plain-writes-for-a-minute.md). Now an aborted join counts for 10 s, and not at all if its client was told of an error.
+
+## What changed later
+Those excuses let requests commit by halves, and so did connections that had never joined. Now [all connections of a program that joins](bugs/postgres-second-commit-on-a-new-connection.md) are checked, and a join that ended with an error counts too.

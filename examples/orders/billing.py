@@ -10,6 +10,7 @@ import amalgam
 from amalgam.server import Call, Server, Start, Style, serve
 
 PRICE = 10
+ONLY_JOINED = "--amalgam.unjoined_writes=refused"
 
 Books = psycopg.AsyncConnection[object]
 
@@ -47,7 +48,8 @@ class Billing(Server):
     async def handle(self, call: Call, request: bytes) -> str:
         async def in_database(token: str) -> tuple[str, object]:
             # A connection to the proxy is cheap, and the block ends with the driver's COMMIT.
-            async with await Books.connect(sys.argv[1], row_factory=scalar_row) as books:
+            books = await Books.connect(sys.argv[1], row_factory=scalar_row, options=ONLY_JOINED)
+            async with books:
                 await books.execute("SELECT amalgam_join(%s)", [token])
                 return token, await answer(books, request.decode().split(" "))
 

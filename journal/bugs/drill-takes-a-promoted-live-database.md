@@ -1,6 +1,6 @@
 # If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -12,6 +12,10 @@ Found by an independent check. Open.
 
 **Control:** with no failover the drill is refused. It is also refused after a failover if the service was up at the cut.
 
-**Cause:** Such a cut leaves no bookmark, and `Timelines::check` in `timelines.rs` takes any later timeline for a recovered copy, although a promotion makes one too. A cut with no restore point has nothing to recover to, so a fix could ask for `--moved` whenever the cut had none.
+**Cause:** Such a cut leaves no bookmark, and `Timelines::check` in `timelines.rs` takes any later timeline for a recovered copy, although a promotion makes one too.
 
-**Test:** `a_restore_drill_cannot_take_over_a_database_that_was_promoted_since_the_cut` is expected to fail. No fix has been tried.
+**Fix:** A recovered server keeps its `recovery_target_name`, and a promoted standby has none, or an old one. The service logs the target of the server that it serves. In a restored cluster it demands another.
+
+**Cost:** Whoever removes that setting before the service's first start needs `--moved`.
+
+**Test:** `a_restore_drill_cannot_take_over_a_database_that_was_promoted_since_the_cut`.

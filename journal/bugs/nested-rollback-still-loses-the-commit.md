@@ -16,4 +16,4 @@ Found by an independent check. Fixed.
 
 **Fix:** After a refused `ROLLBACK TO`, the block's `ROLLBACK` ends it with an error too.
 
-**Test:** `a_rollback_fails_if_its_client_had_meant_only_a_savepoint`.
+**Test:** `a_block_that_could_not_go_back_to_its_savepoint_ends_with_an_error`. `ROLLBACK TO` itself [now works](postgres-rollback-to-is-refused.md).

@@ -1,11 +1,18 @@
 # Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** loses data.
+## How it showed
+A call read `n`, and another changed it. The first read only that row's `id`, wrote `n`, and was not vetoed.
 
-**Steps:** A call reads `n`, and another call changes it. The first reads only that row's `id`, and then writes `n`. It is not vetoed. Seen once each: the same for `lo_get` and `lo_put`, and for `TRUNCATE` and `INSERT`.
+## The cause
+Any read by the row's key passed for a fresh read of all of it. `TRUNCATE`, large objects and the triggers of an unlocked write were not counted.
 
-**Cause:** `Calls::note` in `calls.rs` takes any read by the row's key for a fresh read of the whole row. Large objects and `TRUNCATE` are not in the counts that it is given. By reading, neither is an update that a trigger or function makes within an unlocked `INSERT`.
+## The fix
+A second read counts only if it returns the row, with the columns of the first. Those other writes are counted. Parallel calls are also vetoed if each has outdated a read of the other's, in different rows.
 
-**Test:** `a_call_that_reads_only_another_column_again_loses_no_update` is expected to fail.
+## What it costs
+While calls overlap, an unlocked write with triggers takes two more queries.
+
+## Tests
+`a_call_that_reads_only_another_column_again_loses_no_update` and `calls_that_overlap_lose_no_update_that_is_made_in_another_way`.

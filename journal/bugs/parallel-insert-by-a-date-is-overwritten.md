@@ -1,6 +1,6 @@
 # A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** With `day text` it is vetoed.
 
 **Cause:** `Naming::narrow` in `crates/postgres/src/keys.rs` forgets all of a statement's inserts if it names no exact key, on the ground that PostgreSQL has made the key up. That is not so for a date, or any other type without a `Class`, nor for what its triggers insert elsewhere.
+
+**Fix:** An insert whose key the adapter cannot name now counts for its whole table, against upserts and against writes that name no key.
+
+**Test:** `calls_that_overlap_lose_no_update_that_is_made_in_another_way`.

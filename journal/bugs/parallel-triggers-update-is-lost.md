@@ -1,6 +1,6 @@
 # Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** If the second call updates the parent itself, it is vetoed.
 
 **Cause:** `naming_row` in `crates/postgres/src/locking.rs` narrows what a statement has touched in its table to the key that it names, although that way is taken just when triggers or cascades may have touched other rows.
+
+**Fix:** A statement counts for its whole table if it has changed more rows there than it names.
+
+**Test:** `calls_that_overlap_lose_no_update_that_is_made_in_another_way`.

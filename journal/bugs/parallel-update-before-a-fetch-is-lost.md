@@ -1,6 +1,6 @@
 # A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** If the other call writes after the fetch, it is vetoed.
 
 **Cause:** `Scans::touched_since` in `crates/postgres/src/scans.rs` dates a read by its scan, which starts at `FETCH`. The cursor's rows are as of `DECLARE`.
+
+**Fix:** A cursor counts as a read of its tables from when it is opened.
+
+**Test:** `calls_that_overlap_lose_no_update_that_is_made_in_another_way`.

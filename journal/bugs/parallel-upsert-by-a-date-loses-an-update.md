@@ -1,6 +1,6 @@
 # Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** With `day text` it is vetoed.
 
 **Cause:** `Naming::named` in `crates/postgres/src/keys.rs` falls back from an arbiter that is not exact to any other exact key of the row that would be inserted. So the upsert counts as a change of row 9, although it has changed row 1.
+
+**Fix:** An upsert names its row only by the key at which it conflicts. Otherwise it counts for its whole table.
+
+**Test:** `calls_that_overlap_lose_no_update_that_is_made_in_another_way`.

@@ -1,12 +1,15 @@
 # SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 ## The cause
-The adapter finds them by their names in statements and stored code. It cannot see into C either.
+The adapter found them only by their names, and nothing shows a second session afterwards.
 
-## Why it is open
-The like [was fixed for `NOTIFY`](postgres-computed-notify-escapes.md), where a prepare shows the truth. Nothing shows a second session afterwards. To veto all dynamic SQL would refuse ordinary functions, and was not built.
+## The fix
+In a database that has `dblink`, or a function that asks for workers, a statement that can reach dynamic SQL locks all tables. So does one that reaches a parallel-safe function, and may set something whose name has `parallel` or `workers` in a string. That second rule has no test.
+
+## What it costs
+In such a database, dynamic SQL stops all writers. Other databases pay one query for each such statement.
 
 ## Tests
-`a_second_session_behind_a_computed_name_is_vetoed` is expected to fail.
+`a_second_session_behind_a_computed_name_is_vetoed`.

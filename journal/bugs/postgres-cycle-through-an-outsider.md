@@ -1,12 +1,15 @@
 # A deadlock through a session that bypasses the PostgreSQL adapter lasts until a deadline
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 ## The cause
-The adapter reports only waits for its own transactions.
+The adapter reported only waits for its own transactions.
 
-## Why it is open
-To follow such a session's waits, it must show that they stood for the whole time, or it would make false victims. That was not tried.
+## The fix
+It follows the waits of other sessions until they lead to one of its own. If any wait on that path has begun anew, the whole counts as a new wait, so it makes no false victim.
+
+## What it costs
+Two more queries for each look at which another session blocks a transaction.
 
 ## Tests
-`a_cycle_through_a_session_that_bypasses_the_adapter_is_broken` is expected to fail.
+`a_cycle_through_a_session_that_bypasses_the_adapter_is_broken`.

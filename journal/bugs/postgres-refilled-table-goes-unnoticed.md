@@ -3,10 +3,12 @@
 Found by an independent check. Open.
 
 ## The cause
-`TRUNCATE` and `pg_restore --data-only -t` keep the table's id, and leave `amalgam_commits` alone. To the adapter that is a write by another session.
+`pg_restore --data-only -t` keeps the table's id, and leaves `amalgam_commits` alone. To the adapter that is a write by another session.
 
-## Why it is open
-A table that is dropped and made anew [is noticed](postgres-restored-table-goes-unnoticed.md). To go by its file too would stop the service after every `VACUUM FULL`, and still miss `DELETE`. Only a digest of the rows would show it. Neither was built.
+## Why no fix exists
+A commit has changed a price from 5 to 6. In one history, an operator empties the table and loads yesterday's dump by mistake. In the other, the nightly import of the price list empties it, and loads a list in which the price is 5 again. PostgreSQL gets the same statements, and ends with the same bytes. The service must go on in the second, since other sessions may write its tables.
+
+In both, PostgreSQL still has the commit, and a later one has overwritten it. A table that is dropped and made anew [is noticed](postgres-restored-table-goes-unnoticed.md), and so is a load that includes `amalgam_commits`.
 
 ## Tests
 `a_table_that_was_emptied_and_filled_from_an_older_dump_is_refused` is expected to fail.

@@ -1,12 +1,15 @@
 # Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 ## The cause
-The proxy cannot tell it from a migration's. On a connection that has joined, it [is refused](postgres-second-commit-stands-alone.md), unless the join ended with an error. After 10 s, that holds only on the same connection, and while the transaction lasts.
+Only connections that had joined were checked. A join did not count if it had ended with an error, or if its connection had joined again.
 
-## Why it is open
-`amalgam.unjoined_writes = refused` in a service's connection string closes it. As the default, that would refuse every migration and `psql` session.
+## The fix
+Every connection of a program that has joined is checked: the same login settings, and the same process as far as Linux shows it. All its joins count until their owners ask to commit, or for 10 s if they abort. The manual's snippets and the example also set `amalgam.unjoined_writes = refused`, which closes [what is left](postgres-write-long-after-an-abort.md).
+
+## What it costs
+A process that mixes joined requests with other writes must mark those as `allowed`, also in a pool of their own.
 
 ## Tests
-`a_requests_write_on_a_new_connection_does_not_commit_by_itself` is expected to fail.
+`a_requests_write_on_a_new_connection_does_not_commit_by_itself` and `a_request_that_goes_on_after_an_error_commits_nothing_on_any_connection_of_its_pool`.

@@ -1,6 +1,6 @@
 # A cycle through a row's second sharer is not seen if no key names the row
 
-H10. Open.
+H10. Fixed.
 Found while H10, which an independent review had reported, was being fixed and checked.
 
 ## How it showed
@@ -11,6 +11,13 @@ first sharer then stands until the earlier ones have ended, or until a deadline.
 PostgreSQL waits for the sharers one after the other, and names only the one in hand. The adapter [knows the others](postgres-second-sharer.md) only from statements that name the row, as [upserts and writes with triggers](postgres-upsert-names-no-row.md) now do too.
 
 ## The fix
+A session that locks a row which it has already needs no new transaction id. So once a writer has waited 500 ms for a row, each idle transaction tries that row in a savepoint, in the weakest mode that would stop the writer. That finds foreign keys, and blocks that catch errors, and cancels nothing. The row and the mode come from the writer's lock of type `tuple`, or from its key.
+
+If the first sharer has only read rows by their keys, whoever shares all of those counts at once. [Two cases are left](postgres-sharer-of-an-unknown-row.md).
+
+It costs one round trip for each idle transaction, for each wait of over 500 ms. That was not timed under load.
+
+## What was tried before
 A search was built (939ca9a2, 13b8ca06, eff6d75a), and undone. It read the row's list of lockers by `xmax` and `pg_get_multixact_members`. That list has the ids of savepoints, so each part looked at `pg_locks` as it released one.
 A waiter that shares its row has no lock that names it, so after 250 ms it was cancelled for the error's sake, and run again. Unlocked statements needed savepoints for that.
 
@@ -31,6 +38,5 @@ It would have passed none of the tests below. A search that costs nothing before
 To take the whole table instead makes cycles with those who have only other rows.
 
 ## Tests
-These are expected to fail: `a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken`, `so_it_is_if_that_writer_is_unlocked`, `so_is_one_through_any_kind_of_sharer_and_writer`,
-`and_if_the_row_was_shared_in_a_block_that_catches_errors` and `a_cycle_through_a_foreign_key_behind_a_reader_is_broken`.
-`but_a_sharer_that_is_not_in_the_way_makes_no_victim` and `a_waiter_that_cannot_share_its_row_is_not_cancelled` guard the next attempt.
+`a_cycle_through_any_kind_of_sharer_and_writer_is_broken`, `a_cycle_through_a_foreign_key_behind_a_reader_is_broken` and three more beside them.
+`but_a_sharer_that_is_not_in_the_way_makes_no_victim` and `a_waiter_that_cannot_share_its_row_is_not_cancelled` guard against false victims.

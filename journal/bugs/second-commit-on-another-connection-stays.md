@@ -1,6 +1,6 @@
 # A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -16,4 +16,4 @@ Found by an independent check. Open.
 
 **Kind (a) is fixed:** the proxy remembers each connection's last join after its abort. The test is `a_requests_second_commit_does_not_commit_by_itself`.
 
-**Kind (b) is [still open](postgres-second-commit-on-a-new-connection.md):** `a_requests_write_on_a_new_connection_does_not_commit_by_itself` is expected to fail.
+**Kind (b) is [fixed too](postgres-second-commit-on-a-new-connection.md).**

@@ -1,6 +1,6 @@
 # Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** loses data.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** With one `Sql` for each visit it is vetoed, in both forms.
 
 **Cause:** `Sql::new` in `crates/postgres/src/sql.rs` draws a new number with `next_call`, so `Calls` takes two `Sql` of one visit for two calls, of which the second has read nothing. The number should come from the visit's call.
+
+**Fix:** A call now goes by the daemon's number for it.
+
+**Test:** `a_visit_is_one_call_however_often_it_is_turned_into_sql`.

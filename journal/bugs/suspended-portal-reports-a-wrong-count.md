@@ -1,6 +1,6 @@
 # The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch.
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -13,3 +13,7 @@ Found by an independent check. Open.
 **Control:** PostgreSQL itself says `SELECT 0`, and postgres.js gives two batches.
 
 **Cause:** `send_rows` in `crates/postgres/src/proxy/protocol.rs` sends the whole result's tag. PostgreSQL counts only the rows of the last `Execute`.
+
+**Fix:** A query's tag counts only the rows of its last part.
+
+**Test:** `the_last_part_of_a_portal_counts_only_its_own_rows`.

@@ -38,6 +38,9 @@ use crate::{
 /// A transaction that PostgreSQL has ended gets this long to hear why, since that may be a deadlock.
 const NEWS_TIME: Duration = Duration::from_millis(100);
 
+/// An outcome that takes longer may be in doubt.
+const USUAL_COMMIT: Duration = Duration::from_millis(200);
+
 /// What the handlers and the background tasks share.
 pub struct Adapter {
     pub place: Place,
@@ -87,6 +90,19 @@ impl Adapter {
         }
         let _waiting = self.watch.waits().observe(txn, "an earlier outcome", Blockers::All(open));
         self.promises.catch_up().await
+    }
+
+    /// The same. But if it `may_give_up`, it soon does so beside transactions whose writes are known, and returns false.
+    pub async fn try_to_catch_up(&self, txn: &Caller, may_give_up: bool) -> Result<bool, Trouble> {
+        let are_known = async {
+            tokio::time::sleep(USUAL_COMMIT).await;
+            !self.promises.unfinished_writes().is_anywhere
+        };
+        tokio::select! {
+            biased;
+            caught_up = self.catch_up(txn) => caught_up.map(|()| true),
+            true = are_known, if may_give_up && self.locks_reads => Ok(false),
+        }
     }
 
     /// PostgreSQL may have restarted, and an idle connection not have noticed. The daemon must hear of

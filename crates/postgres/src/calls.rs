@@ -45,10 +45,17 @@ type Columns = Option<BTreeSet<String>>;
 #[derive(Default)]
 struct Read {
     rows: Reach,
-    /// Those that it has inserted, which no other insert can outdate.
+    /// Those that it has inserted, or found by their keys, which no insert can outdate.
     own: Reach,
-    /// What other calls have written there since, each with that call's number.
-    overtaken: Vec<(u64, Reach)>,
+    /// What other calls have written there since.
+    overtaken: Vec<Write>,
+}
+
+struct Write {
+    call: u64,
+    rows: Reach,
+    /// They are new rows whose keys are not known. A plain update by a key is taken to miss them.
+    are_unnamed: bool,
 }
 
 impl Touched {
@@ -106,7 +113,7 @@ impl Calls {
             let reads = self.0.get(&reader).into_iter().flat_map(|it| it.reads.values());
             // Unlocked reads need not fit together.
             let reads = reads.filter(|it| !it.rows.is_anywhere);
-            let writers = reads.flat_map(|it| &it.overtaken).map(|it| it.0);
+            let writers = reads.flat_map(|it| &it.overtaken).map(|it| it.call);
             readers.extend(writers.filter(|&it| counts(reader, it) && found.insert(it)));
         }
         found
@@ -133,9 +140,14 @@ impl Calls {
         let Touched { read, changed, inserted, .. } = &done.touched;
         let others = self.0.iter_mut().filter(|it| *it.0 != number);
         for earlier in others.flat_map(|it| it.1.reads.values_mut()) {
-            let written = [changed, inserted].into_iter().filter(|it| it.overlaps(&earlier.rows));
-            let written = written.chain(Some(changed).filter(|it| it.overlaps(&earlier.own)));
-            earlier.overtaken.extend(written.map(|it| (number, it.clone())));
+            let write =
+                |rows: &Reach, are_unnamed| Write { call: number, rows: rows.clone(), are_unnamed };
+            if changed.overlaps(&earlier.rows) || changed.overlaps(&earlier.own) {
+                earlier.overtaken.push(write(changed, false));
+            }
+            if inserted.overlaps(&earlier.rows) {
+                earlier.overtaken.push(write(inserted, inserted.size().is_none()));
+            }
         }
         let are_parallel = |one, other| !self.is_within(one, other) && !self.is_within(other, one);
         if !done.touched.written.is_empty()
@@ -146,7 +158,11 @@ impl Calls {
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
         let Some(Call { reads, .. }) = self.0.get_mut(&number) else { return Ok(()) };
-        if reads.values().flat_map(|it| &it.overtaken).any(|it| it.1.overlaps(changed)) {
+        let is_lost = |it: &Write| {
+            it.rows.overlaps(changed)
+                && !(it.are_unnamed && changed.size().is_some() && !query.begins_with(&["insert"]))
+        };
+        if reads.values().flat_map(|it| &it.overtaken).any(is_lost) {
             let why = "a call wrote a row that another call of its transaction may have changed since it was \
                        read. Make such calls one after the other, or read the same columns again by the row's key";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
@@ -161,11 +177,17 @@ impl Calls {
                     .is_some_and(|(seen, now)| seen.is_subset(now));
             // A row that its condition passes over is not read again.
             if is_as_wide && read.size() == Some(done.count) {
-                earlier.overtaken.retain(|it| !read.names_all_of(&it.1));
+                earlier.overtaken.retain(|it| !read.names_all_of(&it.rows));
             }
         }
         let Read { rows, own, .. } = reads.entry(columns).or_default();
-        [read, changed].into_iter().for_each(|it| rows.merge(it));
+        for seen in [read, changed] {
+            if seen.size() == Some(done.count) && !list.contains('(') {
+                own.merge(seen)
+            } else {
+                rows.merge(seen)
+            }
+        }
         own.merge(inserted);
         Ok(())
     }

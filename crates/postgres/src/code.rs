@@ -13,13 +13,11 @@ use crate::{
     sql::words,
 };
 
-/// `$1` has the statement's names. A table's code counts if the transaction has locked that table. With `$2`, all
-/// tables count, and dynamic SQL reaches all functions.
+/// The parsed code of the tables that the transaction has locked, or with `$1` of all, and what needs no table.
 ///
-/// Parsed code is given as the names that it uses, since to print it locks tables. It is printed only for the
-/// arguments of `set_config`, whose number is 2078. Languages 12 to 14 are the internal one, C and SQL.
-const REACHED: &str = r"
-    WITH RECURSIVE held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
+/// To print such code locks tables. So that is done only for the arguments of `set_config`, whose number is 2078.
+const ATTACHED: &str = "
+    WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     attached (id, is_for_writes, tree, rule, expression) AS (
         SELECT ev_class, ev_type <> '1', ev_action::text, oid, NULL::pg_node_tree FROM pg_rewrite WHERE oid >= 16384
         UNION ALL SELECT tgrelid, true, concat(':funcid ', tgfoid, ' ', tgqual), NULL, NULL FROM pg_trigger
@@ -34,32 +32,28 @@ const REACHED: &str = r"
         UNION ALL SELECT 0, false, concat(':funcid ', oid, ' '), NULL, NULL FROM pg_proc
                   WHERE oid >= 16384 AND provolatile <> 'i' AND prolang > 13 AND oid IN (
                       SELECT oprcode FROM pg_operator WHERE oid >= 16384
-                      UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384)),
-    reached (source, tree, is_foreign, is_for_workers) AS (
-        SELECT $1::text COLLATE pg_catalog.default, '' COLLATE pg_catalog.default, false, false
-        UNION SELECT CASE WHEN $2 OR strpos(tree, ':funcid 2078 ') = 0 THEN ''
-                          ELSE concat(pg_get_ruledef(rule), pg_get_expr(expression, id)) END, tree, false, false
-              FROM attached WHERE $2 OR id = 0 OR id IN (SELECT relation FROM held WHERE NOT is_for_writes
-                                                         OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock'))
-        UNION SELECT CASE WHEN prolang <= 13 THEN ''
-                          WHEN NOT $2 AND strpos(prosqlbody::text, ':funcid 2078 ') > 0 THEN pg_get_function_sqlbody(p.oid)
-                          ELSE prosrc END COLLATE pg_catalog.default,
-                     concat(prosqlbody, proargdefaults, (
-                         SELECT concat(':funcid ', aggtransfn::oid, ' :funcid ', aggfinalfn::oid, ' ')
-                         FROM pg_aggregate WHERE aggfnoid = p.oid)) COLLATE pg_catalog.default,
-                     provolatile = 'v' AND prolang NOT IN (12, 14, (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')),
-                     proparallel = 's' AND provolatile <> 'i' AND prolang > 13
-              FROM reached, LATERAL (
-                  SELECT lower(source), regexp_split_to_array(' ' || lower(source), '\W+'), ARRAY(
-                      SELECT it[1]::oid FROM regexp_matches(tree, '(?:funcid|fnoid) (\d+) ', 'g') AS it) OFFSET 0
-              ) AS used (lowered, words, ids), pg_proc p
-              WHERE p.oid >= 16384 AND (p.oid = ANY(ids) OR strpos(lowered, lower(proname::text COLLATE pg_catalog.default)) > 0
-                  AND words @> regexp_split_to_array(lower(proname::text COLLATE pg_catalog.default), '\W+')))
-    SELECT concat(source, E'\n;', (
-               SELECT string_agg(CASE it[1] WHEN 'relid' THEN it[2]::oid::regclass::text ELSE it[2]::oid::regproc::text END, ',')
-               FROM regexp_matches(tree, ':(relid|funcid) (\d+) ', 'g') AS it WHERE it[2]::oid < 16384)),
-           is_foreign, is_for_workers
-    FROM reached WHERE (source, tree) IS DISTINCT FROM ($1, '') OR is_foreign";
+                      UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))
+    SELECT DISTINCT CASE WHEN $1 OR strpos(tree, ':funcid 2078 ') = 0 THEN ''
+                         ELSE concat(pg_get_ruledef(rule), pg_get_expr(expression, id)) END, tree
+    FROM attached WHERE tree IS NOT NULL AND ($1 OR id = 0 OR id = ANY(CASE
+        WHEN is_for_writes THEN ARRAY(SELECT relation FROM held WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock'))
+        ELSE ARRAY(SELECT relation FROM held) END))";
+/// The user's functions with these names or numbers. Languages 12 to 14 are the internal one, C and SQL.
+///
+/// One recursive query would find all at once. But its estimated cost makes PostgreSQL compile it, for seconds.
+const FUNCTIONS: &str = "
+    SELECT CASE WHEN prolang <= 13 THEN ''
+                WHEN NOT $1 AND strpos(prosqlbody::text, ':funcid 2078 ') > 0 THEN pg_get_function_sqlbody(oid)
+                ELSE prosrc END,
+           concat(prosqlbody, proargdefaults, (
+               SELECT concat(':funcid ', aggtransfn::oid, ' :funcid ', aggfinalfn::oid) FROM pg_aggregate WHERE aggfnoid = p.oid)),
+           oid, proparallel = 's' AND provolatile <> 'i' AND prolang > 13 AS is_for_workers,
+           provolatile = 'v' AND prolang NOT IN (12, 14, (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')) IS NOT FALSE AS is_foreign
+    FROM pg_proc p WHERE oid >= 16384 AND (proname = ANY($2::text[]::name[]) OR oid = ANY($3))";
+/// The names of PostgreSQL's own functions and tables.
+const BUILT_IN: &str = "SELECT proname::text FROM pg_proc WHERE oid = ANY($1)
+                        UNION ALL SELECT oid::regclass::text FROM pg_class WHERE oid = ANY($1)";
+const FIRST_USER_ID: u32 = 16384;
 
 /// These run SQL that is made as they go.
 const DYNAMIC: [&str; 5] =
@@ -73,6 +67,8 @@ pub struct Code {
     pub sources: Vec<String>,
     /// All names in those, and in the statement.
     pub names: BTreeSet<String>,
+    /// It has a function of the user's.
+    pub has_functions: bool,
     /// Some is volatile, and in a language that the adapter cannot read.
     is_foreign: bool,
     /// Some may read tables from a parallel worker.
@@ -115,11 +111,34 @@ impl Code {
         is_wide: bool,
     ) -> Result<Self, Trouble> {
         let mut code = Self::shown_by(query);
-        let shown = Vec::from_iter(code.names.iter().chain(&code.sources).map(String::as_str));
-        for row in connection.query(REACHED, &[&shown.join(" "), &is_wide]).await? {
-            code.add(row.get(0));
-            code.is_foreign |= row.get::<_, bool>(1);
-            code.is_for_workers |= row.get::<_, bool>(2);
+        let (mut words, mut ids) = (code.names.clone(), BTreeSet::new());
+        code.sources.iter().for_each(|it| words.extend(words_in(it)));
+        let (mut rows, mut found) =
+            (connection.query(ATTACHED, &[&is_wide]).await?, BTreeSet::new());
+        let (mut asked_words, mut asked_ids) = Default::default();
+        loop {
+            for row in &rows {
+                let source: String = row.get(0);
+                words.extend(names_in(&source).chain(words_in(&source)));
+                ids.extend(ids_in(row.get(1)));
+                code.add(source);
+            }
+            let (new_words, new_ids) =
+                (Vec::from_iter(&words - &asked_words), Vec::from_iter(&ids - &asked_ids));
+            if new_words.is_empty() && new_ids.is_empty() {
+                break;
+            }
+            (asked_words, asked_ids) = (words.clone(), ids.clone());
+            rows = connection.query(FUNCTIONS, &[&is_wide, &new_words, &new_ids]).await?;
+            rows.retain(|it| found.insert(it.get::<_, u32>("oid")));
+            code.is_foreign |= rows.iter().any(|it| it.get("is_foreign"));
+            code.is_for_workers |= rows.iter().any(|it| it.get("is_for_workers"));
+        }
+        code.has_functions = !found.is_empty();
+        let built_in = Vec::from_iter(ids.range(..FIRST_USER_ID));
+        if !built_in.is_empty() {
+            let rows = connection.query(BUILT_IN, &[&built_in]).await?;
+            code.add(Vec::from_iter(rows.iter().map(|it| it.get::<_, &str>(0))).join(","));
         }
         Ok(code)
     }
@@ -155,4 +174,17 @@ pub fn names_in(text: &str) -> impl Iterator<Item = String> {
             && !it.source.as_bytes()[0].is_ascii_digit()
     };
     lex(text).filter(is_name).map(|it| it.name().into_owned())
+}
+
+/// Also those in its strings, and in any language, each as it is and in lower case.
+fn words_in(source: &str) -> impl Iterator<Item = String> {
+    let words = source.split(|it: char| !it.is_alphanumeric() && it != '_');
+    BTreeSet::from_iter(words).into_iter().flat_map(|it| [it.to_owned(), it.to_ascii_lowercase()])
+}
+
+/// The functions and tables that parsed code uses.
+fn ids_in(tree: &str) -> impl Iterator<Item = u32> {
+    let pairs = tree.split(' ').zip(tree.split(' ').skip(1));
+    let is_id = |field: &str| ["funcid", "fnoid", ":relid"].iter().any(|it| field.ends_with(it));
+    pairs.filter(move |it| is_id(it.0)).filter_map(|it| it.1.parse().ok())
 }

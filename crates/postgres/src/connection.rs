@@ -188,7 +188,7 @@ pub struct Connection {
     statements: Mutex<HashMap<String, Statement>>,
     pub tables: stamps::Tables,
     /// The role that a handler's statements have at first, if that is not the login role.
-    role: Option<String>,
+    pub role: Option<String>,
     pub isolation: String,
     application: String,
     /// Its transaction begins with its next request.

@@ -53,6 +53,8 @@ pub struct Wanted {
     pub mode: Mode,
     /// If that row is there, the statement will wait for it, whatever its other columns hold.
     pub is_sure: bool,
+    /// A query that takes the weakest shared lock which would be in its way.
+    pub sharing: Option<String>,
 }
 
 /// A writer has been seen to wait for one of these rows.
@@ -95,6 +97,13 @@ impl Rows {
 
     pub fn shared(&self) -> Vec<String> {
         lock(&self.held).iter().filter(|it| *it.1 == Mode::Shared).map(|it| it.0.clone()).collect()
+    }
+
+    /// Whether it shares every row on which the other has any lock.
+    pub fn shares_all_of(&self, other: &Self) -> bool {
+        let (rows, size) = (other.shared(), lock(&other.reach).size());
+        let has_no_others = size == Some(rows.len() as u64) && lock(&other.written).is_empty();
+        has_no_others && !rows.is_empty() && rows.iter().all(|it| self.shares(it))
     }
 
     pub fn note_stall(&self, activity: Activity, rows: HashSet<String>, is_sure: bool) {
@@ -160,10 +169,18 @@ fn first_row(naming: Naming) -> Option<Wanted> {
     };
     let row = keys.row(naming.table, keys.single()?)?;
     let is_sure = naming.is_sure_of(&keys) && !naming.shape.is_nowait;
+    let sharing = (mode(naming.shape) == Mode::Exclusive && keys.are_exact()).then(|| {
+        let frees_key = matches!(
+            (naming.shape.verb, naming.shape.strength),
+            (Verb::Delete, _) | (Verb::Select, Strength::Update)
+        );
+        keys.query(naming.table, "") + if frees_key { " FOR KEY SHARE" } else { " FOR SHARE" }
+    });
     (naming.table.triggers != Triggers::Any).then_some(Wanted {
         row,
         mode: mode(naming.shape),
         is_sure,
+        sharing,
     })
 }
 
@@ -250,13 +267,9 @@ impl Locking<'_> {
         let Some(mut done) = done else { return Ok(None) };
         let may_have_written = shape.verb != Verb::Select && done.count > 0;
         if may_have_written {
-            if shape.verb == Verb::Update && !creations.is_empty() {
-                // The row has another key now.
-                done.touched.written.add(table.root_id, None);
-            }
             self.wait(self.claimant().take(creations)).await?;
             lock(&self.part.written).insert(table.name.clone(), table.id);
-            done.touched.written.merge(&reach);
+            done.touched.written = naming.reach();
         }
         match &shape.insert {
             _ if !may_have_written => done.touched.read = reach,
@@ -320,7 +333,7 @@ impl Locking<'_> {
         let mut done = self.queue_for_row(naming, run, |done| done.count > 0).await?;
         naming.narrow(&mut done.touched);
         if naming.shape.verb != Verb::Select && done.count > 0 {
-            done.touched.written.add(naming.table.root_id, naming.named());
+            done.touched.written = naming.reach();
         }
         if let Some(keys) = naming.sought().filter(|it| it.values.len() as u64 == done.count) {
             self.part.rows.hold(naming.table, &keys, mode(naming.shape));

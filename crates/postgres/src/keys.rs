@@ -114,17 +114,29 @@ impl<'a> Naming<'a> {
         self.arbiters().chain(others).map(|it| keys_of(it, &rows)).find(Keys::are_exact)
     }
 
+    /// Those rows, or its whole table if it may give one of them another key.
+    pub fn reach(self) -> Reach {
+        let changes_key = |(name, term): &(String, Term)| {
+            self.table.place_of(name).is_none_or(|it| self.table.columns[it].is_in_key)
+                && !(self.table.keys.len() == 1
+                    && matches!(&term.source, Source::Excluded(it) if it == name))
+        };
+        let mut reach = Reach::default();
+        reach.add(
+            self.table.root_id,
+            self.named().filter(|_| !self.shape.assigned.iter().any(changes_key)),
+        );
+        reach
+    }
+
     fn is_upsert(self) -> bool {
         self.shape.insert.as_ref().is_some_and(|it| it.on_conflict == OnConflict::DoUpdate)
     }
 
     /// Leaves of its table only the rows that it names.
     pub fn narrow(self, touched: &mut Touched) {
-        match self.named() {
-            Some(keys) => touched.narrow(self.table.root_id, &keys),
-            // No other call knows a key that PostgreSQL has just made up.
-            None if self.shape.insert.is_some() => touched.inserted = Reach::default(),
-            None => {}
+        if let Some(keys) = self.named() {
+            touched.narrow(self.table.root_id, &keys);
         }
     }
 

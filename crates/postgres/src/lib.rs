@@ -19,10 +19,11 @@
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `restores`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
-//! | `watch`, `lookout` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
+//! | `watch`, `lookout`, `sharers`, `bypassers` | show the deadlock detector PostgreSQL's lock waits, and those for the pool |
 
 mod absences;
 mod adapter;
+mod bypassers;
 mod calls;
 mod catalog;
 mod claims;
@@ -61,6 +62,7 @@ mod scans;
 mod schema;
 mod settings;
 mod shape;
+mod sharers;
 mod socket;
 mod sql;
 mod stamps;

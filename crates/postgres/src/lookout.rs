@@ -43,7 +43,9 @@ impl Lookout {
         let parts = Vec::from_iter(lock(&adapter.parts).values().cloned());
         for part in parts {
             let ask = async |connection: &Connection, is_prepared| {
-                promptly(ask_between(connection, is_prepared, text, pids)).await
+                let pids = [(&pids as _, Type::INT4_ARRAY)];
+                let ask = async { Ok(connection.client.query_typed(text, &pids).await?) };
+                promptly(between(connection, is_prepared, ask)).await
             };
             if let Some(Ok(rows)) = part.lend(ask).await {
                 return Ok(rows);
@@ -54,18 +56,18 @@ impl Lookout {
 }
 
 /// Leaves the connection as it was. All three requests are sent at once, so that holds even if this is dropped.
-async fn ask_between(
+pub async fn between<T>(
     connection: &Connection,
     is_prepared: bool,
-    text: &str,
-    pids: &[i32],
-) -> Result<Vec<Row>, Trouble> {
+    ask: impl Future<Output = Result<T, Trouble>>,
+) -> Result<T, Trouble> {
     let (begin, end) = match is_prepared {
         true => ("BEGIN", "ROLLBACK"),
         false => ("SAVEPOINT amalgam_look", "ROLLBACK TO amalgam_look; RELEASE amalgam_look"),
     };
-    let (client, begin, pids) =
-        (&connection.client, format!("{begin}; {AS_OURSELVES}"), [(&pids as _, Type::INT4_ARRAY)]);
-    let (begun, rows, ended) = tokio::join!(biased; client.batch_execute(&begin), client.query_typed(text, &pids), client.batch_execute(end));
-    Ok(begun.and(ended).and(rows)?)
+    let (client, begin) = (&connection.client, format!("{begin}; {AS_OURSELVES}"));
+    let (begun, rows, ended) =
+        tokio::join!(biased; client.batch_execute(&begin), ask, client.batch_execute(end));
+    begun.and(ended)?;
+    rows
 }

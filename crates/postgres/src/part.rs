@@ -186,9 +186,11 @@ impl Part {
         let locks_reads = action != Action::Run { locks_reads: false };
         let locks_will_do = locks_reads && !adapter.promises.has_unguarded();
         let patience = query.relayed.map(|it| Patience::of(it.settings)).unwrap_or_default();
-        let mut caught_up = Ok(());
+        let mut caught_up = Ok(true);
         if !locks_will_do {
-            caught_up = Box::pin(patience.wait(adapter.catch_up(call))).await.flatten();
+            caught_up = Box::pin(patience.wait(adapter.try_to_catch_up(call, !locks_reads)))
+                .await
+                .flatten();
         } else if !adapter.promises.is_caught_up() && query.is_impatient() {
             // An owner hears of its commit a moment before PostgreSQL frees the locks.
             _ = Box::pin(timeout(COURTESY, adapter.promises.catch_up())).await;
@@ -202,7 +204,7 @@ impl Part {
         lock(&self.state).may_notify |= query.mentions("notify");
         lock(&self.state).call = Some(call.clone());
         self.attempt(adapter, async {
-            caught_up?;
+            let is_caught_up = caught_up?;
             let Loan { connection, .. } = match &mut *loan {
                 Some(loan) => loan,
                 none => {
@@ -225,6 +227,9 @@ impl Part {
                 locking.make_savepoints(relayed.savepoints).await?;
             }
             locking.resume_numbers(number).await?;
+            if !is_caught_up {
+                Box::pin(locking.catch_up_for(query)).await?;
+            }
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
                 Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
@@ -436,7 +441,12 @@ impl Part {
         let (gid, floor) = self.reserve(adapter);
         let row = [gid.clone().into(), floor.to_string().into()];
         self.attempt(adapter, connection.prepare(Step::Kept(history::ADD_ROW, &row), &gid)).await?;
-        adapter.promises.make(&gid, self.txn.id(), effects.may_change_catalog);
+        adapter.promises.make(
+            &gid,
+            self.txn.id(),
+            effects.may_change_catalog,
+            lock(&self.rows.written).clone(),
+        );
         adapter.restores.note_vote(self.txn.id(), tables);
         lock(&self.state).is_prepared = true;
         // A connection to another server that was checked before this promise knows nothing of it.

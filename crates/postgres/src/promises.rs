@@ -6,7 +6,10 @@
 //! long PostgreSQL was away, and long after the birth host has forgotten. In a database that has all
 //! the commits listed here, one of ours that is not listed was aborted or never voted for.
 
-use std::{collections::HashMap, sync::atomic::Ordering::Relaxed};
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
 use tokio::sync::{Notify, watch};
@@ -14,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use crate::{
     connection::{Era, Trouble},
     names::txn_of,
+    reach::Reach,
 };
 
 /// Follows the gid in a record. Earlier versions wrote the gid alone, and no row.
@@ -53,6 +57,8 @@ pub struct Promise {
     pub has_row: bool,
     /// No lock would make a reader wait for it: it has changed the catalog, or its claims have gone with its part.
     is_unguarded: bool,
+    /// Known only for this run's.
+    written: Option<Arc<Reach>>,
 }
 
 /// Who sees to a promise.
@@ -81,7 +87,7 @@ impl Promise {
         let gid = text.strip_suffix(HAS_ROW);
         Some((
             gid.unwrap_or(text).to_owned(),
-            Self { lsn, keeper, has_row: gid.is_some(), is_unguarded: true },
+            Self { lsn, keeper, has_row: gid.is_some(), is_unguarded: true, written: None },
         ))
     }
 
@@ -120,12 +126,18 @@ impl Promises {
     }
 
     /// Writes the record of a transaction that PostgreSQL has prepared.
-    pub fn make(&self, gid: &str, txn: TxnId, is_unguarded: bool) {
+    pub fn make(&self, gid: &str, txn: TxnId, is_unguarded: bool, written: Reach) {
         self.state.send_modify(|state| {
             let lsn = self.log.write(Some(txn), format!("{gid}{HAS_ROW}")).expect("a gid is short");
             state.reserved.remove(gid);
             state.made += 1;
-            let promise = Promise { lsn, keeper: Keeper::Part, has_row: true, is_unguarded };
+            let promise = Promise {
+                lsn,
+                keeper: Keeper::Part,
+                has_row: true,
+                is_unguarded,
+                written: Some(written.into()),
+            };
             state.open.insert(gid.to_owned(), promise);
         });
     }
@@ -135,8 +147,13 @@ impl Promises {
         self.state.send_modify(|state| {
             let lsn = self.log.next();
             self.log.write(None, format!("{COPY}{lsn} {gid}{HAS_ROW}")).expect("a gid is short");
-            let promise =
-                Promise { lsn, keeper: Keeper::Janitor, has_row: true, is_unguarded: false };
+            let promise = Promise {
+                lsn,
+                keeper: Keeper::Janitor,
+                has_row: true,
+                is_unguarded: false,
+                written: None,
+            };
             state.kept.insert(gid.to_owned(), promise);
         });
     }
@@ -228,6 +245,18 @@ impl Promises {
 
     pub fn has_unguarded(&self) -> bool {
         self.state.borrow().open.values().any(|promise| promise.is_unguarded)
+    }
+
+    /// All that those may have written which PostgreSQL has not finished.
+    pub fn unfinished_writes(&self) -> Reach {
+        let mut all = Reach::default();
+        for promise in self.state.borrow().open.values() {
+            match promise.written.as_ref().filter(|_| !promise.is_unguarded) {
+                Some(written) => all.merge(written),
+                None => all.add_everything(),
+            }
+        }
+        all
     }
 
     pub fn open_transactions(&self) -> Vec<TxnId> {

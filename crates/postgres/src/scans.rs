@@ -219,8 +219,17 @@ impl Scans {
 
     /// All those tables.
     pub fn covered(&self) -> Reach {
+        self.all_that(Table::is_covered)
+    }
+
+    /// Those on which it has any lock.
+    pub fn locked(&self) -> Reach {
+        self.all_that(|it| !it.modes.is_empty())
+    }
+
+    fn all_that(&self, holds: impl Fn(&Table) -> bool) -> Reach {
         let mut reach = Reach::default();
-        self.tables.values().filter(|it| it.is_covered()).for_each(|it| reach.add(it.root, None));
+        self.tables.values().filter(|it| holds(it)).for_each(|it| reach.add(it.root, None));
         reach
     }
 
@@ -282,6 +291,12 @@ impl Scans {
             (self.object_scans != before.object_scans, self.object_writes != before.object_writes);
         note(LARGE_OBJECTS_ID, [is_read && !is_made, is_written && !is_made, is_made]);
         note(CATALOG_ID, [false, false, self.catalog_writes != before.catalog_writes]);
+        if self.cursors.iter().any(|it| !before.cursors.contains(it)) {
+            // A new cursor will give the rows as they are now.
+            touched
+                .read
+                .merge(&self.all_that(|it| it.has("AccessShareLock") || it.has("RowShareLock")));
+        }
         Touched { changes, ..touched }
     }
 

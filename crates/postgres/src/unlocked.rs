@@ -8,14 +8,21 @@ use crate::{
     lock,
     locking::{Locking, READ_ONLY},
     query::{Done, Query},
+    reach::Reach,
     scans::{self, Scans},
-    shape::{OnConflict, Shape},
+    shape::{OnConflict, Shape, Verb},
     stamps::Known,
+    values::Arguments,
 };
 
 /// A savepoint gets one of its own when it first writes.
-const IDS: &str =
+pub const IDS: &str =
     "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'";
+
+/// The tables that a foreign key ties to these.
+const TIED: &str = "
+    SELECT coalesce(pg_partition_root(id)::oid, id) FROM pg_constraint, LATERAL (VALUES (conrelid), (confrelid)) AS it (id)
+    WHERE contype = 'f' AND (conrelid = ANY($1) OR confrelid = ANY($1))";
 
 impl Locking<'_> {
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
@@ -34,6 +41,55 @@ impl Locking<'_> {
             done.code = Some(Code::after(query, self.connection).await?);
         }
         Ok(done)
+    }
+
+    /// Waits for all that has been voted for, unless this statement is sure to touch nothing that those have written.
+    pub async fn catch_up_for(&self, query: Query<'_>) -> Result<(), Trouble> {
+        let written = self.adapter.promises.unfinished_writes();
+        // At any other level, later statements would keep this one's snapshot.
+        let level = self.connection.texts("SHOW transaction_isolation").await?.concat();
+        if level == ["read committed"]
+            && query.begins_with(&[
+                "select", "table", "values", "with", "insert", "update", "delete", "show",
+            ])
+        {
+            self.command("SAVEPOINT amalgam").await?;
+            let reach = self.foresee(query).await;
+            self.undo_and_lock(query, &Default::default()).await?;
+            if reach.is_ok_and(|it| !it.overlaps(&written)) && !written.is_anywhere {
+                return Ok(());
+            }
+        }
+        self.catch_up().await
+    }
+
+    /// All that it can touch. Parsing locks each table that it names, also through a view.
+    async fn foresee(&self, query: Query<'_>) -> Result<Reach, Trouble> {
+        let (connection, parsed) = (self.connection, self.adapter.texts.parse(query.text));
+        connection.forget_statement(query.text);
+        let statement = query.parse(connection).await?;
+        let (code, mut reach) =
+            (Code::after(query, connection).await?, Scans::look(connection).await?.locked());
+        let arguments = Arguments { values: query.parameters, types: Some(statement.params()) };
+        if let Some(shape) = &parsed.shape
+            && let Some(keyed) = self.describe(shape).await?.filter(Keyed::is_plain)
+            && shape.verb == Verb::Select
+        {
+            return Ok(keyed.naming(arguments).reach());
+        }
+        if code.has_functions
+            || code.is_dynamic()
+            || code.names.iter().any(|it| it.starts_with("lo_") || it.contains("_to_xml"))
+        {
+            reach.add_everything();
+        } else if query.has_write() {
+            connection
+                .query(TIED, &[&reach.ids()])
+                .await?
+                .iter()
+                .for_each(|it| reach.add(it.get(0), None));
+        }
+        Ok(reach)
     }
 
     /// Keeps an error from undoing more than this statement, if its client can go on.

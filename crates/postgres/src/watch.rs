@@ -29,12 +29,14 @@ use tokio::{
 
 use crate::{
     adapter::Adapter,
+    bypassers::{Bypassers, Path},
     connection::{Backend, Trouble},
     keyed::Wanted,
     lock,
     lookout::Lookout,
     names::txn_of,
     part::{Activity, Part},
+    sharers::Search,
 };
 
 /// A statement that is over sooner costs no look.
@@ -68,7 +70,8 @@ const BLOCKERS: &str = "
 
 pub struct Watch {
     waits: Waits,
-    lookout: Lookout,
+    pub lookout: Lookout,
+    searches: std::sync::Mutex<HashMap<Stance, Search>>,
     work_began: Notify,
     looks_begun: AtomicU64,
     reported: Mutex<Reported>,
@@ -78,7 +81,7 @@ pub struct Watch {
 struct Reported {
     /// The number of the look that all this is from.
     look: u64,
-    locks: HashMap<Stance, Waiting>,
+    locks: HashMap<(Stance, Path), Waiting>,
     /// Parts by their serials. A part takes one seat, once, so a set of holders never returns.
     seated: BTreeSet<u64>,
     queued: HashMap<u64, Waiting>,
@@ -105,12 +108,13 @@ struct Blocked {
     /// The row, if a key names it, and otherwise PostgreSQL's lock.
     key: String,
     blockers: Vec<TxnId>,
+    path: Path,
 }
 
 impl Watch {
     pub fn new(waits: Waits) -> Self {
-        let (lookout, work_began, looks_begun, reported) = Default::default();
-        Self { waits, lookout, work_began, looks_begun, reported }
+        let (lookout, searches, work_began, looks_begun, reported) = Default::default();
+        Self { waits, lookout, searches, work_began, looks_begun, reported }
     }
 
     pub fn waits(&self) -> &Waits {
@@ -179,7 +183,8 @@ impl Reported {
 
     fn show_locks(&mut self, waits: &Waits, blocked: Vec<Blocked>) {
         let mut former = std::mem::take(&mut self.locks);
-        for Blocked { waiter: (part, stance), key, blockers } in blocked {
+        for Blocked { waiter: (part, stance), key, blockers, path } in blocked {
+            let stance = (stance, path);
             let waiting = match former.remove(&stance) {
                 Some(waiting) => {
                     waiting.update(Blockers::All(blockers));
@@ -235,6 +240,15 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         return Ok(Vec::new());
     }
     let rows = adapter.watch.lookout.ask(adapter, BLOCKERS, &waiters).await?;
+    let mut bypassers = Bypassers::default();
+    if rows
+        .iter()
+        .flat_map(|it| it.get::<_, Vec<i32>>(1))
+        .any(|it| it != 0 && !before.contains_key(&it))
+    {
+        bypassers = Bypassers::read(adapter, &Vec::from_iter(before.keys().copied())).await?;
+    }
+    let searches = search_sharers(adapter, &before).await;
     let after = read_stances(adapter).await?;
     // A part has one backend, once, so it had that between the readings too.
     let part_at = |pid: &i32| {
@@ -246,12 +260,24 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         let pid = row.get(0);
         let waiter =
             before.get(&pid).filter(|it| after.get(&pid).is_some_and(|now| now.1 == it.1))?;
-        let mut blockers = Vec::from_iter(row.get::<_, Vec<i32>>(1).iter().filter_map(part_at));
+        let mut pids: Vec<i32> = row.get(1);
+        let first = pids.first().and_then(part_at);
+        let path = bypassers.follow(&mut pids);
+        // PostgreSQL itself breaks a cycle that has no other member of ours.
+        let mut blockers = Vec::from_iter(pids.iter().filter(|&&it| it != pid).filter_map(part_at));
+        if let Some(search) = searches.get(&waiter.1) {
+            let others =
+                before.keys().filter(|it| **it != pid && !pids.contains(it)).filter_map(part_at);
+            blockers.extend(others.filter(|it| {
+                search.has_found(it)
+                    || first.is_some_and(|first| it.rows.shares_all_of(&first.rows))
+            }));
+        }
         let lock = &waiter.1.awaited.as_ref()?.lock;
         let is_for_row = lock.starts_with("transactionid") || lock.starts_with("tuple");
         let wanted = waiter.0.rows.wanted().filter(|_| waiter.0.activity() == waiter.1.activity);
         // PostgreSQL names only the holders of the table, and then the row's sharers one after the other.
-        if let Some(Wanted { row, mode: Mode::Exclusive, is_sure }) = &wanted
+        if let Some(Wanted { row, mode: Mode::Exclusive, is_sure, .. }) = &wanted
             && (is_for_row || *is_sure)
         {
             let others = before.keys().filter(|&&it| it != pid).filter_map(part_at);
@@ -275,9 +301,27 @@ async fn find_blocked(adapter: &Adapter) -> Result<Vec<Blocked>, Trouble> {
         let prepared = row.get::<_, Vec<&str>>(2).into_iter();
         let prepared = prepared.filter(|gid| adapter.promises.contains(gid)).filter_map(txn_of);
         let blockers = Vec::from_iter(blockers.iter().map(|part| part.txn.id()).chain(prepared));
-        (!blockers.is_empty()).then(|| Blocked { waiter: waiter.clone(), key, blockers })
+        (!blockers.is_empty()).then(|| Blocked { waiter: waiter.clone(), key, blockers, path })
     });
     Ok(blocked.collect())
+}
+
+/// Goes on with the search for each wait that may be for a row, and forgets the others.
+async fn search_sharers(
+    adapter: &Adapter,
+    sighted: &HashMap<i32, Sighted>,
+) -> HashMap<Stance, Search> {
+    let (parts, mut searches) =
+        (Vec::from_iter(sighted.values().map(|it| it.0.clone())), HashMap::new());
+    for (&pid, (waiter, stance)) in sighted {
+        if stance.awaited.as_ref().is_some_and(|it| it.lock.starts_with("transactionid")) {
+            let mut search = lock(&adapter.watch.searches).get(stance).cloned().unwrap_or_default();
+            search.go_on(adapter, (pid, waiter), &parts).await;
+            searches.insert(stance.clone(), search);
+        }
+    }
+    lock(&adapter.watch.searches).clone_from(&searches);
+    searches
 }
 
 /// By pid. One that moved on while PostgreSQL was asked counts as waiting for nothing.

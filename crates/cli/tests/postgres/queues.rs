@@ -73,3 +73,42 @@ async fn a_scan_for_update_shares_its_table_with_no_other() {
     let second = fleet.commit(&format!("SET LOCAL lock_timeout = 1\n{take}")).await;
     assert_eq!(second.unwrap_err().reason(), Some(Reason::Conflict));
 }
+
+#[tokio::test]
+async fn a_transaction_in_doubt_holds_up_no_unlocked_read_of_other_rows() {
+    let fleet = Fleet::start(2).await;
+    let (late, _commit) = fleet.leave_in_doubt(&bump(0)).await;
+    sql(&*fleet.begin().await, 1, &format!("unlocked {}", get(1))).await.unwrap();
+    assert!(!fleet.prepared(1).await.is_empty(), "it was held up");
+    late.deliver();
+}
+
+#[tokio::test]
+async fn a_transaction_in_doubt_holds_up_only_the_unlocked_statements_that_could_miss_it() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE notes (cell int REFERENCES cells); CREATE TABLE posts (n int);
+        CREATE VIEW every AS TABLE cells; CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM cells; END'";
+    fleet.alter(schema).await;
+    for (id, (text, waits)) in (10..).zip([
+        ("SELECT count(*) FROM notes, posts", false),
+        ("INSERT INTO posts VALUES (1)", false),
+        ("SELECT FROM cells WHERE id = NEW", true),
+        ("TABLE every", true),
+        ("SELECT total()", true),
+        ("INSERT INTO notes VALUES (NEW)", true),
+    ]) {
+        let (late, commit) =
+            fleet.leave_in_doubt(&format!("INSERT INTO cells VALUES ({id})")).await;
+        let lines = format!(
+            "SET LOCAL lock_timeout = 1\nunlocked {}",
+            text.replace("NEW", &id.to_string())
+        );
+        let reason = sql(&*fleet.begin().await, 1, &lines).await.err().and_then(|it| it.reason());
+        late.deliver();
+        // On a slow machine, the votes' time may have run out first.
+        if commit.await.unwrap().is_ok() {
+            assert_eq!(reason, waits.then_some(Reason::Conflict), "{text}");
+        }
+        fleet.settle().await;
+    }
+}

@@ -295,7 +295,7 @@ async fn so_is_one_through_what_the_voter_has_prepared_elsewhere() {
     fleet.read(2, 0).await;
     let table = "CREATE TABLE notes (cell int REFERENCES cells DEFERRABLE INITIALLY DEFERRED)";
     fleet.bypass(2).await.batch_execute(table).await.unwrap();
-    for want in [&*bump(0), "SELECT sum(n) FROM cells", "unlocked SELECT 1"] {
+    for want in [&*bump(0), "SELECT sum(n) FROM cells", "unlocked TABLE cells"] {
         let (voter, other) = (fleet.begin().await, fleet.begin().await);
         sql(&voter, 1, &bump(0)).await.unwrap();
         sql(&voter, 2, "INSERT INTO notes VALUES (0)").await.unwrap();
@@ -463,26 +463,20 @@ async fn but_a_trigger_that_leads_its_writer_elsewhere_makes_no_victim() {
     }
 }
 
-// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
-#[should_panic(expected = "Some(Timeout) after")]
 async fn a_cycle_through_the_second_sharer_of_a_row_that_no_key_names_is_broken() {
     break_cycle_through_second_sharer(&get(0), "UPDATE cells SET n = 1 WHERE id < 1").await;
 }
 
-// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
-#[should_panic(expected = "Some(Timeout) after")]
-async fn so_it_is_if_that_writer_is_unlocked() {
+async fn a_cycle_through_the_second_sharer_of_an_unlocked_writers_row_is_broken() {
     break_cycle_through_second_sharer(&get(0), "unlocked UPDATE cells SET n = 1 WHERE id < 1")
         .await;
 }
 
 /// The block has a savepoint of its own, whose id is gone from PostgreSQL's locks before the statement ends.
-// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
-#[should_panic(expected = "Some(Timeout) after")]
-async fn and_if_the_row_was_shared_in_a_block_that_catches_errors() {
+async fn a_cycle_through_a_row_that_was_shared_in_a_block_that_catches_errors_is_broken() {
     let share = "unlocked DO 'BEGIN PERFORM FROM cells WHERE id = 0 FOR SHARE; \
                  EXCEPTION WHEN division_by_zero THEN END'";
     break_cycle_through_second_sharer(share, &bump(0)).await;
@@ -492,10 +486,8 @@ const CARGO: &str = "CREATE TABLE cargo (cell int REFERENCES cells ON DELETE CAS
 const LOAD: &str = "INSERT INTO cargo VALUES (0)";
 
 /// A foreign key shares its row, and only against those who may delete it or change its key.
-// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
-#[should_panic(expected = "Some(Timeout) after")]
-async fn so_is_one_through_any_kind_of_sharer_and_writer() {
+async fn a_cycle_through_any_kind_of_sharer_and_writer_is_broken() {
     let fleet = Fleet::start(4).await;
     fleet.bypass(1).await.batch_execute(CARGO).await.unwrap();
     let (take, scan) = (&*format!("{} FOR UPDATE", get(0)), "UPDATE cells SET n = 1 WHERE id < 1");
@@ -638,9 +630,7 @@ async fn a_writer_with_an_open_cursor_is_not_vetoed_for_having_waited() {
 }
 
 /// All that shows of the writer's lock is that it conflicts with the bystander's, as a weaker one would too.
-// Known issue: journal/bugs/postgres-sharer-without-a-key.md
 #[tokio::test]
-#[should_panic(expected = "Some(Timeout) after")]
 async fn a_cycle_through_a_foreign_key_behind_a_reader_is_broken() {
     let fleet = Fleet::start(4).await;
     fleet.bypass(1).await.batch_execute(CARGO).await.unwrap();
@@ -864,4 +854,16 @@ async fn a_cycle_is_broken_while_postgres_has_no_free_connection() {
         fleet.settle().await;
     }
     assert_eq!(fleet.read(1, 0).await, 1);
+}
+
+#[tokio::test]
+async fn a_cycle_through_a_session_that_bypasses_the_adapter_is_broken() {
+    let fleet = Fleet::start(2).await;
+    let (one, other) = (fleet.begin_briefly().await, fleet.begin().await);
+    sql(&one, 1, &bump(0)).await.and(tea(&other).await).unwrap();
+    let outsider = fleet.bypass(1).await;
+    tokio::spawn(async move { outsider.batch_execute(&format!("{}; {}", bump(1), bump(0))).await });
+    fleet.wait_until_blocked(1, 1).await;
+    let waits = async { sql(&other, 1, &bump(1)).await.map(drop) };
+    assert_broken("through an outsider", first_abort(tea(&one), waits).await);
 }

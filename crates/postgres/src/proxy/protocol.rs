@@ -342,7 +342,13 @@ impl<'a> Conversation<'a> {
         let end = (0..limit).try_fold(0, end_of_next).filter(|&end| end > 0);
         self.client.send_bytes(answer.rows.split_to(end.unwrap_or(answer.rows.len())));
         match end {
-            Some(_) => self.client.send(PortalSuspended::new()),
+            Some(_) => {
+                // A query's tag counts only the rows of its last part.
+                if answer.tag.starts_with("SELECT") {
+                    answer.tag = format!("SELECT {}", answer.count().saturating_sub(limit as u64));
+                }
+                self.client.send(PortalSuspended::new())
+            }
             None if answer.tag.is_empty() => self.client.send(EmptyQueryResponse::new()),
             None => self.client.send(CommandComplete::new(answer.tag.clone())),
         }

@@ -64,7 +64,8 @@ impl Session {
             names.extend(strings().flat_map(|it| dotted_names(&it)));
             names.extend(self.variables.settings().0.keys().cloned());
             let listed = format!(
-                "{NAMED} UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'"
+                "{NAMED} UNION SELECT lower(name) FROM pg_settings WHERE source = 'session'
+                 EXCEPT SELECT name FROM pg_settings WHERE source = 'default' AND name LIKE '%.%'"
             );
             names.extend(self.consult(listed, client).await?.first_column().into_iter().flatten());
         }

@@ -131,11 +131,7 @@ impl Setter {
                 let (name, is_default) = setting(&clause[usize::from(has_scope)..]);
                 let is_local = has_scope && clause[0].is("local");
                 let is_computed = name.is_empty() || name.ends_with('.') || name.contains('%');
-                if !is_computed
-                    || is_a_start
-                    || is_local
-                    || !name.starts_with('%') && name.contains('.')
-                {
+                if !is_computed || is_a_start || is_local {
                     let (name, is_reset) =
                         ((!is_computed).then_some(name), is_default || verb.is("reset"));
                     all.push(Self { name, is_local: Some(is_local), is_reset, is_sure: false });
@@ -146,12 +142,19 @@ impl Setter {
     }
 }
 
-/// The strings with which the dynamic statements in this source begin.
+/// The strings with which the dynamic statements in this source begin: those after `EXECUTE`, and those that put
+/// together a name with a dot.
 fn executed(source: &str) -> Vec<String> {
-    let lexemes = Vec::from_iter(
-        lex(source).filter(|it| !["(", "format", "concat"].iter().any(|word| it.is(word))),
-    );
-    lexemes.windows(2).filter(|it| it[0].is("execute")).filter_map(|it| it[1].string()).collect()
+    let lexemes =
+        Vec::from_iter(lex(";").chain(lex(source)).chain(lex(";")).filter(|it| !it.is("(")));
+    let start = |around: &[Lexeme]| {
+        let (text, is_call) =
+            (around[2].string()?, around[1].is("format") || around[1].is("concat"));
+        let has_dot = text.split_whitespace().nth(1).is_some_and(|it| it.contains('.'));
+        (around[usize::from(!is_call)].is("execute") || has_dot && (is_call || around[3].is("|")))
+            .then_some(text)
+    };
+    lexemes.windows(4).filter_map(start).collect()
 }
 
 /// What may be the names of the user's own settings. A long text is taken for data.

@@ -233,7 +233,12 @@ impl Variables {
             Scope::Session => &self.session,
             Scope::Database => &Values::default(),
         };
-        let rows = values.ask(proxy, &values_query(names)).await?;
+        // The adapter's own connection has given up the role that sessions begin with.
+        let role = proxy.adapter()?.control.connection().await.map_err(report)?.role.clone();
+        let role = role
+            .filter(|_| !values.settings.0.contains_key("role"))
+            .map(|it| format!("SET LOCAL ROLE {it};"));
+        let rows = values.ask(proxy, &(role.unwrap_or_default() + &values_query(names))).await?;
         Ok(rows[rows.len().saturating_sub(names.len())..].concat())
     }
 

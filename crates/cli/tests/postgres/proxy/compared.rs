@@ -404,3 +404,43 @@ async fn a_setting_that_nested_or_dynamic_code_makes_lasts_or_is_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_last_part_of_a_portal_counts_only_its_own_rows() {
+    let (_fleet, proxy) = Proxy::start().await;
+    let (mut stream, mut answer) = (log_in(&proxy).await, Vec::new());
+    let open = [message(b'P', b"\0TABLE cells\0\0\0"), message(b'B', &[0; 8])].concat();
+    let all =
+        [open, message(b'E', &[0, 0, 0, 0, 4]).repeat(3), message(b'S', b""), message(b'X', b"")];
+    stream.write_all(&all.concat()).await.unwrap();
+    stream.read_to_end(&mut answer).await.unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains("SELECT 2\0"));
+}
+
+// Known issue: journal/bugs/postgres-setting-that-nothing-spells.md
+#[tokio::test]
+#[should_panic(expected = r#"[("SELECT concat(current_setting('app.a', true))", ["", "bob"])]"#)]
+async fn a_setting_lasts_although_only_a_table_spells_its_name() {
+    assert_alike(
+        "CREATE TABLE scripts AS SELECT 'SET app.a = bob' AS text
+         DO 'BEGIN EXECUTE (TABLE scripts); END'
+         SELECT concat(current_setting('app.a', true))",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn ordinary_dynamic_sql_is_not_taken_to_make_a_setting() {
+    let (fleet, proxy, [client, _]) = start().await;
+    let schema = "CREATE TABLE notes (text text); GRANT ALL ON notes TO guest;
+        CREATE FUNCTION count_it() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+            EXECUTE 'UPDATE cells' || ' SET ' || 'n = n + 1'; EXECUTE 'UPDATE cells ' || format('SET %I = 1', 'n');
+            RAISE DEBUG 'set nothing.'; RETURN NULL; END$$;
+        CREATE TRIGGER count_it AFTER INSERT ON notes EXECUTE FUNCTION count_it(); ALTER ROLE clerk SET role = guest";
+    expect(&client, &[(schema, "")]).await;
+    let (txn, call) = (
+        fleet.begin().await,
+        "INSERT INTO notes VALUES ('Reset password.') RETURNING current_user; COMMIT",
+    );
+    assert_eq!(joined(&txn, &proxy.connect().await, call).await.unwrap(), "guest");
+}

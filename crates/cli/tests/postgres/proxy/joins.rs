@@ -300,6 +300,8 @@ async fn calls_that_overlap_lose_no_update_that_is_made_in_another_way() {
     fleet.alter(days).await;
     let (total, reset) = ("SELECT n FROM days WHERE id = 1", "UPDATE days SET n = 0 WHERE id = 1");
     let upsert = "INSERT INTO days VALUES (9, '2020-01-01') ON CONFLICT (day) DO UPDATE SET n = 1";
+    fleet.alter("CREATE TABLE dates (day date PRIMARY KEY, n int)").await;
+    let new = "INSERT INTO dates VALUES ('2020-01-01', 1)";
     let make = "SELECT lo_from_bytea(0, 'a') > 0";
     for (texts, answer) in [
         (["SELECT lo_get(7)", put, put], REFUSED),
@@ -307,6 +309,15 @@ async fn calls_that_overlap_lose_no_update_that_is_made_in_another_way() {
         ([&get(0), &format!("{}; {set}", get(1)), &bump(1)], REFUSED),
         ([&get(0), &format!("{}; {set}", get(2)), &bump(1)], ""),
         ([total, upsert, reset], REFUSED),
+        (
+            [
+                "SELECT n FROM dates WHERE day = '2020-01-01'",
+                new,
+                &format!("{new} ON CONFLICT (day) DO UPDATE SET n = 1"),
+            ],
+            REFUSED,
+        ),
+        (["DECLARE c CURSOR FOR TABLE cells", set, &format!("FETCH c; {set}")], REFUSED),
         ([total, "UPDATE days SET n = 1 WHERE id = 2", reset], REFUSED),
         ([&get(0), set, "TRUNCATE cells; INSERT INTO cells VALUES (0, 1)"], REFUSED),
         (
@@ -330,4 +341,16 @@ async fn a_request_that_goes_on_after_an_error_commits_nothing_on_any_connection
     }
     let migration = proxy.connect_with("application_name=migrate").await.unwrap();
     expect(&migration, &[(&bump(1), ""), (&get(1), "1")]).await;
+}
+
+// Known issue: journal/bugs/postgres-write-long-after-an-abort.md
+#[tokio::test]
+#[should_panic(expected = "it committed by itself")]
+async fn a_request_that_outlasts_its_abort_commits_nothing_by_itself() {
+    let (fleet, proxy) = Proxy::start().await;
+    let client = proxy.connect().await;
+    joined(&*fleet.begin().await, &client, "COMMIT").await.unwrap();
+    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    assert_ne!(ask(&client, &bump(1)).await, "", "it committed by itself");
 }
