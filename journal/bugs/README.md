@@ -74,7 +74,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [With one replica, a backup from before a rotation could never be used again](only-copy-could-not-be-replaced.md) | fixed |
 |  | [A deferred trigger missed an acknowledged commit, and let a violation commit](postgres-deferred-trigger-is-stale.md) | fixed |
 |  | [The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit](postgres-snapshot-taken-early.md) | fixed |
-|  | [A PostgreSQL handler that has only locked rows cannot always reject](postgres-reader-cannot-reject.md) | **open** |
+|  | [A PostgreSQL handler that has only locked rows cannot always reject](postgres-reader-cannot-reject.md) | fixed |
 |  | [Half a call committed when PostgreSQL's counts missed its write](postgres-counts-miss-a-write.md) | fixed |
 |  | [A cancelled PostgreSQL statement could abort as `vetoed`](postgres-second-error-hides-the-first.md) | fixed |
 |  | [A cursor that was older than its table's lock gave an old answer](postgres-cursor-older-than-its-lock.md) | fixed |
@@ -144,7 +144,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 | H10 | [A cycle through a row's second sharer was not seen](postgres-second-sharer.md) | fixed |
 |  | [A cycle through a row's second sharer stood if its writer was an upsert, or its table had a trigger](postgres-upsert-names-no-row.md) | fixed |
 | H10 | [A cycle through a row's sharer was not seen while its writer still waited for the table](postgres-sharer-behind-a-scan.md) | fixed |
-| H10 | [A cycle through a row's second sharer is not seen if no key names the row](postgres-sharer-without-a-key.md) | **open** |
+| H10 | [A cycle through a row's second sharer is not seen if no key names the row](postgres-sharer-without-a-key.md) | fixed |
 | H11 | [After a cut from its database, an aborted transaction kept its rows](postgres-cut-keeps-rows.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](letters-behind-bulk.md) | fixed |
 | H13 | [A long log used up the open files](open-files.md) | fixed |
@@ -752,7 +752,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`](parallel-calls-lose-an-update-after-returning.md) | fixed |
 |  | [The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values](pool-forgets-the-urls-variable.md) | fixed |
 |  | [On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits](read-only-block-deletes-a-large-object.md) | fixed |
-|  | [A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection](second-commit-on-another-connection-stays.md) | **open** |
+|  | [A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection](second-commit-on-another-connection-stays.md) | fixed |
 |  | [One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call](set-constraints-reaches-later-calls.md) | fixed |
 |  | [A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits](table-restored-beside-its-original-is-served.md) | fixed |
 |  | [A mistake in a host's config lets a second daemon take its socket, so committed data reads as absent](typo-hands-the-socket-to-a-second-daemon.md) | fixed |
@@ -788,15 +788,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After guardians have moved, restored disks can lose a commit although no group has more than two of them](old-disks-undo-a-move.md) | **open** |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | **open** |
 |  | [On Kubernetes a drained host blocked all evictions, and a rolling update did not wait for guardians](pods-are-probed-for-the-wrong-thing.md) | fixed |
-|  | [A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit](postgres-catalog-is-not-locked.md) | **open** |
-|  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | **open** |
-|  | [A deadlock through a session that bypasses the PostgreSQL adapter lasts until a deadline](postgres-cycle-through-an-outsider.md) | **open** |
+|  | [A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit](postgres-catalog-is-not-locked.md) | fixed |
+|  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | fixed |
+|  | [A deadlock through a session that bypasses the PostgreSQL adapter lasts until a deadline](postgres-cycle-through-an-outsider.md) | fixed |
 |  | [A deferred constraint of PostgreSQL that waits for 3 s aborts as `timeout`, long before its deadline](postgres-deferred-wait-times-out.md) | **open** |
 |  | [If a service behind the PostgreSQL proxy sends no digest, a rollback of its machine can leave its caller with the response of a run that did not commit](postgres-digest-is-optional.md) | **open** |
-|  | [One transaction in doubt holds up every unlocked statement of its PostgreSQL service](postgres-doubt-holds-up-unlocked-reads.md) | **open** |
+|  | [One transaction in doubt holds up every unlocked statement of its PostgreSQL service](postgres-doubt-holds-up-unlocked-reads.md) | fixed |
 |  | [What a function set for the session ended with its transaction](postgres-functions-setting-does-not-last.md) | fixed |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | **open** |
-|  | [Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself](postgres-second-commit-on-a-new-connection.md) | **open** |
+|  | [Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself](postgres-second-commit-on-a-new-connection.md) | fixed |
 |  | [The commands called a reader aborted whose owner had been told that it committed](reader-is-committed-then-aborted.md) | fixed |
 |  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
@@ -842,7 +842,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
-|  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | **open** |
+|  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | fixed |
 |  | [The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows](functions-session-setting-is-dropped.md) | fixed |
 |  | [With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write](parallel-calls-lose-an-unlocked-functions-update.md) | fixed |
 |  | [While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed](show-gives-first-rosters-as-current.md) | fixed |
@@ -856,10 +856,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | fixed |
 |  | [`Carry` holds a streamed response of any size in memory](carry-reads-without-a-limit.md) | fixed |
 |  | [A paste that starts with a mistyped `begin` runs each call alone](mistyped-begin-commits-half-a-paste.md) | fixed |
-|  | [A PostgreSQL function that inserts into one table and then reads another's currval can get the number of an undone statement, and commit it](other-insert-hides-a-wrong-currval.md) | **open** |
-|  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object](parallel-calls-lose-an-unnoticed-update.md) | **open** |
+|  | [A PostgreSQL function that inserts into one table and then reads another's currval can get the number of an undone statement, and commit it](other-insert-hides-a-wrong-currval.md) | fixed |
+|  | [Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object](parallel-calls-lose-an-unnoticed-update.md) | fixed |
 |  | [A relay whose NATS user may not ask about its stream stalls after 150 s](relay-stalls-without-stream-rights.md) | fixed |
-|  | [The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value](setting-of-unknown-scope-is-dropped.md) | **open** |
+|  | [The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value](setting-of-unknown-scope-is-dropped.md) | fixed |
 |  | [A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update](size-hides-an-outdated-read.md) | fixed |
 |  | [A statement's error through the PostgreSQL proxy could reach its owner as `failure`](response-overtakes-its-veto.md) | fixed |
 |  | [After `fleet accept-loss`, `amalgam outcome` calls an acknowledged commit aborted while another host still has its half](accepted-loss-calls-a-commit-aborted.md) | fixed |
@@ -872,8 +872,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a promotion, a Java pool goes back to the former PostgreSQL primary when that restarts, and confirms a commit there](java-pool-returns-to-a-former-primary.md) | fixed |
 |  | [A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed](java-unlogged-table-loses-a-commit.md) | fixed |
 |  | [A Java pool votes although its PREPARE has reached no synchronous standby, so a failover loses the confirmed commit](java-vote-that-no-standby-has.md) | fixed |
-|  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table](parallel-triggers-update-is-lost.md) | **open** |
-|  | [Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date](parallel-upsert-by-a-date-loses-an-update.md) | **open** |
+|  | [Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table](parallel-triggers-update-is-lost.md) | fixed |
+|  | [Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date](parallel-upsert-by-a-date-loses-an-update.md) | fixed |
 |  | [If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer, and the transaction commits](raising-client-passes-a-foreign-404.md) | fixed |
 |  | [A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy](removed-service-returns-with-old-data.md) | fixed |
 |  | [After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted](shell-and-abort-call-a-lost-commit-aborted.md) | fixed |
@@ -889,9 +889,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | fixed |
 |  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events](paused-relay-delivers-beside-its-successor.md) | fixed |
 |  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | fixed |
-|  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | **open** |
+|  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | fixed |
 |  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | **open** |
-|  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | **open** |
+|  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | fixed |
 |  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | fixed |
 |  | [A Java cycle through a suspended transaction lasts until a deadline](java-cycle-through-a-suspended-transaction.md) | fixed |
 |  | [A Java program that dies or stands still keeps its PostgreSQL database from all other programs](java-dead-program-keeps-the-turn.md) | fixed |
@@ -903,8 +903,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | **open** |
 |  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
 |  | [After a relay is killed, its slow delivery runs on, and lands after later events](killed-relays-delivery-lands-after-later-events.md) | fixed |
-|  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | **open** |
-|  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch](parallel-update-before-a-fetch-is-lost.md) | **open** |
+|  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | fixed |
+|  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch](parallel-update-before-a-fetch-is-lost.md) | fixed |
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | fixed |
 |  | [If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0](backup-calls-a-refusing-host-down.md) | **open** |
 |  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | **open** |
@@ -920,6 +920,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`amalgam-install-host` and `amalgam-container install` exit with 0 but leave a host that cannot start, if its config is valid but spelled another way](install-scripts-break-configs-that-a-daemon-takes.md) | fixed |
 |  | [After a restore, a rescue or the last resort, the SDKs call a lost commit aborted](sdks-call-a-lost-commit-aborted.md) | fixed |
 |  | [While an added host has not started, one dead host stops all backups](unstarted-host-and-a-dead-one-stop-backups.md) | fixed |
+|  | [The PostgreSQL proxy refused `ROLLBACK TO`, so no nested block of a driver or an ORM could outlive an error](postgres-rollback-to-is-refused.md) | fixed |
+|  | [Through the PostgreSQL proxy, a session setting that dynamic SQL makes ends with its transaction if no statement or code spells its name](postgres-setting-that-nothing-spells.md) | **open** |
+|  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | **open** |
+|  | [A PostgreSQL table was served half loaded while a data-only script filled it, or after the load of a table without keys was interrupted](postgres-table-is-served-before-its-rows.md) | fixed |
+|  | [Without `amalgam.unjoined_writes = refused`, a request that goes on after its abort can commit a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool](postgres-write-long-after-an-abort.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
