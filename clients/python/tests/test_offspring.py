@@ -12,10 +12,11 @@ import anyio
 import httpx
 import pytest
 from helpers import once_async, serving
+from mock_daemon import daemon_for, txn
 
 from amalgam import Aborted, AsyncHost, Vetoed
 from amalgam.http import Join
-from amalgam.server import Server, Style, Vote, door
+from amalgam.server import Server, Style, Vote, door, serve
 
 pytestmark = pytest.mark.anyio
 
@@ -130,3 +131,18 @@ async def test_an_endpoints_thread_does_not_outlive_its_abort(cluster, to_thread
             await request
     join._serving.cancel()
     assert sign.events == ["painted", "ended"]
+
+
+async def test_an_abort_without_a_reason_stops_a_handlers_task():
+    sign = Sign()
+
+    async def recover(_):
+        return sign
+
+    async with daemon_for(lambda it: serve("s", Style.TWO_PHASE, recover, socket=it)) as daemon:
+        await daemon.attach()
+        daemon.invoke(1, txn(1), b"task")
+        await daemon.result_of(1)
+        daemon.tell(end={"txn": txn(1), "committed": False})
+        await asyncio.wait([sign.task])
+    assert "painted" not in sign.events

@@ -77,7 +77,12 @@ class Join:
         name = TOKEN_HEADER.encode()
         token = dict(scope["headers"]).get(name) if scope["type"] == "http" else None
         if token is None:
-            return await self._app(scope, receive, send)
+            # A server may start a request in the context of its connection's previous one.
+            inherited = handler.set(handler.get() if _SCOPE_KEY in scope else None)
+            try:
+                return await self._app(scope, receive, send)
+            finally:
+                handler.reset(inherited)
         scope["headers"] = [header for header in scope["headers"] if header[0] != name]
         if _ZERO_COPY in (extensions := scope.get("extensions") or {}):
             scope["extensions"] = {it: extensions[it] for it in extensions if it != _ZERO_COPY}

@@ -32,6 +32,8 @@ class Offspring:
         #: The server's own, which is no library even if it is installed as one.
         self.package = package
         self.is_open = True
+        #: The server will not be told of a commit, but only that the transaction is over.
+        self.hears_no_commit = False
         self._running: dict[Any, Callable[[], bool]] = {}
         self._kept_max = _KEPT_MIN
 
@@ -74,7 +76,7 @@ handler: ContextVar[tuple[Call, Offspring] | None] = ContextVar("amalgam_handler
 
 def watch(call: Call, offspring: Offspring) -> None:
     """Applies to this task and its children. The reply also waits for their executor jobs."""
-    call._threads = set()
+    call._threads, offspring.hears_no_commit = set(), False
     handler.set((call, offspring))
     _wrap(call._link.loop, "run_in_executor", _note_job)
     _wrap(call._link.loop, "create_task", _note_task)

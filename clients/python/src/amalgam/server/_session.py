@@ -35,6 +35,7 @@ class Session(Handlers):
         super().__init__(link, locks._waits)
         self._locks, self.server = locks, server
         self._is_stateless = style is Style.STATELESS
+        self._is_immediate = style is Style.IMMEDIATE
         self._offspring: dict[TxnId, Offspring] = {}
         #: The calls that are voters. The daemon asks again only after a ballot.
         self._voters: dict[TxnId, Call] = {}
@@ -78,8 +79,12 @@ class Session(Handlers):
             case local.End():
                 txn = id_from_wire(notice.txn)
                 stopped = self._stop_calls(txn, once=True)
-                offspring = self._offspring.get(txn) if notice.HasField("reason") else None
-                if offspring and (stopped or offspring.running()):
+                offspring = self._offspring.get(txn)
+                if (
+                    offspring
+                    and _has_aborted(notice, offspring)
+                    and (stopped or offspring.running())
+                ):
                     stopped = [self._spawn(_stop_with_handlers(offspring, stopped))]
                 if stopped and not notice.committed:
                     self._spawn(self._end_after(stopped, txn))
@@ -135,6 +140,8 @@ class Session(Handlers):
     def _send_reply(self, call: Call, number: int, outcome: bytes | Aborted | Rejected) -> None:
         self._locks._end_call(call, number)
         offer = None if isinstance(outcome, Aborted) else self._offer(call)
+        if offspring := self._offspring.get(call.id):
+            offspring.hears_no_commit = self._is_immediate or offer == Vote.READ_ONLY.value
         result = result_of(call, outcome, self._is_stateless or offer == Vote.READ_ONLY.value)
         reply = local.Reply(call=number, result=result, offer=offer)
         if offer == Vote.RECOVERABLE.value and self._locks_are_logged(call):
@@ -163,6 +170,10 @@ class Session(Handlers):
         if vote is Vote.READ_ONLY and not keep_locks and not call._is_overtaken:
             self._end(call.id, False)
         self._link.send(local.Ballot(txn=id_to_wire(call.id), vote=vote.value))
+
+
+def _has_aborted(end: local.End, offspring: Offspring) -> bool:
+    return not end.committed and (end.HasField("reason") or not offspring.hears_no_commit)
 
 
 async def _stop_with_handlers(offspring: Offspring, handlers: list[asyncio.Future[Any]]) -> None:
