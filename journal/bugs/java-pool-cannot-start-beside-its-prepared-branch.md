@@ -1,15 +1,13 @@
-# After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever.
+# After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** hang or crash.
+**How it showed.** Every `dataSource` failed with "could not serialize access", so the branch kept its locks.
 
-**Promise:** Crashes and restarts cost only time. A restarted program finishes its prepared branches, and their locks are freed.
+**Cause.** The pool tried its rights at `SERIALIZABLE`. After a restart, PostgreSQL fails each such reader of a prepared transaction's rows.
 
-**Steps:** A program with a pool at the default level dies with a prepared branch, and PostgreSQL restarts too. `amalgam_branches` has been analyzed, as autovacuum soon does. Every later `dataSource` throws "could not serialize access .. conflict out to old pivot", and blames the user's rights. The branch stays prepared, with its rows and the database's turn.
+**Fix.** It tries them at `READ COMMITTED`.
 
-**Repeats:** 5 of 5 with a crash, on PostgreSQL 15 and 18, and 2 of 3 with a clean restart. Under a load with faults, 48 starts in a row failed so, with no manual `ANALYZE`. A table that was never analyzed does not show it.
+**Cost.** None.
 
-**Control:** If PostgreSQL stays up, the program starts and commits.
-
-**Cause:** `Setup.makeTable` tries its rights with an `UPDATE`, on a session at `SERIALIZABLE`, before recovery has begun. That statement fails. By reading, it scans the small table, and meets the prepared branch's receipt. PostgreSQL takes a serializable transaction that was prepared before its restart to have every conflict, so it cancels each such reader.
+**Test.** `poolStartsBesideItsBranchThatWasPreparedBeforeTheServerCrashed`.

@@ -1,15 +1,11 @@
-# A Java pool refuses a promoted synchronous standby that has every commit, and advises accepting a loss.
+# A Java pool refuses a promoted synchronous standby that has every commit
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** hang or crash.
+**How it showed.** A step of the counter waited for the standby. A restart of the primary made it visible, and the log took it. The standby then seemed to lack commits.
 
-**Promise:** Crashes and a failover to a synchronous standby cost only time. A pool refuses only a database that lacks a commit.
+**Cause and fix.** The database took each step first. [The log now does](java-cluster-restored-just-behind-its-database.md), and accepts a database that is one step behind if it has the receipts.
 
-**Steps:** An order commits, and the synchronous standby goes down within a second. The primary crashes, restarts, runs for 4 s, and fails for good. The standby starts and is promoted, and has the order's row. The pool says that it "lacks commits", and every transaction aborts as `failure`.
+**Cost.** None.
 
-**Repeats:** 4 of 4.
-
-**Control:** If the primary does not restart in between, the pool goes on.
-
-**Cause:** By reading: the step of the counter waits for the standby, and the restart makes it visible although no standby has it. `Receipts.count` then logs that step as one that the log has missed. Its own transaction writes nothing, so it does not wait for the standby.
+**Test.** `receiptThatAnEarlierRunHasLeftIsDeleted` has such a database.

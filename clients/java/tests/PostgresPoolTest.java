@@ -296,4 +296,20 @@ public class PostgresPoolTest extends PostgresFixture {
     }
     assertEquals("0", count(books));
   }
+
+  @Test
+  public void databaseIsRefusedWhileItsDumpIsLoaded() throws Exception {
+    amalgam.transact(txn -> order(books));
+    try (var loader = postgres(url + "&ApplicationName=pg_restore").getConnection()) {
+      var statement = loader.createStatement();
+      statement.execute(
+          "BEGIN; LOCK amalgam_branches; CREATE TABLE loaded AS TABLE amalgam_branches;"
+              + " DROP TABLE amalgam_branches;"
+              + " ALTER TABLE loaded RENAME TO amalgam_branches; COMMIT");
+      assertSays("dump", assertThrows(SQLException.class, () -> count(books)));
+      statement.execute("ALTER TABLE amalgam_branches ADD PRIMARY KEY (resource_id, txn)");
+      assertSays("dump", assertThrows(SQLException.class, () -> count(books)));
+    }
+    assertEquals("1", amalgam.transact(txn -> count(books)));
+  }
 }

@@ -316,4 +316,15 @@ public class ReceiptTest extends Fixture {
     reopen(amalgam, database);
     awaitFirstStep(database);
   }
+
+  /** Open: journal/bugs/java-restored-table-is-served.md. */
+  @Test
+  public void expectedToFailTableThatHasLostItsCommitIsRefused() throws Exception {
+    var database = newDatabase(cell);
+    var books = amalgam.dataSource(cell, database);
+    amalgam.transact(txn -> bill(books));
+    Biller.sql(database, "CREATE OR REPLACE TABLE bills (n INT)");
+    var bills = amalgam.transact(txn -> Biller.sql(books, "SELECT n FROM bills"));
+    assertEquals("the pool should refuse its database", List.of(), bills);
+  }
 }

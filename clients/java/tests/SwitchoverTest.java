@@ -28,7 +28,7 @@ public class SwitchoverTest extends Fixture {
   @After
   public void resetServerId() throws Exception {
     amalgam.close();
-    Rig.sql("SET GLOBAL server_id = 1");
+    Rig.sql("SET GLOBAL server_id = 1, GLOBAL read_only = 0");
   }
 
   private XADataSource balancer() {
@@ -65,6 +65,35 @@ public class SwitchoverTest extends Fixture {
     try (var third = Rig.connect(0)) {
       var refused = reopen(third, balancer());
       assertSays("lacks", assertThrows(SQLException.class, refused::getConnection));
+    }
+  }
+
+  @Test
+  public void demotedPrimaryAnswersNoRead() throws Exception {
+    var read = "SELECT n FROM bills";
+    try (var held = books.getConnection()) {
+      Biller.sql(books, read);
+      Rig.sql("SET GLOBAL read_only = 1");
+      assertSays("replica", assertThrows(SQLException.class, () -> Biller.sql(books, read)));
+      assertThrows(SQLException.class, () -> held.createStatement().execute(read));
+    }
+  }
+
+  @Test
+  public void databaseIsRefusedWhileItsDumpIsLoaded() throws Exception {
+    amalgam.close();
+    try (var brake = primary.getConnection();
+        var second = Rig.connect(0)) {
+      brake.createStatement().execute("LOCK TABLES bills READ");
+      var insert = "INSERT INTO `bills` VALUES (1)" + ",(1)".repeat(20_000);
+      final var load = Rig.inBackground(() -> Biller.sql(primary, insert));
+      var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%lock'";
+      Rig.eventually(() -> !Rig.sql(waits).isEmpty());
+      var loading = reopen(second, primary);
+      assertSays("dump", assertThrows(SQLException.class, loading::getConnection));
+      brake.createStatement().execute("UNLOCK TABLES");
+      result(load);
+      second.transact(txn -> ReceiptTest.bill(loading));
     }
   }
 }

@@ -126,4 +126,24 @@ public class TurnTest extends PostgresFixture {
   private static int waits() throws SQLException {
     return outside("SELECT 1 FROM pg_locks WHERE NOT granted").size();
   }
+
+  @Test
+  public void poolStartsBesideItsBranchThatWasPreparedBeforeTheServerCrashed() throws Exception {
+    amalgam.close();
+    try (var first = Rig.connect(0)) {
+      var away = Hooks.around(XADataSource.class, postgres(url), Hooks.failing("before-commit"));
+      var own = first.dataSource(cell, away);
+      first.transact(txn -> insert(own));
+    }
+    outside("ANALYZE amalgam_branches");
+    // PostgreSQL answers the death of any of its processes with a recovery.
+    var writer = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'";
+    var before = outside(writer).get(0);
+    ProcessHandle.of(Long.parseLong(before)).orElseThrow().destroyForcibly();
+    Rig.eventually(() -> !outside(writer).get(0).equals(before));
+    try (var second = Rig.connect(0)) {
+      var own = reopen(second, postgres(url));
+      assertEquals("1", second.transact(txn -> count(own)));
+    }
+  }
 }

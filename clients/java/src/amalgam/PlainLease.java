@@ -57,7 +57,7 @@ final class PlainLease extends Lease {
   private Callable<Object> fresh(String sql, Callable<Object> read) throws SQLException {
     long late = Workers.inMillis(USUAL_MILLIS);
     long tooLate = Workers.inMillis(PATIENCE_MILLIS);
-    List<BranchId> prepared = pool.prepared();
+    List<BranchId> prepared = pool.prepared(session());
     for (long millis = 1; !prepared.isEmpty(); millis = Math.min(2 * millis, 50)) {
       if (Workers.hasCome(late) || pool.stuck.containsAll(prepared)) {
         pool.stuck = List.copyOf(prepared);
@@ -71,7 +71,7 @@ final class PlainLease extends Lease {
         throw new SQLTimeoutException("the branch " + prepared.get(0).global() + why, "HYT00");
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-      prepared.retainAll(pool.prepared());
+      prepared.retainAll(pool.prepared(session()));
     }
     return read;
   }

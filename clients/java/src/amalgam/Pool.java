@@ -45,8 +45,10 @@ final class Pool implements DataSource {
     this.manager = manager;
     this.database = database;
     this.isolation = isolation == null ? Connection.TRANSACTION_SERIALIZABLE : isolation;
-    try (Session first = Session.openForChores(database, this.isolation)) {
+    try (Session first = openForRecovery()) {
       Setup.accept(first, isolation == null);
+      // Only now, since at SERIALIZABLE a prepared branch can make any read fail.
+      first.connection.setTransactionIsolation(this.isolation);
       seesSessions = first.seesOthers();
     }
     observer = new Chores(database);
@@ -123,8 +125,17 @@ final class Pool implements DataSource {
     }
   }
 
-  List<BranchId> prepared() throws SQLException {
-    return observer.run(Session::prepared);
+  /** Those of this session's server. Throws if that is no longer the primary. */
+  List<BranchId> prepared(Session reader) throws SQLException {
+    return observer.run(
+        session -> {
+          session.requirePrimary();
+          session.identifyServer();
+          if (!session.server.equals(reader.server)) {
+            throw new SQLException("the database has moved. Get a new connection", "08006");
+          }
+          return session.prepared();
+        });
   }
 
   /**

@@ -208,6 +208,11 @@ final class PostgresSession extends Session {
     }
   }
 
+  @Override
+  String replicaQuery() {
+    return "SELECT 1 WHERE pg_is_in_recovery()";
+  }
+
   /** A promotion begins a new timeline. */
   @Override
   String serverQuery() {

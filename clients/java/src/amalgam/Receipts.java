@@ -70,6 +70,7 @@ final class Receipts {
   private static final int EXCHANGED_MAX = 20_000;
 
   private final Pool pool;
+  private final Dumps dumps = new Dumps();
   /** The last commit that still has its receipt. */
   private final AtomicReference<String> latest = new AtomicReference<>();
 
@@ -100,6 +101,7 @@ final class Receipts {
     if (!hasPassed || isNew && session.isFamiliar) {
       return false;
     }
+    requireFit(session);
     String txn = latest.get();
     Claim claim = lastClaim;
     Map<String, Row> rows =
@@ -117,6 +119,7 @@ final class Receipts {
    * Returns its counter, and then the transactions whose receipts the next step can stand for.
    */
   List<String> check(Session session) throws SQLException {
+    requireFit(session);
     final String cluster = checkOwner(session);
     // A commit moves from each of these to the next, so in this order none is missed.
     Claim before = claim();
@@ -162,6 +165,14 @@ final class Receipts {
     finished.addAll(unknown);
     finished.removeAll(leased);
     return Stream.concat(Stream.of("" + counter), finished.stream().limit(EXCHANGED_MAX)).toList();
+  }
+
+  private void requireFit(Session session) throws SQLException {
+    session.requirePrimary();
+    if (dumps.isLoading(session)) {
+      String remedy = "The pool goes on once that is done, and amalgam_branches has its key";
+      throw refuse("is being loaded from a dump", remedy);
+    }
   }
 
   /** A branch that was not leased had voted, so the later claim has it until it is deleted. */

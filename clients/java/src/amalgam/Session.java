@@ -48,6 +48,7 @@ class Session implements AutoCloseable {
 
   private final XAConnection physical;
   private volatile Integer ownSilence;
+  private volatile boolean isIdentified;
 
   Session(XAConnection physical, Connection connection) throws SQLException {
     this.physical = physical;
@@ -194,13 +195,25 @@ class Session implements AutoCloseable {
 
   final void identifyServer() throws SQLException {
     try {
-      server = isFamiliar ? value(serverQuery()) : server;
+      server = isFamiliar && !isIdentified ? value(serverQuery()) : server;
     } catch (SQLException error) {
       // A standby does not say, nor do some hosted databases.
       if (!isAlive()) {
         throw error;
       }
     }
+    isIdentified = true;
+  }
+
+  final void requirePrimary() throws SQLException {
+    if (isFamiliar && value(replicaQuery()) != null) {
+      throw new SQLException("the server is read-only, so it may be a replica that lags", "08004");
+    }
+  }
+
+  /** Gives a row if the server takes no writes. */
+  String replicaQuery() {
+    return "SELECT 1 FROM DUAL WHERE @@GLOBAL.read_only";
   }
 
   String serverQuery() {
