@@ -10,8 +10,8 @@ Known from reading the code, and reproduced by its test. Fixed.
 
 **What was rejected.**
 - To lock all those tables for every unreadable routine. Each `CALL` would scan them, and two that write them would deadlock.
-- To read the count after every statement. That overwrites `FOUND_ROWS()`, `ROW_COUNT()` and the warnings, in each of the three forms that we tried, and fetches the rest of a streamed result. So it is read after statements that reach unreadable SQL, around searches, after errors and at the end.
+- To read the count after every statement. That overwrites `FOUND_ROWS()`, `ROW_COUNT()` and the warnings, in each of the three forms that we tried, and fetches the rest of a streamed result. So it is read after statements that reach unreadable SQL, around searches, after errors and at the end. [A rest is caught only then](java-unforeseen-search-is-caught-late.md).
 
-**Cost.** Two more queries for each branch at the default level. One abort, or two for a trigger, for each such statement in a pool's life. On a server with full-text indexes, a statement that reaches unreadable SQL loses its warnings.
+**Cost.** Two more queries for each branch at the default level. As a rule one abort for each such statement in a pool's life. On a server with full-text indexes, a statement that reaches unreadable SQL loses its warnings.
 
 **Tests.** `SearchTest`.

@@ -1,15 +1,13 @@
-# A Java transaction that turns `synchronous_commit` off votes before its standby has the branch, so a failover leaves half of it.
+# A Java transaction that turns `synchronous_commit` off votes before its standby has the branch
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** loses data.
+**How it showed.** After a failover, the store had the order and the database had no bill.
 
-**Promise:** All or nothing, through any crash, if the database fails over only to a synchronous standby. The manual does not forbid that setting, and the adapter undoes it.
+**Cause.** The setting still held at the prepare.
 
-**Steps:** The synchronous standby is down for a moment. A transaction says `SET LOCAL synchronous_commit = off`, inserts a bill, adds tea in a store, and commits. The primary fails, and the standby starts and is promoted. It has no bill, the store has its tea, and the pool refuses the database.
+**Fix.** The pool undoes it first, and [checks the wait](java-vote-that-no-standby-has.md).
 
-**Repeats:** 3 of 3.
+**Cost.** Such a transaction now waits for the standby.
 
-**Control:** Without the setting the transaction aborts as `timeout`, and neither side has it.
-
-**Cause:** `PostgresSession.seal` resets the role before the PREPARE, but not `synchronous_commit`, as `BEFORE_PREPARE` does in `crates/postgres/src/connection.rs`.
+**Test.** `branchThatNoStandbyHasDoesNotCommit`.

@@ -169,6 +169,13 @@ public class ReadTest extends PostgresFixture {
   }
 
   @Test
+  public void readOutsideTransactionsNeedsNoListFromTheDriver() throws Exception {
+    var database = Hooks.around(XADataSource.class, postgres(url), Hooks.failing("before-recover"));
+    amalgam.transact(txn -> insert(books));
+    assertEquals("1", count(amalgam.dataSource(cell, database)));
+  }
+
+  @Test
   public void fullTextSearchKeepsWritersOutEvenThroughView() throws Exception {
     var search = "SELECT COUNT(*) n FROM notes WHERE MATCH (note) AGAINST ('oolong')";
     Rig.sql("CREATE TABLE notes (id SERIAL PRIMARY KEY, note TEXT, FULLTEXT (note))");

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import javax.sql.DataSource;
+import javax.transaction.RollbackException;
 import org.junit.After;
 import org.junit.Before;
 import org.junit.Test;
@@ -156,5 +157,18 @@ public class SearchTest extends Fixture {
     Rig.sql("CREATE VIEW hidden.cells AS " + SEARCH);
     Callable<?> work = () -> addToBoth(cell) + Rig.sql("INSERT hidden.memos VALUES ()");
     assertEquals("committed", result(once(10, work)));
+  }
+
+  /** Open: journal/bugs/java-unforeseen-search-is-caught-late.md. */
+  @Test
+  public void expectedToFailSearchThatCouldNotBeForeseenShowsNothing() throws Exception {
+    manager.setTransactionTimeout(60);
+    manager.begin();
+    Biller.sql(own, "SELECT 1");
+    Rig.sql("CREATE VIEW test.found AS " + SEARCH);
+    Biller.sql(own, "USE test");
+    assertEquals("it should abort here", List.of("0"), Biller.sql(own, "SELECT n FROM found"));
+    assertEquals(Reason.CONFLICT, reason(assertThrows(RollbackException.class, manager::commit)));
+    Rig.sql("DROP VIEW test.found");
   }
 }

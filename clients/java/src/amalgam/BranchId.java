@@ -3,6 +3,8 @@ package amalgam;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -32,6 +34,19 @@ record BranchId(String global, String qualifier) implements Xid {
   String cluster() {
     int sign = qualifier.indexOf('@');
     return sign < 0 ? Label.UNKNOWN_CLUSTER : qualifier.substring(sign + 1);
+  }
+
+  /** Reads the name that PostgreSQL's driver gives a branch. Null if it is not one of ours. */
+  static BranchId fromPostgres(String name) {
+    if (!name.matches(FORMAT + "(_([\\p{Alnum}+/]{2}([\\p{Alnum}+/][\\p{Alnum}+/=]|==))+){2}")) {
+      return null;
+    }
+    List<String> parts =
+        Arrays.stream(name.split("_"))
+            .skip(1)
+            .map(part -> new String(Base64.getDecoder().decode(part), ISO_8859_1))
+            .toList();
+    return new BranchId(parts.get(0), parts.get(1));
   }
 
   /** The prepared branches whose Xids have our format. */

@@ -56,21 +56,25 @@ final class FullText {
     }
   }
 
-  /** Each definition is under a word of its name. The stamp changes when one is made. */
+  /**
+   * Each definition is under a word of its name, or "on" and one of its table's if it is a trigger.
+   * The stamp changes when one is made.
+   */
   private record Catalog(
       String stamp, String schema, boolean hasTables, Map<String, List<Code>> definitions) {}
 
   private static final int LEARNED_MAX = 10_000;
+  private static final Set<String> WRITES = Set.of("insert", "update", "delete", "replace", "load");
   private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
   private static final Pattern SEPARATOR = Pattern.compile("(?U)\\W++");
   private static final Pattern LITERAL =
       Pattern.compile("(?s)/\\*.*?\\*/|'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
   private static final String DEFINITIONS =
-      "SELECT table_schema, table_name, view_definition"
+      "SELECT table_schema, table_name, view_definition, ''"
           + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
-          + " UNION ALL SELECT routine_schema, routine_name, routine_definition"
+          + " UNION ALL SELECT routine_schema, routine_name, routine_definition, ''"
           + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
-          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement"
+          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 'on '"
           + " FROM information_schema.TRIGGERS WHERE event_object_schema NOT IN ('sys', 'mysql')";
   /** Unlike the other views, these also show the tables that the user has no right to. */
   private static final String TABLES =
@@ -100,7 +104,7 @@ final class FullText {
     Map<String, List<Code>> definitions = new HashMap<>();
     for (String[] row : session.rows(DEFINITIONS)) {
       Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
-      definitions.computeIfAbsent(keyOf(row[1]), none -> new ArrayList<>()).add(code);
+      definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
     }
     String schema = session.value("SELECT DATABASE()");
     catalog = new Catalog(stamp, schema, !tables(session).isEmpty(), definitions);
@@ -115,6 +119,7 @@ final class FullText {
       return new Forecast(0, Set.of(), care);
     }
     long searches = 0;
+    boolean writes = false;
     Set<String> words = new HashSet<>();
     Set<Code> reached = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Code> next = new ArrayDeque<>(List.of(Code.of(known.schema(), sql + ";")));
@@ -125,8 +130,13 @@ final class FullText {
       if (code.isOpaque() && known.hasTables() && care == Care.NONE) {
         care = Care.WATCH;
       }
-      for (String word : code.words()) {
-        for (Code named : known.definitions().getOrDefault(word, List.of())) {
+      Set<String> keys = new HashSet<>(code.words());
+      writes |= !Collections.disjoint(keys, WRITES);
+      if (writes) {
+        code.words().forEach(word -> keys.add("on " + word));
+      }
+      for (String key : keys) {
+        for (Code named : known.definitions().getOrDefault(key, List.of())) {
           if (mentions(code.words(), named.schema()) && reached.add(named)) {
             next.add(named);
           }

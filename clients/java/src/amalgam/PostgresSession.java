@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -206,6 +209,16 @@ final class PostgresSession extends Session {
     if (hasStandby) {
       PostgresChecks.awaitStandby(this);
     }
+  }
+
+  /** A driver may list only those of its own role. */
+  @Override
+  List<BranchId> prepared() throws SQLException {
+    String names = "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()";
+    return rows(names).stream()
+        .map(row -> BranchId.fromPostgres(row[0]))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   @Override

@@ -156,7 +156,7 @@ class Session implements AutoCloseable {
   }
 
   /** The prepared branches of Amalgam's, whichever host or name they are of. */
-  final List<BranchId> prepared() throws SQLException {
+  List<BranchId> prepared() throws SQLException {
     try {
       return BranchId.preparedAt(xa);
     } catch (XAException error) {
