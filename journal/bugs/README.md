@@ -882,8 +882,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | fixed |
 |  | [After a daemon's crash in a Python checkpoint, the next step has the committed step's id, so `resolve` calls work committed that never ran](heir-keeps-a-committed-id.md) | fixed |
 |  | [Recovery can lose the commit of a MariaDB connection that a Java program has enlisted itself](java-enlisted-commit-lost-as-its-session-closes.md) | fixed |
-|  | [A Java pool serves a database while its dump is still being loaded, so transactions miss confirmed commits, and commit](java-half-loaded-dump-is-served.md) | **open** |
-|  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch, so a failover leaves half of it](java-local-synchronous-commit-skips-the-standby.md) | **open** |
+|  | [A Java pool serves a database while its dump is still being loaded, so transactions miss confirmed commits, and commit](java-half-loaded-dump-is-served.md) | fixed |
+|  | [A Java transaction that turns `synchronous_commit` off votes before its standby has the branch, so a failover leaves half of it](java-local-synchronous-commit-skips-the-standby.md) | fixed |
 |  | [A Java pool for a database other than MariaDB, MySQL and PostgreSQL does not notice a lost commit](java-other-database-loses-a-commit-unnoticed.md) | fixed |
 |  | [The Node client's `transact` runs its work again after that work has committed, so it takes effect twice](node-transact-repeats-a-commit.md) | fixed |
 |  | [A store's call that appends to a key between its read and its `put` can overwrite a parallel call's update](own-append-hides-an-outdated-read.md) | fixed |
@@ -896,9 +896,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java cycle through a suspended transaction lasts until a deadline](java-cycle-through-a-suspended-transaction.md) | fixed |
 |  | [A Java program that dies or stands still keeps its PostgreSQL database from all other programs](java-dead-program-keeps-the-turn.md) | fixed |
 |  | [MariaDB's driver 3 can replay a Java branch on a new connection, and so hide that it has lost its locks](java-driver-replays-a-branch.md) | fixed |
-|  | [A Java pool refuses a promoted synchronous standby that has every commit, and advises accepting a loss](java-pool-refuses-a-sound-standby.md) | **open** |
+|  | [A Java pool refuses a promoted synchronous standby that has every commit, and advises accepting a loss](java-pool-refuses-a-sound-standby.md) | fixed |
 |  | [After a planned switchover, a Java pool keeps watching the former primary, and its transactions abort without end](java-pool-watches-the-former-primary.md) | fixed |
-|  | [After a planned switchover of MariaDB, a Java pool's read goes to the former primary, and misses an acknowledged commit](java-read-stays-on-a-demoted-primary.md) | **open** |
+|  | [After a planned switchover of MariaDB, a Java pool's read goes to the former primary, and misses an acknowledged commit](java-read-stays-on-a-demoted-primary.md) | fixed |
 |  | [A Java transaction commits although a call that was still under way is rejected](java-rejection-during-a-commit-is-lost.md) | fixed |
 |  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | **open** |
 |  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
@@ -908,7 +908,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | fixed |
 |  | [If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0](backup-calls-a-refusing-host-down.md) | **open** |
 |  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | **open** |
-|  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever](java-pool-cannot-start-beside-its-prepared-branch.md) | **open** |
+|  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever](java-pool-cannot-start-beside-its-prepared-branch.md) | fixed |
 |  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | **open** |
 |  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | **open** |
 |  | [After a group is restored whole, a transaction of its lost run can stay undecided](far-id-stayed-undecided.md) | fixed |
@@ -925,6 +925,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | **open** |
 |  | [A PostgreSQL table was served half loaded while a data-only script filled it, or after the load of a table without keys was interrupted](postgres-table-is-served-before-its-rows.md) | fixed |
 |  | [Without `amalgam.unjoined_writes = refused`, a request that goes on after its abort can commit a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool](postgres-write-long-after-an-abort.md) | **open** |
+|  | [A Java read outside a transaction misses a commit if PostgreSQL's driver does not list other roles' prepared branches](java-driver-hides-other-roles-branches.md) | fixed |
+|  | [A Java pool serves a database whose receipts are whole although another table is not, as after a restore of one table, or while a dump's load stalls in MariaDB](java-restored-table-is-served.md) | **open** |
+|  | [A Java transaction that then aborts can see half of a commit, through a full-text search that its pool had no cause to expect](java-unforeseen-search-is-caught-late.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
