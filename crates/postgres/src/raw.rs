@@ -123,6 +123,25 @@ impl Answer {
         }
     }
 
+    pub fn tagged(tag: String) -> Self {
+        Self { tag, ..Self::default() }
+    }
+
+    pub fn copy_columns(&self) -> Option<Vec<FieldDescription>> {
+        let copy = |it: &FieldDescription| {
+            FieldDescription::new(
+                it.name.clone(),
+                it.table_id,
+                it.column_id,
+                it.type_id,
+                it.type_size,
+                it.type_modifier,
+                it.format_code,
+            )
+        };
+        Some(self.columns.as_ref()?.iter().map(copy).collect())
+    }
+
     pub fn has_failed(&self) -> bool {
         self.error.is_some()
     }

@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | `listener`, `client`, `login` | accept a client, frame its messages, and let it in |
 //! | `protocol` | the simple and the extended query protocols: statements, portals and `Sync` |
-//! | `commands`, `session`, `blocks` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
+//! | `commands`, `session`, `blocks`, `held` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
 //! | `variables`, `set_config`, `read_back` | check and keep a client's settings |
 //! | `work` | the call in which a client's statements run |
 //! | `unjoined`, `origin` | keep the rest of a request from committing by itself |
@@ -17,6 +17,7 @@
 mod blocks;
 mod client;
 mod commands;
+mod held;
 mod listener;
 mod login;
 mod origin;

@@ -17,6 +17,7 @@ use super::{
     blocks::{Failure, Savepoint},
     client::Client,
     commands::{Argument, Command, Function, Modes, unsupported},
+    held::Held,
     origin::Origin,
     unjoined::{self, Joins},
     variables::{self, Variables},
@@ -29,6 +30,7 @@ use crate::{
     query::{Action, Done, Query},
     raw::{Answer, Parameter, Relayed},
     report::Report,
+    sql::first_word,
 };
 
 pub struct Session {
@@ -43,6 +45,7 @@ pub struct Session {
     pub fatal: Option<Report>,
     pub(super) work: Option<Work>,
     joins: Joins,
+    pub(super) held: Held,
     cancelled: Arc<Notify>,
 }
 
@@ -89,6 +92,7 @@ impl Session {
             savepoints: Vec::new(),
             failure: None,
             fatal: None,
+            held: Held::default(),
             work: None,
             cancelled,
         }
@@ -128,6 +132,12 @@ impl Session {
     ) -> Result<Answer, Report> {
         self.check_not_failed(&statement.command)?;
         let mut answer = Answer::default();
+        if let Some((_, rest)) = self.held.named_by(&statement.text) {
+            answer.columns = rest
+                .copy_columns()
+                .filter(|_| first_word(&statement.text).eq_ignore_ascii_case("fetch"));
+            return Ok(answer);
+        }
         match &statement.command {
             Command::Sql | Command::Configure(_) => {
                 let had_work = self.work.is_some();
@@ -137,7 +147,7 @@ impl Session {
                     .answer;
                 // The client may still join a transaction.
                 if let Some(work) = self.work.take_if(|_| !had_work) {
-                    work.roll_back().await;
+                    _ = work.roll_back().await;
                 }
             }
             Command::Call { argument, column, .. } => {
@@ -164,6 +174,11 @@ impl Session {
         client: &mut Client,
     ) -> Result<Answer, Report> {
         self.check_not_failed(&statement.command)?;
+        if matches!(statement.command, Command::CloseAll | Command::DiscardAll) {
+            self.held.cursors.clear();
+        } else if let Some(answer) = self.held.answer(&statement.text, binding)? {
+            return Ok(answer);
+        }
         let mut answer = Answer::default();
         let tag = match &statement.command {
             Command::Sql | Command::Configure(_) => {
@@ -198,15 +213,16 @@ impl Session {
                 self.commit(client).await.map(|()| "COMMIT")?
             }
             command @ (Command::Commit | Command::Rollback) => {
-                let failure = self.failure.take();
+                let (failure, mut ended) = (self.failure.take(), Ok(()));
                 match (self.work.take(), &failure) {
                     (Some(work), Some(Failure::Statement(it))) => {
                         _ = work.abort(Error::veto(it)).await
                     }
-                    (Some(work), _) => work.roll_back().await,
+                    (Some(work), _) => ended = work.roll_back().await,
                     (None, _) => {}
                 }
                 self.end(false);
+                ended?;
                 failure
                     .and_then(|it| it.at_the_end(*command == Command::Commit))
                     .map_or(Ok("ROLLBACK"), Err)?
@@ -331,6 +347,7 @@ impl Session {
 
     async fn commit(&mut self, client: &mut Client) -> Result<(), Report> {
         self.savepoints.clear();
+        let held = Box::pin(self.read_held(client)).await.inspect_err(|_| self.end(false))?;
         let mut committed = self.get_ready_to_commit(client).await;
         if let Some(work) = self.work.take_if(|_| committed.is_ok()) {
             // A deferred constraint fails only now.
@@ -346,7 +363,7 @@ impl Session {
             }
         }
         self.end(committed.is_ok());
-        committed
+        committed.map(|()| self.held.cursors.extend(held))
     }
 
     async fn get_ready_to_commit(&mut self, client: &mut Client) -> Result<(), Report> {
@@ -381,6 +398,7 @@ impl Session {
     fn end(&mut self, is_committed: bool) {
         (self.status, self.modes, self.failure) = (TransactionStatus::Idle, Modes::default(), None);
         self.savepoints.clear();
+        self.held.declared.clear();
         self.variables.end_transaction(is_committed);
         self.joins.end();
     }

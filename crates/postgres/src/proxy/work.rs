@@ -78,10 +78,20 @@ impl Work {
         }
     }
 
-    /// A joined transaction goes on if it has written nothing here.
-    pub async fn roll_back(self) {
+    /// A joined transaction goes on if it has written nothing here, and its service may respond with what it has read.
+    /// So this fails if the call has, as it does in a run that a rollback of its machine has repeated.
+    pub async fn roll_back(self) -> Result<()> {
         _ = self.verdict.send(Err(Error::rejected("a client of the database rolled back")));
-        _ = self.call.await;
+        match self.call.await {
+            Err(error)
+                if self.own.is_none()
+                    && (matches!(error, Error::Disconnected(_))
+                        || error.reason() == Some(Reason::Failure)) =>
+            {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Aborts the transaction, and returns what to tell the client. Only an owner hears why one has aborted elsewhere.

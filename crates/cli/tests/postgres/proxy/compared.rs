@@ -444,3 +444,20 @@ async fn ordinary_dynamic_sql_is_not_taken_to_make_a_setting() {
     );
     assert_eq!(joined(&txn, &proxy.connect().await, call).await.unwrap(), "guest");
 }
+
+#[tokio::test]
+async fn a_cursor_with_hold_outlives_its_commit() {
+    assert_alike(
+        r#"UPDATE cells SET n = 1; DECLARE "A" NO SCROLL CURSOR WITH HOLD FOR SELECT id FROM cells ORDER BY id; FETCH "A"
+           DELETE FROM cells
+           FETCH FORWARD 2 FROM "A"
+           BEGIN; DECLARE b CURSOR WITH HOLD FOR SELECT 1; FETCH NEXT IN "A"; ROLLBACK
+           FETCH b
+           DECLARE "A" CURSOR WITH HOLD FOR SELECT 1
+           FETCH ALL "A"
+           FETCH "A"
+           CLOSE "A"
+           FETCH "A""#,
+    )
+    .await;
+}

@@ -259,20 +259,26 @@ async fn a_requests_write_on_a_new_connection_does_not_commit_by_itself() {
     assert_eq!(answer, REFUSED, "it committed by itself");
 }
 
-// Known issue: journal/bugs/postgres-digest-is-optional.md
+/// Only one run of a call can confirm, however often its machine is rolled back.
 #[tokio::test]
-#[should_panic(expected = "it committed with a response that this run did not give")]
-async fn a_response_of_another_run_is_noticed_without_a_digest() {
-    let (fleet, proxy) = &Proxy::start().await;
-    let request = |token| async move {
-        ask(&proxy.connect().await, &format!("SELECT amalgam_join('{token}'); {}; COMMIT", get(0)))
-            .await;
-        // As from a run that a rollback of the callee's machine has undone.
-        "1"
-    };
-    let txn = fleet.begin().await;
-    let is_noticed = txn.carry(request, |_, _| true).await.is_err() || txn.commit().await.is_err();
-    assert!(is_noticed, "it committed with a response that this run did not give");
+async fn a_call_without_a_digest_ends_well_only_once_its_run_is_confirmed() {
+    let (fleet, proxy) = &Proxy::start_with(|fleet| fleet.wire(1).socket.clone()).await;
+    for end in ["COMMIT", "ROLLBACK"] {
+        eventually(async || proxy.connect_with("").await.is_ok()).await;
+        let (client, txn) = (proxy.connect().await, fleet.begin().await);
+        let (give, given) = tokio::sync::oneshot::channel();
+        let send = |token| async {
+            _ = give.send(token);
+            std::future::pending::<()>().await
+        };
+        let talk = async {
+            ask(&client, &format!("SELECT amalgam_join('{}'); {}", given.await.unwrap(), get(0)))
+                .await;
+            let confirmation = fleet.wire(1).hold("Confirm");
+            tokio::join!(ask(&client, end), async { drop(confirmation.await) }).0
+        };
+        assert_eq!(tokio::join!(talk, txn.carry(send, |_, _| true)).0, "error 40001", "{end}");
+    }
 }
 
 #[tokio::test]

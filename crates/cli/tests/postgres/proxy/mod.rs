@@ -9,7 +9,7 @@ mod savepoints;
 mod sessions;
 mod stalls;
 
-use std::{fs, process::Stdio};
+use std::{fs, path::PathBuf, process::Stdio};
 
 use amalgam::Caller;
 use amalgam_postgres::tokio_postgres::{self, Client, NoTls, SimpleQueryMessage};
@@ -28,27 +28,36 @@ struct Proxy {
 
 impl Proxy {
     async fn start() -> (Fleet, Self) {
+        Self::start_with(|fleet| fleet.cluster.socket(1)).await
+    }
+
+    async fn start_with(socket: impl FnOnce(&Fleet) -> PathBuf) -> (Fleet, Self) {
         let mut fleet = Fleet::start(8).await;
         fleet.stop_service(1).await;
         fleet.wait_for_servers(1, 1).await;
-        let proxy = Self::on_port(&fleet, 0).await;
+        let proxy = Self::launch(Self::command_for(&fleet, socket(&fleet)), 0).await;
         (fleet, proxy)
     }
 
     fn command(fleet: &Fleet) -> Command {
+        Self::command_for(fleet, fleet.cluster.socket(1))
+    }
+
+    fn command_for(fleet: &Fleet, socket: PathBuf) -> Command {
         let mut command = Command::new(BINARY);
-        command
-            .args(["postgres", "db", &fleet.address(1), "--socket"])
-            .arg(fleet.cluster.socket(1));
+        command.args(["postgres", "db", &fleet.address(1), "--socket"]).arg(socket);
         command.stdin(Stdio::null()).kill_on_drop(true);
         command
     }
 
     async fn on_port(fleet: &Fleet, port: u16) -> Self {
+        Self::launch(Self::command(fleet), port).await
+    }
+
+    async fn launch(mut command: Command, port: u16) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let password = directory.path().join("password");
         fs::write(&password, format!("\u{feff}{PASSWORD}\r\n")).unwrap();
-        let mut command = Self::command(fleet);
         command.args(["--listen", &format!("127.0.0.1:{port}"), "--password-file"]).arg(password);
         command.stderr(fs::File::create(directory.path().join("log")).unwrap());
         let mut proxy = Self { process: command.spawn().unwrap(), port, directory };

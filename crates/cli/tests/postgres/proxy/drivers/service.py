@@ -68,6 +68,10 @@ class Psycopg:
                     with contextlib.suppress(psycopg.errors.UniqueViolation), db.transaction():
                         db.execute("INSERT INTO t VALUES (%s)", [key])
             assert db.execute("SELECT count(*) FROM t").fetchone() == (52,)
+            with db.cursor("held", withhold=True) as held:
+                held.execute("SELECT id FROM t")
+                db.commit()
+                assert len(list(held)) == 52
 
 
 class Base(orm.DeclarativeBase):
