@@ -147,6 +147,8 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Keys in PostgreSQL](postgres-keys.md) | What does ordinary SQL lock? | The keys that it names, and not their table |
 | [The PostgreSQL proxy](postgres-proxy.md) | How does a service in another language use the adapter? | Through its own driver. The proxy runs each statement as a handler would |
 | [Writes that follow a join](postgres-unjoined-writes.md) | What if a request commits twice? | The proxy refuses a write that may belong to a request which has joined |
+| [A proxy client's session state](postgres-session-state.md) | How does the proxy learn what a function has set? | It asks PostgreSQL, and uses the source only to rule things out |
+| [Parallel calls](parallel-calls.md) | What keeps one transaction's calls apart at a server? | A short wait, and then a veto for any cycle among them |
 | [PostgreSQL's speed](postgres-speed.md) | What does a keyed statement cost? | Less, since the catalog is remembered. The aim of half of plain two-phase commit was missed, and a server that adds no SQL misses it too |
 | [Python](python.md) | Bind the Rust SDK, or write another? | Another, on asyncio, which also tried the protocol's page |
 | [Rough edges](rough-edges.md) | What does a new user trip over? | Three things that we mended, and three that we left |
@@ -161,6 +163,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Going on without hosts](going-on-without-hosts.md) | How does an operator go on without hosts that do not answer? | With most of the fleet, and only after shutting those hosts out |
 | [Traces](tracing.md) | Who makes the spans? | The daemons, with ids that need no state |
 | [Rolling upgrades](rolling-upgrades.md) | When may a host write a new version? | After two decrees |
+| [Fields that protocol 10 skips](optional-fields.md) | May new fields go to older peers? | All but two |
 | [The upgrade](upgrade-gate.md) | When may a log be converted? | Not until the whole fleet can follow |
 | [Two binaries](two-binaries.md) | Why is the lab a second binary? | The daemon's package does without it. The entry says what that gained |
 | [Seeing](seeing.md) | How does one command see every host? | The local daemon passes the question on, and the command draws the conclusions |

@@ -9,6 +9,26 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## At 1b8ef2bc
+**Three independent checks of an hour each found 44 new bugs:** 25 in the clients and connectors, 15 in the operator's tools, and 4 in stores, checkpoints and failover. Each has its file.
+
+One of them recorded 162,317 tries with 73,337 commits on 6 to 12 hosts, under 449 faults. Those included rollbacks, torn sectors, failed flushes, unreadable blocks and jumping clocks. No commit was lost, and no owner saw a mix. It lost a quarter of its hour to interruptions.
+It judged a list of 313 promises:
+
+| verdict | promises |
+| --- | --- |
+| held, many of them in only one or two probes | 212 |
+| held only in the case that once broke them | 31 |
+| broken in this record, in a case, or by a new find | 15: R1, R10, R23, R28, R58, R72, R111, R121, R124, R132, R138, R235, R237, R254, R308 |
+| broken by the known issues, and not run again | 40 |
+| unclear | R45 to R47 |
+| no client can see it | R13, R15, R16, R59 |
+| not reached | R60, R69, R95, R96, R137, R180, R189, R296 |
+
+The unclear ones are about time. 109 transactions took over 5 s in a rush of 400 owners beside an outage, and one decision took 5.9 s when all daemons restarted on crowded cores.
+
+**72 scenarios of the audit** ran with seed 21 and a debug build, at a load average of 50 to 80. 64 passed. All seven with rollbacks [gave an id out twice](bugs/rollback-repeats-an-id.md). In `postgres_stalls_at_busy_rows` only 9 of 219 committed in time.
+
 ## After the first fixes of f5844a5e's bugs
 **Outside reproducers, at 26be99c6,** with a debug build, four at a time beside the whole test suite: 213 of 216 no longer show their bug. Some of those now get a refusal or a better message, and still do not work. Their controls ran only on earlier builds.
 - [Two added hosts](bugs/unstarted-hosts-keep-the-cluster-closed.md) and [an empty log in an upgrade](bugs/empty-log-is-upgraded-alone.md) still show.
