@@ -27,7 +27,7 @@ It judged a list of 313 promises:
 
 The unclear ones are about time. 109 transactions took over 5 s in a rush of 400 owners beside an outage, and one decision took 5.9 s when all daemons restarted on crowded cores.
 
-**72 scenarios of the audit** ran with seed 21 and a debug build, at a load average of 50 to 80. 64 passed. All seven with rollbacks [gave an id out twice](bugs/rollback-repeats-an-id.md). In `postgres_stalls_at_busy_rows` only 9 of 219 committed in time.
+**72 scenarios of the audit** ran with seed 21 and a debug build, at a load average of 50 to 80. 64 passed. Seven of the nine with rollbacks [gave an id out twice](bugs/rollback-repeats-an-id.md). In `postgres_stalls_at_busy_rows` only 9 of 219 committed in time.
 
 ## After the first fixes of f5844a5e's bugs
 **Outside reproducers, at 26be99c6,** with a debug build, four at a time beside the whole test suite: 213 of 216 no longer show their bug. Some of those now get a refusal or a better message, and still do not work. Their controls ran only on earlier builds.
