@@ -18,5 +18,5 @@ Every option must let a call come back to its own server. The server cannot tell
 ## What it costs
 - Each use of a key makes one entry in an ordered map, until the transaction has no call left at that server. It was not timed.
 - A call may wait for a tenth of its time, and a second at most.
-- Parallel calls that each read a key with a shared lock and then `add` or `append` to it are vetoed again, as two such transactions would deadlock. [An earlier fix](bugs/add-after-a-read-is-vetoed.md) let them pass, but the store cannot tell them from two that each check that a seat is free and then append it. With `get_for_update` they take turns and commit.
+- Parallel calls that each read a key with a shared lock and then `add` or `append` to it form a cycle, as two such transactions would deadlock. [An earlier fix](bugs/add-after-a-read-is-vetoed.md) let them pass, but the store cannot tell them from two that each check that a seat is free and then append it. With `get_for_update` they take turns and commit. So they do under `transact`: an owner that has tries to spare gets `conflict` for its first cycle, and in its retry all calls to that store wait for each other, within the same second.
 - The order holds at each server. Two servers may order the same two calls differently, and a read and a write that are two calls are not kept together.

@@ -6,4 +6,4 @@ The check for lost updates treated these like a `put`, although they overwrite n
 
 **Test.** `a_call_cannot_write_a_key_that_another_has_changed_since_it_read_it`.
 
-**Since then** [another rule](../parallel-calls.md) has replaced this fix for parallel calls. It vetoes this case again, unless the read is for update.
+**Since then** [another rule](../parallel-calls.md) has replaced this fix for parallel calls. This case now commits if the read is for update, or in a retry by `transact`. Otherwise it is vetoed again.

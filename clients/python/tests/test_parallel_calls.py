@@ -33,6 +33,17 @@ async def test_parallel_calls_that_each_read_what_the_other_writes_do_not_both_c
         await in_parallel(host, "ab", "cd")
 
 
+async def test_transact_commits_parallel_calls_that_read_a_key_and_then_add_to_it(cluster):
+    async def count_up(access, _):
+        seen = await access.count("n")
+        await asyncio.sleep(0)
+        await access.add("n", 1)
+        return str(seen)
+
+    async with AsyncHost(cluster.socket(0)) as host, storing(cluster, 1, "s", count_up):
+        assert sorted(await in_parallel(host, "", "", "")) == [b"0", b"1", b"2"]
+
+
 class Tally(Server):
     def __init__(self, start):
         self.locks, self.count, self.both_have_read = start.locks, 0, asyncio.Barrier(2)

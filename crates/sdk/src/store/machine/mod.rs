@@ -15,7 +15,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Lsn, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote,
+    Abort, HostId, Lsn, PAYLOAD_BYTES_MAX, Reason, Style, TxnId, Vote,
     local::{
         Attach, Attached, Ballot, Bequeath, Invoke, Notice, Preview, Previewed, Ready, Request,
         Scan, Scanned,
@@ -97,6 +97,8 @@ pub struct Machine {
     growth_bytes: u64,
     locks: LockTable,
     order: CallOrder,
+    /// By age and birth host, the tries whose calls fitted no serial order, and what their owners were told.
+    tangled: BTreeMap<(u64, HostId), String>,
     ranges: Ranges,
     further_waits: FurtherWaits,
     results: Results,
@@ -119,6 +121,8 @@ struct Part {
     rank: Rank,
     writes: Writes,
     overlaps: Overlaps,
+    /// What an earlier try was told, if its calls fitted no serial order.
+    former_cycle: Option<String>,
     /// The counters for which it has adds in escrow. They stay there if it then overwrites one, since a
     /// checkpoint must still name them.
     counters: BTreeSet<Bytes>,
@@ -168,6 +172,7 @@ impl Machine {
             growth_bytes: 0,
             locks: LockTable::new(),
             order: CallOrder::default(),
+            tangled: BTreeMap::new(),
             ranges: Ranges::default(),
             further_waits: FurtherWaits::default(),
             results: Results::default(),
@@ -416,6 +421,9 @@ impl Machine {
         part.rank = Rank { age: invoke.age, marks: invoke.marks.into() };
         part.late |= invoke.late;
         part.voted = false;
+        if !part.doomed {
+            part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
+        }
         self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
     }
 

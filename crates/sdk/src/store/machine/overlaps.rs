@@ -2,10 +2,13 @@
 //!
 //! [`CallOrder`](crate::locks::CallOrder) does so for parallel calls. A nested call is part of its caller, and may
 //! change what that has read. But the caller may then overwrite the key only after it has read it again.
+//!
+//! Calls that fit no serial order would have fitted one after the other. So an owner that has tries to spare gets a
+//! conflict in place of the veto, and in its retry all calls wait for each other. Only a second cycle is a veto.
 
 use std::time::Duration;
 
-use amalgam_wire::{Abort, TxnId};
+use amalgam_wire::{Abort, Marks, Reason, TxnId};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -14,6 +17,11 @@ use crate::{
     locks::{Keys, Mode, Turn},
     store::{Addition, KeyRange, counters::count_of},
 };
+
+/// So many transactions are remembered for their retries.
+const TANGLED_MAX: usize = 4096;
+/// Every call of such a retry uses this key first. It is reserved.
+static WHOLE_STORE: Bytes = Bytes::from_static(b"\xffamalgam\xff");
 
 /// How much of a value a read shows.
 #[derive(Clone, Copy)]
@@ -105,14 +113,29 @@ impl Machine {
         keys: Keys,
         mode: Mode,
     ) -> Result<(), Stop> {
+        if keys.first() != &WHOLE_STORE
+            && self.parts.get(&txn).is_some_and(|it| it.former_cycle.is_some())
+        {
+            self.take_turn(now, (txn, call), Keys::One(&WHOLE_STORE), Mode::Exclusive)?;
+        }
         match self.order.ask(now, (txn, call), keys, mode).map_err(|abort| self.veto(txn, abort))? {
             Turn::Now => Ok(()),
             Turn::Later => Err(Stop::Wait(Hurdle::Call(txn, call))),
         }
     }
 
-    fn veto(&mut self, txn: TxnId, abort: Abort) -> Stop {
-        self.part(txn).doomed = true;
+    fn veto(&mut self, txn: TxnId, mut abort: Abort) -> Stop {
+        let part = self.parts.get_mut(&txn).expect("it was admitted");
+        if let Some(detail) = &part.former_cycle {
+            abort.detail.clone_from(detail);
+        } else if part.rank.marks.contains(Marks::CAN_YIELD) {
+            abort.set_reason(Reason::Conflict);
+            if self.tangled.len() >= TANGLED_MAX {
+                self.tangled.pop_first();
+            }
+            self.tangled.insert((part.rank.age, txn.birth), abort.detail.clone());
+        }
+        part.doomed = true;
         Stop::Aborted(abort)
     }
 }

@@ -173,3 +173,47 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn after_a_cycle_the_calls_of_a_retry_take_turns_and_only_a_second_cycle_is_a_veto() {
+    let (mut rig, key) = (Rig::new(Durability::Recoverable), &Bytes::from("k"));
+    let mut attempt = |txn, steps: &[(u64, &str)]| {
+        let marks = Some(amalgam_wire::Marks::CAN_YIELD.bits());
+        (1..=2)
+            .for_each(|call| rig.tell(Invoke { txn: id(txn), call, marks, ..Invoke::default() }));
+        let stops = steps.iter().filter_map(|&(call, verb)| {
+            match verb {
+                "end" => rig.machine.end_call(id(txn), call),
+                "sleep" => rig.now += Duration::from_secs(1),
+                _ => {
+                    return perform(
+                        &mut rig.machine.attempt(rig.now, id(txn), call),
+                        verb,
+                        key,
+                        key,
+                    )
+                    .err();
+                }
+            }
+            None
+        });
+        let reasons = stops
+            .map(|it| if let Stop::Aborted(it) = it { Some(it.reason()) } else { None })
+            .collect_vec();
+        rig.end(txn, false);
+        reasons
+    };
+    let (waits, reads) = (None, [(1, "peek"), (2, "peek")]);
+    assert_eq!(
+        attempt(1, &[reads, [(1, "add"), (2, "add")]].concat()),
+        [waits, Some(Reason::Conflict)]
+    );
+    assert_eq!(
+        attempt(2, &[reads, [(1, "add"), (1, "end")], [(2, "peek"), (2, "add")]].concat()),
+        [waits]
+    );
+    assert_eq!(
+        attempt(3, &[&reads[..], &[(2, "sleep"), (2, "peek"), (1, "add")]].concat()),
+        [waits, Some(Reason::Vetoed)]
+    );
+}
