@@ -1,6 +1,6 @@
 # If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 2 of 2 runs. **Control:** with no change to the fleet, the cut has the present config.
 
 **Cause, from reading:** `fetch_configs` (`crates/daemon/src/operator/configs.rs`) asks only the hosts that have answered. One that refuses is not among its failures, so `lacks_a_config` stays false.
+
+**The fix:** every host that runs is asked, so a refusal counts as a failure.
+
+**What it costs:** nothing.
+
+**Test:** `a_cut_is_not_whole_without_the_config_of_a_host_that_refuses_orders`.

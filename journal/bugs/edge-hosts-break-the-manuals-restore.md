@@ -1,6 +1,6 @@
 # `restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 2 of 2 runs, and 4 of 4 with ten hosts. **Control:** with no edge hosts it is restored.
 
 **Cause, from reading:** `machine_sites` gives each machine a run of ids, whichever are at the edge, so all hosts that may guard land on two machines. `rescue` places hosts in the same way.
+
+**The fix:** if any host is at the edge, the others are dealt out to the machines first.
+
+**What it costs:** nothing.
+
+**Test:** `a_cluster_whose_last_hosts_are_at_the_edge_fits_on_four_machines`, through `rescue`, which shares that code.

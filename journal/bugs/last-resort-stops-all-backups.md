@@ -1,6 +1,6 @@
 # After the last resort has lost a commit, no backup can be taken while that log's host is dead
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** other.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** once the dead hosts are replaced, the cut is taken.
 
 **Cause, from reading:** only the ward's own daemon begins a new generation of its log, when it opens. Until then `Ledgers::inconsistency` takes the accepted loss for a spoiled cut. `Backup::cut` excuses only removed hosts.
+
+**The fix:** the check passes over what was seen before a log's last resort, as that of `rescue` does.
+
+**What it costs:** nothing.
+
+**Test:** `a_backup_is_taken_after_the_last_resort_while_the_logs_hosts_are_dead`.

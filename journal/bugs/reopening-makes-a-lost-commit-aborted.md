@@ -1,6 +1,6 @@
 # After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** with no reopening it stays "unknown".
 
 **Cause, from reading:** `given_up_terms` reads the lost terms from the group's present roster, and a reopening replaces that roster's founding. By the same reading, a second `refound` forgets the terms of the first.
+
+**The fix:** a roster's epoch shows whether there was an earlier last resort. If so, all terms before its latest founding count as possibly lost.
+
+**What it costs:** true aborts of those terms are called unknown too.
+
+**Test:** `a_commit_that_the_last_resort_has_lost_is_called_unknown`.

@@ -1,6 +1,6 @@
 # A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** hang, and a wrong reason. It takes a `log_mib` that was raised only on the serving host, and a failover.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 3 of 3 runs. **Control:** with the default limit, the delete commits.
 
 **Cause:** `fits` in `crates/core/src/failover/transfer/import.rs` looks only at the disks' room, and not at `log_mib`. And `judge` in `crates/daemon/src/guard/judge.rs` expels a server that is over a sixteenth beyond its limit at any redo. From reading, lowering `log_mib` under a store does that too.
+
+**The fix:** a copy fits only within the standby's `log_mib` too. Lowering that limit under a running store was not changed.
+
+**What it costs:** nothing.
+
+**Test:** `a_standby_whose_log_limit_is_too_low_for_the_service_is_not_ready`.

@@ -143,9 +143,14 @@ pub(super) fn replicas_default(before: u32, sites: &[Site]) -> u32 {
     }
 }
 
-/// A host at the edge stays there.
-pub(super) fn move_to(sites: &mut [Site], moved: Vec<Site>) {
-    for (site, new) in sites.iter_mut().zip(moved) {
+/// A host at the edge stays there. The others are spread over all machines, since only they can guard.
+pub(super) fn move_to(sites: &mut [Site], mut moved: Vec<Site>) {
+    let mut sites = Vec::from_iter(sites);
+    if sites.iter().any(|it| it.edge) {
+        sites.sort_by_key(|it| it.edge);
+        moved.sort_by_key(|it| it.address.port());
+    }
+    for (site, new) in sites.into_iter().zip(moved) {
         *site = Site { edge: site.edge, ..new };
     }
 }

@@ -354,3 +354,21 @@ fn consent_to_a_loss_is_not_kept_if_nothing_was_lost() {
         assert_eq!(map.services()[0].given_up_after, None);
     }
 }
+
+#[test]
+fn a_standby_whose_log_limit_is_too_low_for_the_service_is_not_ready() {
+    let cluster = Fixture::plain(5);
+    let config = cluster.layout().config(2);
+    let text = std::fs::read_to_string(&config).unwrap() + "[limits]\nlog_mib = 1\n";
+    cluster.during(Fault::Kill, &[2], || std::fs::write(&config, text).unwrap());
+    let first = crate::backup::start_store(&cluster, 1, "shelf");
+    (0..20)
+        .for_each(|key| _ = ask(&cluster, 1, "shelf", &format!("{key}={}", "x".repeat(100_000))));
+    run(cluster.directory(), "service add quay --is shelf@1 --standby 2,3 --dir .");
+    let _standbys = [2, 3].map(|host| crate::backup::start_store(&cluster, host, "shelf"));
+    let listed = || amalgam(cluster.directory(), &["service", "list", "--dir", "."]).1;
+    crate::backup::wait_until(|| listed().contains("limits.log_mib"));
+    drop(first);
+    crate::backup::wait_until(|| cluster.status(3).unwrap().servers.contains(&"shelf".into()));
+    ask(&cluster, 1, "shelf", "tea=1");
+}

@@ -14,10 +14,15 @@ impl Ledgers {
     /// A batch that one log rests on and another lacks. A consistent cut has none. This rests on the
     /// [watermarks](crate::ledger::Watermarks) alone, and so checks the markers.
     pub fn inconsistency(&self) -> Option<Loss> {
+        self.inconsistencies().next()
+    }
+
+    /// All of those.
+    pub fn inconsistencies(&self) -> impl Iterator<Item = Loss> {
         let seen = self.0.iter().flat_map(|(&witness, ledger)| {
             ledger.watermarks().seen().iter().map(move |lacking| Loss { lacking, witness })
         });
-        seen.filter(|_| !planted!("cut-unchecked")).find(|Loss { lacking, .. }| {
+        seen.filter(|_| !planted!("cut-unchecked")).filter(|Loss { lacking, .. }| {
             let own = self.0.get(&lacking.host).map(Ledger::watermarks);
             own.is_some_and(|it| it.generation() <= lacking.generation && it.lacks(lacking))
         })

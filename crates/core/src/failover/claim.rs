@@ -533,7 +533,7 @@ impl Candidate {
         } else if !transfer::is_settled(cx, &self.server) {
             Some("it waits for other hosts' logs to settle its own; see `amalgam status`".into())
         } else if transfers.lacks_room(&self.server) {
-            Some("its log has no room for the service".into())
+            Some("its log has no room for the service, on its disk or within limits.log_mib".into())
         } else {
             self.setback.map(Into::into)
         }

@@ -89,6 +89,7 @@ impl Host {
 
     /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
     pub fn allow_log_bytes(&mut self, bytes: u64) {
+        self.cx.servers.log_bytes_max = Some(bytes);
         self.streams.set_quota(bytes);
     }
 

@@ -90,6 +90,8 @@ enum Presence {
 
 #[derive(Default)]
 pub(crate) struct Servers {
+    /// How much of the log each may take, if the driver limits that.
+    pub log_bytes_max: Option<u64>,
     servers: Vec<Server>,
     by_name: FxHashMap<String, ServerId>,
     by_session: FxHashMap<SessionId, ServerId>,

@@ -58,7 +58,8 @@ impl Fleet {
 
     /// The same, and returns those configs with their text, or why they cannot be had.
     pub(super) fn fetch_configs(&self) -> Fetched {
-        let replies = self.tell(self.answering().map(|host| (host, Some(ReadConfig {}.into()))));
+        let running = self.cluster.present().filter(|&it| self.is_running(it));
+        let replies = self.tell(running.map(|host| (host, Some(ReadConfig {}.into()))));
         let mut fetched = Fetched::default();
         for (host, reply) in replies {
             let read = reply.and_then(|reply| {

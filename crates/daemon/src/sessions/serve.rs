@@ -193,6 +193,7 @@ impl Sessions {
         self.reloaded = Some(copy);
         let unknown = warn_of_unknown(&access);
         self.guard.reload(access, limits);
+        host.allow_log_bytes(self.guard.log_bytes_max());
         tracing::info!("reloaded [access] and [limits]");
         let reviews = self.open.iter_mut().map(|(&id, it)| (id, self.guard.review(&mut it.client)));
         for (id, review) in reviews.collect::<Vec<_>>() {

@@ -148,3 +148,42 @@ fn no_cut_has_a_change_that_only_the_operators_directory_has() {
     let why = "has changes that no host which answers has";
     refused(cluster.directory(), &format!("{BACK_UP} --timeout 1"), why);
 }
+
+#[test]
+fn a_backup_is_taken_after_the_last_resort_while_the_logs_hosts_are_dead() {
+    let cluster = Fixture::plain(8);
+    cluster.deposit(1, &[1, 5]);
+    fleet(cluster.directory(), "show --wait");
+    let asleep = cluster.apply(Fault::Kill, &[0]).unwrap();
+    (0..3).for_each(|_| _ = cluster.deposit(1, &[1, 5]));
+    cluster.deposit(5, &[5]);
+    let _dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
+    cluster.heal(asleep).unwrap();
+    eventually(|| cluster.status(0));
+    for ward in 0..4 {
+        fleet(
+            cluster.directory(),
+            &format!("refound {ward} --machines-off 1,2,3 --accept-data-loss"),
+        );
+    }
+    run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
+    assert_eq!(super::restore(cluster.directory(), 1).balance(5), 5);
+}
+
+#[test]
+fn a_cut_is_not_whole_without_the_config_of_a_host_that_refuses_orders() {
+    let cluster = Fixture::plain(4);
+    // No file can be renamed to that, so the write fails as on a full disk.
+    fs::create_dir(cluster.layout().host(3).join("cluster.changes")).unwrap();
+    fleet(cluster.directory(), "resume 0");
+    refused(cluster.directory(), BACK_UP, "host 3 has not given its config (it refuses");
+}
+
+#[test]
+fn a_cluster_whose_last_hosts_are_at_the_edge_fits_on_four_machines() {
+    let directory = tempfile::tempdir().unwrap();
+    run(directory.path(), "init --hosts 8 --replicas 4 --edge 4,5,6,7 --dir .");
+    let words = "--machines a,b,c,d --no-lookup --old-cluster-is-off --accept-data-loss";
+    let made = run(directory.path(), &format!("rescue host-0 host-1 --into new {words}"));
+    assert_eq!(made["hosts"][3]["address"], "d:7400");
+}

@@ -159,5 +159,8 @@ pub(super) fn fits(cx: &Context, own: &Stream, source: &Stream, is_awaited: bool
         streams.filter(|&it| !is_awaited && it.follows.is_none() && !std::ptr::eq(it, own));
     let left = others.map(|it| it.bytes).fold(SEGMENTS_LEFT * segment_bytes, u64::saturating_add);
     let room = cx.replicas.room_for_records().saturating_add(own.bytes).saturating_sub(left);
-    source.bytes <= room.max(segment_bytes)
+    // A full store may be a sixteenth over its limit, and must still move between hosts with the same.
+    let is_allowed =
+        cx.servers.log_bytes_max.is_none_or(|it| source.bytes <= it.saturating_add(it / 16));
+    is_allowed && source.bytes <= room.max(segment_bytes)
 }

@@ -21,6 +21,7 @@ use amalgam_core::{
 use amalgam_wire::{
     HostId,
     backup::{Arm, BackupReply, Confirm, Release, Take},
+    record::Loss,
     replica::Copies,
 };
 use anyhow::{Error, Result, bail, ensure};
@@ -212,7 +213,12 @@ impl Backup {
         let (present, removed): (_, BTreeMap<_, _>) =
             all.partition(|(host, _)| self.fleet.ensure_present(*host).is_ok());
         let mut ledgers = Ledgers(present);
-        if let Some(loss) = ledgers.inconsistency() {
+        // A log learns of the last resort only when its own host opens it again.
+        let is_given_up = |loss: &Loss| {
+            let roster = self.fleet.rosters.get(&loss.lacking.host);
+            roster.is_some_and(|it| it.survivors.is_empty() && loss.lacking.generation < it.founded)
+        };
+        if let Some(loss) = ledgers.inconsistencies().find(|it| !is_given_up(it)) {
             let (host, witness) = (loss.lacking.host, loss.witness);
             bail!(Spoiled(format!("host {witness} has seen more of host {host} than the cut has")));
         }
