@@ -25,8 +25,16 @@ pub struct Placement {
 pub struct Descent {
     /// No log begins in an earlier term, so no transaction gets an id that the earlier cluster may have used.
     pub first_term: u64,
-    /// The data comes from a backup, so the earlier cluster may still run.
-    pub is_restored: bool,
+    /// The first term after the data last came from a backup. The cluster that was backed up may still run, even if
+    /// the restored one has been rescued since.
+    pub restored_in: Option<u64>,
+}
+
+impl Descent {
+    /// The first term, if the cluster began by a rescue.
+    pub fn rescued_in(self) -> Option<u64> {
+        Some(self.first_term).filter(|&it| self.restored_in != Some(it))
+    }
 }
 
 /// A server that has a name for the whole fleet, and may move between hosts.

@@ -123,8 +123,8 @@ impl Host {
                 sessions.insert(session);
                 let (host, hosts) = (cx.config.host, cx.config.placement.hosts());
                 let descent = cx.config.placement.descent();
-                let restored_in = descent.filter(|it| it.is_restored).map(|it| it.first_term);
-                let rescued_in = descent.filter(|it| !it.is_restored).map(|it| it.first_term);
+                let restored_in = descent.and_then(|it| it.restored_in);
+                let rescued_in = descent.and_then(|it| it.rescued_in());
                 let cluster = Some(cx.config.cluster);
                 cx.notify(session, Welcome { host, hosts, cluster, restored_in, rescued_in });
             }

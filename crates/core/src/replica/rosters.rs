@@ -262,6 +262,7 @@ impl Replicas {
             || replica.is_blank();
         // It was elected by former members, and has served nothing yet.
         let has_led_revival = at == OWN
+            && self.writer.has_opened()
             && self.objection == Some(Standing::Comparing)
             && self.writer.settled() == 0
             && replica.store.applied < roster.after;

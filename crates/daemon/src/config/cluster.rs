@@ -86,9 +86,9 @@ impl Cluster {
         let offsets: Vec<usize> = file.host.iter().map(|member| member.span().start).collect();
         let mut cluster = Self::found(file.host.into_iter().map(Spanned::into_inner).collect());
         cluster.first_protocol = file.protocol;
-        let (first_term, is_restored) =
-            (file.restored_in_term.or(file.rescued_in_term), file.restored_in_term.is_some());
-        cluster.descent = first_term.map(|first_term| Descent { first_term, is_restored });
+        let restored_in = file.restored_in_term;
+        let first_term = restored_in.max(file.rescued_in_term);
+        cluster.descent = first_term.map(|first_term| Descent { first_term, restored_in });
         cluster.check_protocol()?;
         let ids = cluster.ids();
         for (host, offset) in (0..).zip(offsets) {
@@ -126,8 +126,8 @@ impl Cluster {
     pub(crate) fn to_toml(&self) -> Result<String> {
         let hosts = toml::to_string(&ClusterFile {
             protocol: self.first_protocol,
-            restored_in_term: self.descent.filter(|it| it.is_restored).map(|it| it.first_term),
-            rescued_in_term: self.descent.filter(|it| !it.is_restored).map(|it| it.first_term),
+            restored_in_term: self.descent.and_then(|it| it.restored_in),
+            rescued_in_term: self.descent.and_then(|it| it.rescued_in()),
             host: self.founders.iter().collect(),
         })?;
         Ok(format!(

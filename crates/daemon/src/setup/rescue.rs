@@ -112,10 +112,10 @@ impl<L: Logs> Remains<L> {
         };
         let mut cluster =
             Cluster::found((0..self.cluster.hosts.len() as HostId).map(member).collect());
-        cluster.descent = Some(Descent {
-            first_term: first_term(self.logs.last_term()),
-            is_restored: L::IS_BACKUP,
-        });
+        let first_term = first_term(self.logs.last_term());
+        let inherited = self.cluster.descent.and_then(|it| it.restored_in);
+        let restored_in = L::IS_BACKUP.then_some(first_term).or(inherited);
+        cluster.descent = Some(Descent { first_term, restored_in });
         Ok(cluster)
     }
 

@@ -187,3 +187,20 @@ fn a_cluster_whose_last_hosts_are_at_the_edge_fits_on_four_machines() {
     let made = run(directory.path(), &format!("rescue host-0 host-1 --into new {words}"));
     assert_eq!(made["hosts"][3]["address"], "d:7400");
 }
+
+#[test]
+fn a_restored_cluster_still_tells_its_services_so_after_a_rescue() {
+    let cluster = Fixture::plain(1);
+    run(cluster.directory(), BACK_UP);
+    run(cluster.directory(), "restore vault --dir drill");
+    run(
+        cluster.directory(),
+        "rescue drill/host-0 --into new --old-cluster-is-off --accept-data-loss",
+    );
+    let [drill, new] = ["drill", "new"].map(|name| {
+        let map =
+            amalgam_daemon::Cluster::load(&cluster.directory().join(name).join("cluster.toml"));
+        map.unwrap().placement().descent().unwrap()
+    });
+    assert_eq!((new.restored_in, new.rescued_in()), (Some(drill.first_term), Some(new.first_term)));
+}
