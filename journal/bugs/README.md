@@ -792,7 +792,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock](postgres-computed-dblink-reads-unlocked.md) | fixed |
 |  | [A deadlock through a session that bypasses the PostgreSQL adapter lasts until a deadline](postgres-cycle-through-an-outsider.md) | fixed |
 |  | [A deferred constraint of PostgreSQL that waits for 3 s aborts as `timeout`, long before its deadline](postgres-deferred-wait-times-out.md) | **open** |
-|  | [If a service behind the PostgreSQL proxy sends no digest, a rollback of its machine can leave its caller with the response of a run that did not commit](postgres-digest-is-optional.md) | **open** |
+|  | [If a service behind the PostgreSQL proxy sends no digest, a rollback of its machine can leave its caller with the response of a run that did not commit](postgres-digest-is-optional.md) | fixed |
 |  | [One transaction in doubt holds up every unlocked statement of its PostgreSQL service](postgres-doubt-holds-up-unlocked-reads.md) | fixed |
 |  | [What a function set for the session ended with its transaction](postgres-functions-setting-does-not-last.md) | fixed |
 |  | [A PostgreSQL table that is emptied and filled from an older dump is served without its later commits](postgres-refilled-table-goes-unnoticed.md) | **open** |
@@ -890,7 +890,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A relay that was paused delivers the rest of its old batch after its successor has delivered later events](paused-relay-delivers-beside-its-successor.md) | fixed |
 |  | [A store that is full of idempotent results stays full for ever if it restarts more often than its keys last](restarts-keep-expired-keys-for-ever.md) | fixed |
 |  | [Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice](second-sql-of-a-visit-loses-an-update.md) | fixed |
-|  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | **open** |
+|  | [A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection](standby-takes-a-service-beyond-its-log-limit.md) | fixed |
 |  | [The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch](suspended-portal-reports-a-wrong-count.md) | fixed |
 |  | [A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded](reopen-refuses-three-of-five.md) | fixed |
 |  | [A Java cycle through a suspended transaction lasts until a deadline](java-cycle-through-a-suspended-transaction.md) | fixed |
@@ -906,11 +906,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | fixed |
 |  | [A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch](parallel-update-before-a-fetch-is-lost.md) | fixed |
 |  | [If a Python HTTP client raises for a handler's 304, the transaction aborts as `failure` with no fault, and is retried](raised-304-becomes-a-failure.md) | fixed |
-|  | [If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0](backup-calls-a-refusing-host-down.md) | **open** |
-|  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | **open** |
+|  | [If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0](backup-calls-a-refusing-host-down.md) | fixed |
+|  | [`restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit](edge-hosts-break-the-manuals-restore.md) | fixed |
 |  | [After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL, so that branch keeps its locks for ever](java-pool-cannot-start-beside-its-prepared-branch.md) | fixed |
-|  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | **open** |
-|  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | **open** |
+|  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | fixed |
+|  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | fixed |
 |  | [After a group is restored whole, a transaction of its lost run can stay undecided](far-id-stayed-undecided.md) | fixed |
 |  | [While most hosts are down, `backup` believes a removal that a restore has undone, and its cut restores without that host](backup-believes-an-undone-removal.md) | fixed |
 |  | [`service move --accept-data-loss` left its consent in the map although nothing was lost](consent-outlives-a-move.md) | fixed |
@@ -928,6 +928,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java read outside a transaction misses a commit if PostgreSQL's driver does not list other roles' prepared branches](java-driver-hides-other-roles-branches.md) | fixed |
 |  | [A Java pool serves a database whose receipts are whole although another table is not, as after a restore of one table, or while a dump's load stalls in MariaDB](java-restored-table-is-served.md) | **open** |
 |  | [A Java transaction that then aborts can see half of a commit, through a full-text search that its pool had no cause to expect](java-unforeseen-search-is-caught-late.md) | **open** |
+|  | [A FastAPI background task keeps its aborted transaction's locks for as long as it runs](background-task-holds-an-aborts-locks.md) | **open** |
+|  | [After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut](cut-link-after-a-reboot-fails-nested-calls.md) | **open** |
+|  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | **open** |
+|  | [Work that a Python handler gives to `ThreadPoolExecutor.map` outlives its abort, and overwrites a later commit](pool-map-writes-after-its-abort.md) | **open** |
+|  | [Through the PostgreSQL proxy, a cursor `WITH HOLD` ended with its transaction, so Django's `iterator()` failed](postgres-held-cursor-is-lost.md) | fixed |
+|  | [A rescue forgot that its cluster had been restored from a backup](rescue-forgets-a-restore.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
