@@ -21,7 +21,7 @@ Two runs a minute apart differ by more than most changes do. So we put every opt
 switch every second or two, through runs of 95 to 190 s. The logarithm of each period's percentile, regressed on the switches, gives each one's effect.
 That is how we could see 5% on machines that drift by 100%. `7d73f00` has the mechanism, and five of the switches.
 
-It cannot show an effect that takes longer than a period to build up, such as a jam. Whole runs must confirm the result, and [did](../docs/benchmarks.md#many-machines).
+It cannot show an effect that takes longer than a period to build up, such as a jam. Whole runs must confirm the result, and [did](benchmarks-before-rollbacks.md#many-machines).
 
 ## Options
 16 VMs of 8 cores, 64 hosts, 9,600 a second, no LTO. The hypervisor withheld 8 to 14%. The standard errors are about 2, 4 and 6%.

@@ -89,7 +89,7 @@ one carried 70,000 a second without loss. That is also the next clue: with 25 ho
 | bystanders' worst second, ms | 15,101 | 17,314 | 67, or 101 before the cut |
 | the detector's messages, and pings, for a transaction | 2.5, 1.2 | 2.3, 1.0 | 0.08, 0.19 |
 
-Each is one run, on other VMs. [The benchmarks](../docs/benchmarks.md#many-machines) have all of them.
+Each is one run, on other VMs. [The benchmarks](benchmarks-before-rollbacks.md#many-machines) have all of them.
 
 The price is larger than we had reasoned. An independent check found that cycles among owners who can yield are now broken at a p99 of 363 to 458 ms, where others take 8.
 Part of the cause is that long work may stand still for a quarter of its age before it counts as stuck; we have not measured the rest. To search from first tries that are no longer young is untried.
