@@ -7,6 +7,7 @@ import amalgam.Reason;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import javax.sql.DataSource;
 import javax.transaction.RollbackException;
 import org.junit.After;
@@ -170,5 +171,20 @@ public class SearchTest extends Fixture {
     assertEquals("it should abort here", List.of("0"), Biller.sql(own, "SELECT n FROM found"));
     assertEquals(Reason.CONFLICT, reason(assertThrows(RollbackException.class, manager::commit)));
     Rig.sql("DROP VIEW test.found");
+  }
+
+  @Test
+  public void viewWhoseCreationWasUnderWayAtTheLastLookIsForeseen() throws Exception {
+    Future<?> create;
+    try (var brake = Rig.mariadb().getConnection()) {
+      brake.createStatement().execute("LOCK TABLES hidden.memos WRITE");
+      create = Rig.inBackground(() -> Rig.sql("CREATE VIEW hidden.found AS " + SEARCH));
+      var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%metadata lock'";
+      Rig.eventually(() -> !Rig.sql(waits).isEmpty());
+      amalgam.transact(txn -> addToBoth(cell));
+    }
+    result(create);
+    var search = "SELECT n FROM hidden.found";
+    assertEquals("committed", result(once(10, () -> Biller.sql(pool, search))));
   }
 }

@@ -76,6 +76,11 @@ final class FullText {
           + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
           + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 'on '"
           + " FROM information_schema.TRIGGERS WHERE event_object_schema NOT IN ('sys', 'mysql')";
+  private static final String DEFINING =
+      "SELECT 1 FROM information_schema.PROCESSLIST WHERE id <> CONNECTION_ID()"
+          + " AND LEFT(info, 2000)"
+          + " RLIKE '(?s)[[:<:]](create|alter)[[:>:]]"
+          + ".*[[:<:]](view|procedure|function|package|trigger)[[:>:]]'";
   /** Unlike the other views, these also show the tables that the user has no right to. */
   private static final String TABLES =
       "SELECT CONVERT(CONVERT(BINARY SUBSTRING_INDEX(name, '/', 1) USING filename) USING utf8mb4),"
@@ -89,6 +94,7 @@ final class FullText {
 
   private volatile Catalog catalog = new Catalog("", "", false, Map.of());
   private volatile long nextReading = System.nanoTime();
+  private long lastReading = nextReading;
 
   /** Reads the catalog again if a view, routine or trigger has been made, or if that is due. */
   void refresh(Session session, boolean mayBeDue) throws SQLException {
@@ -101,13 +107,24 @@ final class FullText {
       return;
     }
     final long began = System.nanoTime();
+    // A definition is counted before it is there.
+    final boolean isSettled = session.value(DEFINING) == null;
     Map<String, List<Code>> definitions = new HashMap<>();
     for (String[] row : session.rows(DEFINITIONS)) {
       Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
       definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
     }
     String schema = session.value("SELECT DATABASE()");
-    catalog = new Catalog(stamp, schema, !tables(session).isEmpty(), definitions);
+    boolean hasTables = !tables(session).isEmpty();
+    publish(new Catalog(isSettled ? stamp : "", schema, hasTables, definitions), began);
+  }
+
+  private synchronized void publish(Catalog read, long began) {
+    if (began - lastReading < 0) {
+      return;
+    }
+    catalog = read;
+    lastReading = began;
     // The longer this takes, the less often it is due, but at least once a minute.
     nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
   }
