@@ -1,6 +1,6 @@
 # After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 Kind: hang or crash (work that could commit is refused without end). The fix that keeps uncompared hosts out of one transaction caused it: the build before it commits.
 
@@ -17,4 +17,12 @@ It repeated in 2 of 2 runs, with six hosts and with twelve. With the same cut an
 
 ## The cause
 The pair is first noticed at the root, since host 1 sees no ballot of host 0. `Comparison::mediate` (txn/branch/returns.rs) assumes that the noticing host reaches both. Here it is one of the two, so it sends its offer over the cut link, or to itself if its own set names the other.
-The offer should come from a host on the ballot's path, or the root should ask through the host that brought the ballot, for both directions.
+
+## The fix
+From its second round on, a roll call also goes through a host that has answered, another each time. So such hosts compare before they open. An offer also goes through the host that has brought the ballot.
+
+## What it costs
+Up to twice the messages for each host that stays silent.
+
+## Tests
+`a_nested_call_commits_after_a_reboot_although_its_ends_have_no_link`.

@@ -55,6 +55,7 @@ pub(super) fn handle_step(cx: &mut Context, from: HostId, step: RollCallStep) {
         Comparing::Offer if asker == own && cx.comparison.uncompared().contains(&host) => {
             send_now(cx, from, vec![question(cx, host)])
         }
+        Comparing::Offer if asker != own => send_now(cx, asker, vec![step]),
         Comparing::Question | Comparing::Offer => {}
         Comparing::Answer | Comparing::GuardianAnswer if asker != own => send(cx, asker, step),
         Comparing::Answer | Comparing::GuardianAnswer => {
@@ -69,12 +70,16 @@ pub(super) fn flush(cx: &mut Context) {
         answer_for(cx, host);
     }
     if let Some((hosts, since)) = cx.comparison.roll_call.take_round(cx.now, &cx.config.placement) {
+        let detour = cx.comparison.roll_call.next_detour(cx.now);
         for host in hosts {
             if relays::are_used(&cx.config) {
                 let relay = relays::choose(cx, host, since);
                 send(cx, relay, question(cx, host));
             } else {
                 ask(cx, question(cx, host));
+                if let Some(detour) = detour {
+                    send(cx, detour, question(cx, host));
+                }
             }
         }
     }
@@ -86,10 +91,11 @@ pub(super) fn flush(cx: &mut Context) {
     }
 }
 
-pub(super) fn offer_relay(cx: &mut Context, asker: HostId, host: HostId) {
+pub(super) fn offer_relay(cx: &mut Context, asker: HostId, host: HostId, neighbour: HostId) {
     let offer =
         RollCallStep { asker, host, marks: Vec::new(), epoch: None, kind: Comparing::Offer.into() };
-    send_now(cx, asker, vec![offer]);
+    send_now(cx, asker, vec![offer.clone()]);
+    send_now(cx, neighbour, vec![offer]);
 }
 
 fn question(cx: &Context, host: HostId) -> RollCallStep {

@@ -93,9 +93,9 @@ impl Comparison {
         self.roll_call.uncompared()
     }
 
-    /// Has one host ask another through this one, which reaches both.
-    pub fn mediate(cx: &mut Context, asker: HostId, host: HostId) {
-        exchange::offer_relay(cx, asker, host);
+    /// Has one host ask another through this one, and through its neighbour in the transaction.
+    pub fn mediate(cx: &mut Context, asker: HostId, host: HostId, neighbour: HostId) {
+        exchange::offer_relay(cx, asker, host, neighbour);
     }
 
     /// The machine's marker shows that this disk was not restored.

@@ -5,7 +5,11 @@
 //! only a short time. It goes on asking, and does so at once when a silent host shows a sign of life. It does not wait at
 //! all if the operator rules a restore out. Until two hosts have compared, no transaction may use both.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use amalgam_wire::{HostId, peer::Message, replica::Body};
 
@@ -31,6 +35,8 @@ pub struct RollCall {
     uncompared: BTreeSet<HostId>,
     /// Silent hosts that have shown a sign of life in this turn.
     returned: BTreeSet<HostId>,
+    /// Those that have answered themselves, the next to pass a question on first.
+    detours: VecDeque<HostId>,
     rounds: Option<Rounds>,
 }
 
@@ -55,6 +61,7 @@ impl RollCall {
             asked,
             uncompared,
             returned,
+            detours: VecDeque::new(),
             rounds: None,
         }
     }
@@ -121,7 +128,7 @@ impl RollCall {
         if is_by_guardian {
             self.asked.remove(&host);
         } else {
-            self.silent.remove(&host);
+            self.detours.extend(self.silent.take(&host));
             self.returned.remove(&host);
         }
         self.rounds.take_if(|_| self.uncompared.is_empty());
@@ -159,6 +166,14 @@ impl RollCall {
         let since = rounds.since;
         self.rounds = (!self.uncompared.is_empty()).then_some(rounds);
         Some((self.uncompared.clone(), since))
+    }
+
+    /// A host through which this round's questions go too, since only the direct link may be cut.
+    pub fn next_detour(&mut self, now: Time) -> Option<HostId> {
+        self.rounds.as_ref().filter(|it| now > it.since)?;
+        let detour = self.detours.pop_front()?;
+        self.detours.push_back(detour);
+        Some(detour)
     }
 
     /// The hosts to ask now because they are back. There is a link to each.

@@ -4,7 +4,10 @@
 use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
 use amalgam_core::{Input, Placement, log::MemoryStorage};
-use amalgam_wire::{HostId, Outcome, Reason, Vote, local, peer::Message};
+use amalgam_wire::{
+    HostId, Outcome, Reason, Vote, local,
+    peer::{Message, RollCallStep},
+};
 
 use crate::stage::Stage;
 
@@ -46,6 +49,16 @@ fn lose_a_commit(stage: &mut Stage, chain: &[HostId]) {
     let early = back_up(stage, LOW);
     commit(stage, chain);
     restore(stage, early);
+}
+
+/// Cuts their link, and lets no other host pass their questions on.
+fn keep_0_and_4_apart(stage: &mut Stage) {
+    stage.lose(|from, to, message| {
+        let is_pair = |pair| [(0, 4), (4, 0)].contains(&pair);
+        let is_theirs = |it: &RollCallStep| is_pair((it.asker, it.host));
+        is_pair((from, to))
+            || matches!(message, Message::Watermarks(it) if it.roll_call.iter().any(is_theirs))
+    });
 }
 
 #[track_caller]
@@ -150,7 +163,7 @@ fn restore_behind_a_cut() -> Stage {
     commit(&mut stage, &[0, 4]);
     let early = back_up(&stage, LOW);
     commit(&mut stage, &[0, 4]);
-    stage.lose(|from, to, _| [(0, 4), (4, 0)].contains(&(from, to)));
+    keep_0_and_4_apart(&mut stage);
     restore(&mut stage, early);
     (0..3).for_each(|_| commit(&mut stage, &[0, 0]));
     stage.heal();
@@ -168,12 +181,13 @@ fn a_third_host_reads_no_half_of_a_transaction_from_copies_that_have_yet_to_meet
         before
     };
     let [_, early] = [transfer(), transfer()];
-    stage.lose(|from, to, _| [(0, 4), (4, 0)].contains(&(from, to)));
+    keep_0_and_4_apart(&mut stage);
     restore(&mut stage, early);
 
     let (reader, stores) = (stage.owner(8), [0, 4].map(|host| stage.server(host, "store")));
     assert_eq!(stores.map(|store| stage.scan(store).len()), [1, 2]);
     let txn = stage.work(reader, &stores[..1], Vote::ReadOnly);
+    stage.lose(|from, to, _| [(0, 4), (4, 0)].contains(&(from, to)));
     stage.send_call(reader, None, txn, stores[1]);
     stage.reply_if_called(stores[1]);
     assert_eq!(stage.returned(reader), Err(Reason::Failure), "it has read half of a transaction");
@@ -334,4 +348,14 @@ fn an_old_copy_does_not_take_its_successors_commits_for_lost() {
     stage.heal();
     stage.pass_ms(3000);
     assert!(!stage.is_up(0) && stage.status(4).open);
+}
+
+#[test]
+fn a_nested_call_commits_after_a_reboot_although_its_ends_have_no_link() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4, 8]);
+    stage.lose(|from, to, _| [(0, 8), (8, 0)].contains(&(from, to)));
+    stage.lose_power(0..12);
+    stage.pass_ms(5000);
+    commit(&mut stage, &[0, 4, 8]);
 }

@@ -185,7 +185,7 @@ impl Branch {
                 "host {one} has restarted, and has yet to compare its log with host {other}"
             );
             result = result.and(Err(Abort::new(Reason::Failure, &why)));
-            Comparison::mediate(cx, one, other);
+            Comparison::mediate(cx, one, other, from);
         }
         result
             .and(self.closed_term(cx.news.table()).map_or(Ok(()), |host| Err(lost_its_part(host))))
