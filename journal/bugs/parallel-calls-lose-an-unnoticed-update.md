@@ -9,7 +9,7 @@ A call read `n`, and another changed it. The first read only that row's `id`, wr
 Any read by the row's key passed for a fresh read of all of it. `TRUNCATE`, large objects and the triggers of an unlocked write were not counted.
 
 ## The fix
-A second read counts only if it returns the row, with the columns of the first. Those other writes are counted. Parallel calls are also vetoed if each has outdated a read of the other's, in different rows.
+A second read counts only after a nested call, and only if it returns the row, with the columns of the first. Those other writes are counted. Parallel calls are also vetoed if each has outdated a read of the other's, in different rows.
 
 ## What it costs
 While calls overlap, an unlocked write with triggers takes two more queries.

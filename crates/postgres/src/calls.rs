@@ -53,6 +53,8 @@ struct Read {
 
 struct Write {
     call: u64,
+    /// Neither that call nor the reader was made from within the other.
+    is_parallel: bool,
     rows: Reach,
     /// They are new rows whose keys are not known. A plain update by a key is taken to miss them.
     are_unnamed: bool,
@@ -100,21 +102,22 @@ fn columns_in(list: &str) -> Columns {
 impl Calls {
     pub fn enter(&mut self, number: u64, caller: &Caller) {
         let running = self.0.iter().filter(|it| !it.1.caller.is_over()).map(|it| *it.0);
-        let needed = self.all_after(running.collect(), |_, _| true);
+        let needed = self.all_after(running.collect());
         self.0.retain(|number, call| needed.contains(number) || !call.caller.is_over());
         let new = || Call { caller: caller.clone(), reads: HashMap::new() };
         self.0.entry(number).or_insert_with(new);
     }
 
-    /// The calls that have outdated a read of these, and those that have outdated one of theirs, and so on.
-    fn all_after(&self, mut readers: Vec<u64>, counts: impl Fn(u64, u64) -> bool) -> BTreeSet<u64> {
+    /// The parallel calls that have outdated a read of these, and those that have outdated one of theirs, and so on.
+    fn all_after(&self, mut readers: Vec<u64>) -> BTreeSet<u64> {
         let mut found = BTreeSet::new();
         while let Some(reader) = readers.pop() {
             let reads = self.0.get(&reader).into_iter().flat_map(|it| it.reads.values());
             // Unlocked reads need not fit together.
             let reads = reads.filter(|it| !it.rows.is_anywhere);
-            let writers = reads.flat_map(|it| &it.overtaken).map(|it| it.call);
-            readers.extend(writers.filter(|&it| counts(reader, it) && found.insert(it)));
+            let writers =
+                reads.flat_map(|it| &it.overtaken).filter(|it| it.is_parallel).map(|it| it.call);
+            readers.extend(writers.filter(|&it| found.insert(it)));
         }
         found
     }
@@ -138,10 +141,19 @@ impl Calls {
     /// A statement that returns rows has read all that it touched.
     pub fn note(&mut self, number: u64, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
         let Touched { read, changed, inserted, .. } = &done.touched;
+        let is_parallel = |&it: &u64| !self.is_within(it, number) && !self.is_within(number, it);
+        let parallel = BTreeSet::from_iter(self.0.keys().copied().filter(is_parallel));
         let others = self.0.iter_mut().filter(|it| *it.0 != number);
-        for earlier in others.flat_map(|it| it.1.reads.values_mut()) {
-            let write =
-                |rows: &Reach, are_unnamed| Write { call: number, rows: rows.clone(), are_unnamed };
+        for (reader, earlier) in
+            others.flat_map(|(reader, it)| it.reads.values_mut().map(move |it| (reader, it)))
+        {
+            let is_parallel = parallel.contains(reader);
+            let write = |rows: &Reach, are_unnamed| Write {
+                call: number,
+                is_parallel,
+                rows: rows.clone(),
+                are_unnamed,
+            };
             if changed.overlaps(&earlier.rows) || changed.overlaps(&earlier.own) {
                 earlier.overtaken.push(write(changed, false));
             }
@@ -149,10 +161,7 @@ impl Calls {
                 earlier.overtaken.push(write(inserted, inserted.size().is_none()));
             }
         }
-        let are_parallel = |one, other| !self.is_within(one, other) && !self.is_within(other, one);
-        if !done.touched.written.is_empty()
-            && self.all_after(vec![number], are_parallel).contains(&number)
-        {
+        if !done.touched.written.is_empty() && self.all_after(vec![number]).contains(&number) {
             let why = "parallel calls of its transaction have each written what another had read. Make such \
                        calls one after the other";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
@@ -164,7 +173,7 @@ impl Calls {
         };
         if reads.values().flat_map(|it| &it.overtaken).any(is_lost) {
             let why = "a call wrote a row that another call of its transaction may have changed since it was \
-                       read. Make such calls one after the other, or read the same columns again by the row's key";
+                       read. Make such calls one after the other. After a nested one, read those columns again by key";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
         let Some(list) = result_list(query) else { return Ok(()) };
@@ -175,9 +184,10 @@ impl Calls {
                     .as_ref()
                     .zip(columns.as_ref())
                     .is_some_and(|(seen, now)| seen.is_subset(now));
-            // A row that its condition passes over is not read again.
+            // A row that its condition passes over is not read again. And a caller that does not expect the
+            // change may keep the first value, as an ORM does.
             if is_as_wide && read.size() == Some(done.count) {
-                earlier.overtaken.retain(|it| !read.names_all_of(&it.rows));
+                earlier.overtaken.retain(|it| it.is_parallel || !read.names_all_of(&it.rows));
             }
         }
         let Read { rows, own, .. } = reads.entry(columns).or_default();

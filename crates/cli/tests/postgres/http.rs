@@ -219,3 +219,23 @@ async fn a_visit_is_one_call_however_often_it_is_turned_into_sql() {
     let error = door.join(&txn, work).await.unwrap_err().to_string();
     assert!(error.contains("changed since it was read"), "{error}");
 }
+
+#[tokio::test]
+async fn a_caller_may_write_what_its_nested_call_wrote_once_it_has_read_that_again() {
+    let mut fleet = Fleet::start(2).await;
+    let (door, _) = serve(&mut fleet).await;
+    for (again, is_fresh) in [
+        ("SELECT c.n AS total, id FROM cells c WHERE id = 0", true),
+        ("SELECT id FROM cells WHERE id = 0", false),
+        ("SELECT n FROM cells WHERE id = 0 AND n < 0", false),
+    ] {
+        let work = async move |visit: Visit<Postgres>| {
+            let txn = Sql::from(visit);
+            txn.query(&get(0), &[]).await?;
+            txn.call(0, "web", format!("{}\n{}", get(0), bump(0))).await?;
+            txn.query(again, &[]).await?;
+            txn.execute("UPDATE cells SET n = 2 WHERE id = 0", &[]).await
+        };
+        assert_eq!(door.join(&*fleet.begin().await, work).await.is_ok(), is_fresh, "{again}");
+    }
+}

@@ -187,7 +187,7 @@ async fn calls_that_overlap_lose_no_update() {
         ([&get(0), &bump(1), set], ""),
         ([scan, &put(1), &put(0)], ""),
         ([&bump(0), &bump(0), &bump(0)], ""),
-        ([&get(0), set, &format!("{}; {set}", get(0))], "1"),
+        ([&get(0), set, &format!("{}; {set}", get(0))], REFUSED),
     ] {
         assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, answer, "{texts:?}");
     }
@@ -331,7 +331,6 @@ async fn calls_that_overlap_lose_no_update_that_is_made_in_another_way() {
             REFUSED,
         ),
         ([&get(0), set, &format!("{} AND n < 0; {set}", get(0))], REFUSED),
-        ([&get(0), set, &format!("SELECT c.n AS total, id FROM cells c WHERE id = 0; {set}")], "1"),
     ] {
         assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, answer, "{texts:?}");
     }
@@ -359,4 +358,15 @@ async fn a_request_that_outlasts_its_abort_commits_nothing_by_itself() {
     eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
     tokio::time::sleep(std::time::Duration::from_secs(10)).await;
     assert_ne!(ask(&client, &bump(1)).await, "", "it committed by itself");
+}
+
+// Known issue: journal/bugs/one-abort-refuses-a-programs-other-writes.md
+#[tokio::test]
+#[should_panic(expected = "the job's write was refused")]
+async fn an_aborted_request_stops_no_job_of_its_program() {
+    let (fleet, proxy) = Proxy::start().await;
+    let (requests, job) = (proxy.connect().await, proxy.connect().await);
+    expect(&job, &[(&format!("BEGIN; {}", bump(1)), "")]).await;
+    joined(&*fleet.begin().await, &requests, "COMMIT").await.unwrap();
+    assert_ne!(ask(&job, "COMMIT").await, REFUSED, "the job's write was refused");
 }
