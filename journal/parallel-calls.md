@@ -13,7 +13,7 @@ Locks belong to the transaction, so they do not keep its own calls apart. The fi
 Only the last was built. A lock table sees locks and not what is done under them, so there a call cannot stop waiting safely: after half of its time it aborts as `conflict`.
 
 ## Nested calls
-Every option must let a call come back to its own server. The server cannot tell that by itself: a short parallel call may lie wholly within another's outgoing call. So each call now carries its innermost ancestor on each host, and `Invoke.parent` names the one at the same server. An owner's own calls carry nothing. A daemon that drops the field makes a nested call look parallel, which can only veto more.
+Every option must let a call come back to its own server. The server cannot tell that by itself: a short parallel call may lie wholly within another's outgoing call. So each call now carries its innermost ancestor on each host, and `Invoke.parent` names the one at the same server. An owner's own calls carry nothing. A daemon of 0.2.0 drops the field, so the rule [waits until the upgrade is finalized](bugs/callback-through-an-old-host-is-vetoed.md).
 
 ## What it costs
 - Each use of a key makes one entry in an ordered map, until the transaction has no call left at that server. It was not timed.

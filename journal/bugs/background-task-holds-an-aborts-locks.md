@@ -1,15 +1,9 @@
-# A FastAPI background task keeps its aborted transaction's locks for as long as it runs.
+# A FastAPI background task keeps its aborted transaction's locks for as long as it runs
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** hang or crash.
+**Cause.** [A fix](cancelled-def-endpoint-writes-after-its-abort.md) counted its thread as the handler's.
 
-**Promise:** An abort frees its locks in bounded time. The manual says that background tasks run after the call, outside the transaction.
+**Fix.** A job that a framework starts after the call is outside the transaction, as the manual says, and is not awaited.
 
-**Steps:** An endpoint of a server with its own state takes a lock, and adds a `def` background task of 30 s that touches no state. The owner gets the response, and aborts. The next transaction times out at that lock. An `async def` task is neither awaited nor cancelled.
-
-**Repeats:** 3 of 3. The code before this round's fixes (1b8ef2bc) does not have it.
-
-**Control:** Without the task the lock is free at once.
-
-**Cause:** `_wrap_anyio` in `server/_offspring.py` notes each worker thread's job while the transaction is open, even if it begins after the call has ended.
+**Test.** `test_an_abort_does_not_wait_for_an_endpoints_background_work`.

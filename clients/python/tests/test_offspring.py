@@ -29,6 +29,10 @@ class Sign(Server):
         await self.ended.wait()
         self.events.append("painted")
 
+    async def paint_soon(self):
+        await asyncio.sleep(0.5)
+        self.events.append("painted")
+
     def paint_slowly(self):
         time.sleep(0.5)
         self.events.append("painted")
@@ -43,6 +47,12 @@ class Sign(Server):
                 self.task = asyncio.create_task(self.paint(), context=contextvars.Context())
             case b"thread":
                 threading.Thread(target=self.paint_slowly, daemon=True).start()
+            case b"timer":
+                threading.Timer(3600, self.paint_slowly).start()
+            case b"shield":
+                self.task = asyncio.shield(self.paint_soon())
+            case b"map":
+                self.pool.map(Sign.paint_slowly, [self])
             case b"pool":
                 self.pool.submit(self.paint_slowly)
             case b"veto":
@@ -63,6 +73,9 @@ class Sign(Server):
         ("task veto", "ended"),
         ("gather veto", "ended"),
         ("thread veto", "painted ended"),
+        ("timer veto", "ended"),
+        ("shield veto", "painted ended"),
+        ("map veto", "painted ended"),
         ("pool veto", "painted ended"),
         ("shared veto", "ended painted"),
         ("task", "ended painted"),
@@ -133,6 +146,35 @@ async def test_an_endpoints_thread_does_not_outlive_its_abort(cluster, to_thread
     assert sign.events == ["painted", "ended"]
 
 
+async def test_an_abort_does_not_wait_for_an_endpoints_background_work(cluster):
+    sign, has_begun, may_end = Sign(), threading.Event(), threading.Event()
+
+    async def recover(_):
+        return sign
+
+    async def app(scope, receive, send):
+        await send({"type": "http.response.start", "status": 200})
+        await send({"type": "http.response.body", "body": b"done"})
+        await anyio.to_thread.run_sync(lambda: (has_begun.set(), may_end.wait(60)))
+
+    async def send(token):
+        scope = {"type": "http", "headers": [(b"amalgam-token", token.encode())]}
+        sign.task = asyncio.create_task(join(scope, None, asyncio.Queue().put))
+        await asyncio.to_thread(has_begun.wait)
+
+    join = Join(app, door("sign", Style.TWO_PHASE, recover, socket=cluster.socket(1)))
+    await join._start({"type": "http"}, None, None)
+    await asyncio.to_thread(cluster.await_server, 1, "sign")
+    async with AsyncHost(cluster.socket(0), patience=0) as host:
+        with pytest.raises(Aborted):
+            await host.transact(lambda tx: tx.carry(send, lambda _: None))
+        await sign.ended.wait()
+    assert not sign.task.done()
+    may_end.set()
+    await sign.task
+    join._serving.cancel()
+
+
 async def test_an_abort_without_a_reason_stops_a_handlers_task():
     sign = Sign()
 
@@ -146,3 +188,62 @@ async def test_an_abort_without_a_reason_stops_a_handlers_task():
         daemon.tell(end={"txn": txn(1), "committed": False})
         await asyncio.wait([sign.task])
     assert "painted" not in sign.events
+
+
+async def abort_after(cluster, start):
+    class Starter(Sign):
+        async def handle(self, call, request):
+            self.started = await start(self)
+            raise Vetoed("no")
+
+    server, host = Starter(), AsyncHost(cluster.socket(0))
+    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, server):
+        with pytest.raises(Vetoed):
+            await once_async(host, 1, "sign", "")
+        await server.ended.wait()
+    return server
+
+
+async def test_an_abort_leaves_endless_helpers_and_child_processes_alone(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 3600)
+
+    def report():
+        while True:
+            time.sleep(3600)
+
+    async def flush():
+        while True:
+            await asyncio.Event().wait()
+
+    async def start(_):
+        threading.Thread(target=report, daemon=True).start()
+        return asyncio.create_task(flush()), await asyncio.create_subprocess_exec("sleep", "150")
+
+    task, child = (await abort_after(cluster, start)).started
+    child.kill()
+    await child.wait()
+    assert task.cancel()
+
+
+class Stands(Exception):
+    pass
+
+
+# Known issue: journal/bugs/shared-helper-writes-after-an-abort.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+async def test_a_slow_daemon_thread_changes_nothing_after_its_abort(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
+    may_go_on = threading.Event()
+
+    async def start(sign):
+        thread = threading.Thread(
+            target=lambda: may_go_on.wait() and sign.paint_slowly(), daemon=True
+        )
+        thread.start()
+        return thread
+
+    sign = await abort_after(cluster, start)
+    may_go_on.set()
+    await asyncio.to_thread(sign.started.join)
+    if sign.events == ["ended", "painted"]:
+        raise Stands

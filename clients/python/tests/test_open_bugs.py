@@ -1,13 +1,15 @@
 # mypy: allow-untyped-defs, allow-untyped-calls, no-check-untyped-defs
 """Bugs that are still open. Each has a file in journal/bugs."""
 
+import asyncio
 import time
 from contextlib import suppress
 
 import httpx
 import pytest
+from helpers import storing
 
-from amalgam import Aborted, Host, Vetoed
+from amalgam import Aborted, AsyncHost, Host, Vetoed
 
 
 class Stands(Exception):
@@ -32,3 +34,25 @@ def test_a_blocking_carry_ends_at_its_deadline(cluster):
         tx.carry(lambda _: sends.append(time.sleep(6)), lambda _: None)
     if sends:
         raise Stands
+
+
+@pytest.mark.anyio
+async def test_parallel_calls_lose_no_update_in_a_store_one_hop_away(cluster):
+    both_have_read = asyncio.Barrier(2)
+
+    async def cell(access, value):
+        if value:
+            await access.put("n", value)
+        return await access.get_for_update("n") or b"0"
+
+    async def count_up(access, _):
+        count = int(await access.tx.call(2, "cell", ""))
+        await both_have_read.wait()
+        return await access.tx.call(2, "cell", str(count + 1))
+
+    host = AsyncHost(cluster.socket(0), timeout=60)
+    async with host, storing(cluster, 1, "up", count_up), storing(cluster, 2, "cell", cell):
+        with suppress(Vetoed):
+            async with host.transaction() as tx:
+                await asyncio.gather(tx.call(1, "up", ""), tx.call(1, "up", ""))
+            raise Stands

@@ -35,6 +35,7 @@ pub struct Caller {
     /// The call that this server is handling.
     pub(crate) within: Option<u64>,
     parent: Option<u64>,
+    has_lineage: bool,
     /// What was left of the transaction's time when that call came.
     pub(crate) timeout_ms: Option<u32>,
     late: bool,
@@ -102,6 +103,7 @@ impl Caller {
             age,
             within: None,
             parent: None,
+            has_lineage: false,
             timeout_ms: None,
             late: false,
             marks: Marks::empty(),
@@ -125,6 +127,7 @@ impl Caller {
         Self {
             within,
             parent,
+            has_lineage: invoke.has_lineage(),
             timeout_ms,
             late,
             marks,
@@ -157,6 +160,11 @@ impl Caller {
     /// For a handler: the innermost call to the same server from within which its own was made, over any hops.
     pub fn parent_call(&self) -> Option<u64> {
         self.parent
+    }
+
+    /// Whether [`Self::parent_call`] can be relied on. Until an upgrade from 0.2.0 is finalized, it may miss one.
+    pub fn has_lineage(&self) -> bool {
+        self.has_lineage
     }
 
     /// When its first try began, in microseconds. The youngest in a deadlock is the victim.

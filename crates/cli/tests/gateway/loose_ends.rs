@@ -104,7 +104,7 @@ async fn a_reader_that_has_committed_is_not_called_aborted_by_the_next_gateway()
     owner.ok("call", cells("get a")).await;
     owner.commit().await;
     let next = Gateway::start(&fleet, 0, &[]).await;
-    assert_eq!(next.handle(&owner.opened).fails("commit", json!({})).await, "409 unchanged");
+    next.handle(&owner.opened).commit().await;
 }
 
 #[tokio::test]

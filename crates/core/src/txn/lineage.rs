@@ -6,6 +6,9 @@ use amalgam_wire::{HostId, peer::Ancestor};
 
 use super::call::Caller;
 
+/// From this protocol on, no host drops a lineage.
+pub(super) const LINEAGE_SINCE: u32 = 11;
+
 #[derive(Default)]
 pub(super) struct Lineages {
     /// For each outstanding call that has any, its innermost ancestor on each host.

@@ -217,7 +217,7 @@ impl Waits {
         let (waits, txn, within) = (self.clone(), caller.id(), caller.within);
         let mut tables = lock(&self.tables);
         tables.in_hand.entry(txn).or_default().handlers += 1;
-        if let Some(call) = within {
+        if let Some(call) = within.filter(|_| caller.has_lineage()) {
             tables.order.begin(txn, call, caller.parent_call(), caller.timeout_ms);
         }
         move || {

@@ -69,7 +69,7 @@ class Answered(_message.Message):
     def __init__(self, id: _Optional[int] = ..., report: _Optional[_Union[Report, _Mapping]] = ...) -> None: ...
 
 class Question(_message.Message):
-    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams", "slow")
+    __slots__ = ("figures", "oldest", "in_doubt", "about", "locks", "busiest_locks", "deadlocks", "streams", "slow", "polls")
     FIGURES_FIELD_NUMBER: _ClassVar[int]
     OLDEST_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
@@ -79,6 +79,7 @@ class Question(_message.Message):
     DEADLOCKS_FIELD_NUMBER: _ClassVar[int]
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     SLOW_FIELD_NUMBER: _ClassVar[int]
+    POLLS_FIELD_NUMBER: _ClassVar[int]
     figures: bool
     oldest: int
     in_doubt: bool
@@ -88,7 +89,8 @@ class Question(_message.Message):
     deadlocks: bool
     streams: bool
     slow: bool
-    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ..., slow: _Optional[bool] = ...) -> None: ...
+    polls: bool
+    def __init__(self, figures: _Optional[bool] = ..., oldest: _Optional[int] = ..., in_doubt: _Optional[bool] = ..., about: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ..., locks: _Optional[bool] = ..., busiest_locks: _Optional[bool] = ..., deadlocks: _Optional[bool] = ..., streams: _Optional[bool] = ..., slow: _Optional[bool] = ..., polls: _Optional[bool] = ...) -> None: ...
 
 class Report(_message.Message):
     __slots__ = ("summary", "replicas", "figures", "branches", "locks", "deadlocks", "streams", "truncated", "slow", "heirs")
@@ -151,7 +153,7 @@ class Process(_message.Message):
     def __init__(self, pid: _Optional[int] = ..., uid: _Optional[int] = ...) -> None: ...
 
 class Summary(_message.Message):
-    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host", "release", "protocol", "active_protocol", "vm_generation", "takes_no_calls")
+    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host", "release", "protocol", "active_protocol", "vm_generation", "takes_no_calls", "is_unconfirmed")
     OPEN_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
@@ -178,6 +180,7 @@ class Summary(_message.Message):
     ACTIVE_PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     VM_GENERATION_FIELD_NUMBER: _ClassVar[int]
     TAKES_NO_CALLS_FIELD_NUMBER: _ClassVar[int]
+    IS_UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     open: bool
     standing: str
     draining: bool
@@ -204,7 +207,8 @@ class Summary(_message.Message):
     active_protocol: int
     vm_generation: int
     takes_no_calls: bool
-    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ..., knows_unsettled_host: _Optional[bool] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., active_protocol: _Optional[int] = ..., vm_generation: _Optional[int] = ..., takes_no_calls: _Optional[bool] = ...) -> None: ...
+    is_unconfirmed: bool
+    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ..., knows_unsettled_host: _Optional[bool] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., active_protocol: _Optional[int] = ..., vm_generation: _Optional[int] = ..., takes_no_calls: _Optional[bool] = ..., is_unconfirmed: _Optional[bool] = ...) -> None: ...
 
 class CopyAside(_message.Message):
     __slots__ = ("group", "name", "last", "bytes", "excess")

@@ -420,7 +420,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -433,6 +433,7 @@ class Invoke(_message.Message):
     IS_LAST_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
+    HAS_LINEAGE_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -445,7 +446,8 @@ class Invoke(_message.Message):
     is_last: bool
     traceparent: str
     parent: int
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ...) -> None: ...
+    has_lineage: bool
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")

@@ -3,18 +3,22 @@
 Otherwise it could overwrite what others commit, once the server has undone the transaction and
 freed its locks. Python has no hook for this, so the functions that start such work are wrapped.
 What no handler starts passes untouched, and so does what a library starts for itself, such as a
-pool's worker, which other transactions share.
+pool's worker, which other transactions share. So does a loop that has no end.
 """
 
 import asyncio
+import dis
 import functools
+import logging
 import sys
 import threading
+import time
+import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from importlib import import_module
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any
 
 from ._call import Call
@@ -23,6 +27,11 @@ _POLL_S = 0.005
 #: These start work for whoever has called them.
 _AGENTS = {"anyio", "asyncio", "threading", "uvloop"}
 _KEPT_MIN = 32
+#: After so long, a daemon thread is taken for one that serves the whole process.
+_DAEMON_WAIT_S = 10.0
+
+_logger = logging.getLogger("amalgam")
+_shielded: weakref.WeakSet[Any] = weakref.WeakSet()
 
 
 class Offspring:
@@ -49,18 +58,30 @@ class Offspring:
                 self._running.pop(work, None)
         return list(self._running)
 
+    def note_shields(self) -> None:
+        """For a `shield` that was imported by its name. It shows until its awaiter has unwound."""
+        for work in self.running():
+            callbacks = (isinstance(work, asyncio.Task) and work._callbacks) or ()
+            if any(getattr(it, "__qualname__", "").startswith("shield.") for it, _ in callbacks):
+                _shielded.add(work)
+
     async def stop(self) -> None:
-        """Cancels the tasks, and waits for them and for the threads."""
-        cancelled: set[asyncio.Task[Any]] = set()
+        """Cancels the timers and the tasks that have no shield, and waits for all."""
+        seen: set[Any] = set()
+        limit = time.monotonic() + _DAEMON_WAIT_S
         while running := self.running():
-            for task in {it for it in running if isinstance(it, asyncio.Task)} - cancelled:
-                task.cancel()
-                cancelled.add(task)
+            for work in set(running) - seen:
+                seen.add(work)
+                if isinstance(work, asyncio.Task | threading.Timer) and not _is_shielded(work):
+                    _logger.info("an abort cancels %r, which its handler has started", work)
+                    work.cancel()
+            if limit < time.monotonic() and all(getattr(it, "daemon", False) for it in running):
+                return _logger.warning("an abort waits no longer for %r", running)
             await asyncio.sleep(_POLL_S)
 
-    def owns(self, frame: FrameType | None) -> bool:
+    def owns(self, frame: FrameType | None, agent: str = "") -> bool:
         """Whether this code is the application's, or works for code that is."""
-        while frame and _is_agent(frame):
+        while frame and (_is_agent(frame) or _package_of(frame) == agent):
             frame = frame.f_back
         if frame is None:
             return False
@@ -80,6 +101,7 @@ def watch(call: Call, offspring: Offspring) -> None:
     handler.set((call, offspring))
     _wrap(call._link.loop, "run_in_executor", _note_job)
     _wrap(call._link.loop, "create_task", _note_task)
+    _wrap(asyncio, "shield", _note_shield)
     _wrap(ThreadPoolExecutor, "submit", _note_submission)
     _wrap(threading.Thread, "start", _note_thread)
     if "anyio" in sys.modules:
@@ -93,7 +115,7 @@ def _wrap_anyio() -> None:
     run = backend.run_sync_in_worker_thread
 
     async def watched(work: Any, *args: Any, **kwargs: Any) -> Any:
-        if not (found := handler.get()) or not found[1].is_open:
+        if not (found := handler.get()) or not found[1].is_open or _is_background(*found):
             return await run(work, *args, **kwargs)
         working, is_awaited = threading.Lock(), True
 
@@ -130,7 +152,7 @@ def _note_job(call: Call, offspring: Offspring, _: Any, job: asyncio.Future[Any]
     if call._threads is not None:
         call._threads.add(job)
         job.add_done_callback(call._threads.discard)
-    elif not offspring.owns(sys._getframe()) and asyncio.current_task() not in offspring._running:
+    elif _is_background(call, offspring):
         return job
     offspring.add(job, job.done)
     return asyncio.shield(job)
@@ -138,20 +160,47 @@ def _note_job(call: Call, offspring: Offspring, _: Any, job: asyncio.Future[Any]
 
 def _note_task(_: Call, offspring: Offspring, __: Any, task: asyncio.Task[Any]) -> Any:
     code = getattr(task.get_coro(), "cr_frame", None)
+    if code and _is_endless(code.f_code):
+        return task
     if offspring.owns(sys._getframe()) or offspring.owns(code):
         offspring.add(task, task.done)
     return task
 
 
-def _note_submission(_: Call, offspring: Offspring, __: Any, job: Any) -> Any:
-    if offspring.owns(sys._getframe()):
+def _note_submission(call: Call, offspring: Offspring, _: Any, job: Any) -> Any:
+    if not _is_background(call, offspring) and offspring.owns(sys._getframe(), "concurrent"):
         offspring.add(job, job.done)
     return job
 
 
 def _note_thread(_: Call, offspring: Offspring, args: Any, __: Any) -> None:
-    if offspring.owns(sys._getframe()) and not type(args[0]).__module__.startswith("anyio"):
-        offspring.add(args[0], lambda: not args[0].is_alive())
+    target = getattr(thread := args[0], "_target", None) or thread.run
+    is_agents = str(getattr(target, "__module__", "")).startswith(("anyio.", "asyncio.unix_events"))
+    is_endless = hasattr(target, "__code__") and _is_endless(target.__code__)
+    if offspring.owns(sys._getframe()) and not is_agents and not is_endless:
+        offspring.add(thread, lambda: not thread.is_alive())
+
+
+def _note_shield(_: Call, __: Offspring, args: Any, shield: Any) -> Any:
+    _shielded.update(it for it in args if asyncio.isfuture(it) or asyncio.iscoroutine(it))
+    return shield
+
+
+def _is_background(call: Call, offspring: Offspring) -> bool:
+    """Whether this task is none of the handler's, as when a framework goes on after a response."""
+    if call._threads is not None or not asyncio._get_running_loop():
+        return False
+    return asyncio.current_task() not in offspring._running
+
+
+def _is_shielded(work: Any) -> bool:
+    return isinstance(work, asyncio.Task) and (work in _shielded or work.get_coro() in _shielded)
+
+
+@functools.lru_cache(1024)
+def _is_endless(code: CodeType) -> bool:
+    names = {it.opname for it in dis.get_instructions(code)}
+    return "JUMP_BACKWARD" in names and not names & {"RETURN_VALUE", "RETURN_CONST"}
 
 
 def _package_of(frame: FrameType) -> str:

@@ -50,6 +50,11 @@ class Session(Handlers):
         await super().finish()
         await asyncio.gather(*(stop() for stop in stopping))
 
+    def _stop_calls(self, txn: TxnId, *, once: bool = False) -> list[asyncio.Future[Any]]:
+        if offspring := self._offspring.get(txn):
+            offspring.note_shields()
+        return super()._stop_calls(txn, once=once)
+
     def _watch(self, call: Call) -> None:
         if not self._is_stateless:
             package = type(self.server).__module__.partition(".")[0]
@@ -59,7 +64,8 @@ class Session(Handlers):
         match notice:
             case local.Invoke():
                 call = self._call_of(notice)
-                self._locks._begin_call(call, notice.call)
+                if notice.has_lineage:
+                    self._locks._begin_call(call, notice.call)
                 if voter := self._voters.get(call.id):
                     voter._is_overtaken = True
                 if notice.HasField("tag"):

@@ -28,6 +28,7 @@ use crate::{
         call::{Call, Callee, Caller, Payload},
         digest_of,
         held::Invocation,
+        lineage::LINEAGE_SINCE,
         lost_its_part,
         owner::refuse,
         unreachable,
@@ -292,6 +293,7 @@ impl Branch {
             payload: payload.unwrap_or_default(),
             caution: None,
             traceparent: self.traceparent(cx.config.host, call),
+            has_lineage: (cx.config.placement.protocol() >= LINEAGE_SINCE).then_some(true),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };

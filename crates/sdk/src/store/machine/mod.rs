@@ -424,7 +424,9 @@ impl Machine {
         if !part.doomed {
             part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
         }
-        self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
+        if invoke.has_lineage() {
+            self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
+        }
     }
 
     fn vote(&mut self, txn: TxnId, keep_locks: bool) {

@@ -25,7 +25,13 @@ fn perform(it: &mut Attempt, verb: &str, key: &Bytes, value: &Bytes) -> Result<S
 
 impl Rig {
     fn invoke(&mut self, call: u64, parent: Option<u64>) {
-        self.tell(Invoke { txn: id(1), call, parent, ..Invoke::default() });
+        self.tell(Invoke {
+            txn: id(1),
+            call,
+            parent,
+            has_lineage: Some(true),
+            ..Invoke::default()
+        });
     }
 
     /// A step is a verb, and a key after a colon unless that is `k`.
@@ -179,8 +185,15 @@ fn after_a_cycle_the_calls_of_a_retry_take_turns_and_only_a_second_cycle_is_a_ve
     let (mut rig, key) = (Rig::new(Durability::Recoverable), &Bytes::from("k"));
     let mut attempt = |txn, steps: &[(u64, &str)]| {
         let marks = Some(amalgam_wire::Marks::CAN_YIELD.bits());
-        (1..=2)
-            .for_each(|call| rig.tell(Invoke { txn: id(txn), call, marks, ..Invoke::default() }));
+        (1..=2).for_each(|call| {
+            rig.tell(Invoke {
+                txn: id(txn),
+                call,
+                marks,
+                has_lineage: Some(true),
+                ..Invoke::default()
+            })
+        });
         let stops = steps.iter().filter_map(|&(call, verb)| {
             match verb {
                 "end" => rig.machine.end_call(id(txn), call),
@@ -216,4 +229,14 @@ fn after_a_cycle_the_calls_of_a_retry_take_turns_and_only_a_second_cycle_is_a_ve
         attempt(3, &[&reads[..], &[(2, "sleep"), (2, "peek"), (1, "add")]].concat()),
         [waits, Some(Reason::Vetoed)]
     );
+}
+
+#[test]
+fn a_call_that_may_be_nested_is_not_taken_for_a_parallel_one() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    for (call, step) in [(1, "put"), (2, "get"), (2, "put"), (1, "get"), (1, "put")] {
+        rig.tell(Invoke { txn: id(1), call, ..Invoke::default() });
+        rig.try_step(call, step).unwrap();
+    }
+    assert!(matches!(rig.try_step(2, "put"), Err(Stop::Aborted(_))), "an update is lost");
 }
