@@ -928,12 +928,22 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java read outside a transaction misses a commit if PostgreSQL's driver does not list other roles' prepared branches](java-driver-hides-other-roles-branches.md) | fixed |
 |  | [A Java pool serves a database whose receipts are whole although another table is not, as after a restore of one table, or while a dump's load stalls in MariaDB](java-restored-table-is-served.md) | **open** |
 |  | [A Java transaction that then aborts can see half of a commit, through a full-text search that its pool had no cause to expect](java-unforeseen-search-is-caught-late.md) | **open** |
-|  | [A FastAPI background task keeps its aborted transaction's locks for as long as it runs](background-task-holds-an-aborts-locks.md) | **open** |
-|  | [After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut](cut-link-after-a-reboot-fails-nested-calls.md) | **open** |
+|  | [A FastAPI background task keeps its aborted transaction's locks for as long as it runs](background-task-holds-an-aborts-locks.md) | fixed |
+|  | [After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut](cut-link-after-a-reboot-fails-nested-calls.md) | fixed |
 |  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | **open** |
-|  | [Work that a Python handler gives to `ThreadPoolExecutor.map` outlives its abort, and overwrites a later commit](pool-map-writes-after-its-abort.md) | **open** |
+|  | [Work that a Python handler gives to `ThreadPoolExecutor.map` outlives its abort, and overwrites a later commit](pool-map-writes-after-its-abort.md) | fixed |
 |  | [Through the PostgreSQL proxy, a cursor `WITH HOLD` ended with its transaction, so Django's `iterator()` failed](postgres-held-cursor-is-lost.md) | fixed |
 |  | [A rescue forgot that its cluster had been restored from a backup](rescue-forgets-a-restore.md) | fixed |
+|  | [One transaction's timeout cancels a shielded task that a Python server's handlers share](abort-cancels-another-transactions-task.md) | fixed |
+|  | [A Python server keeps an aborted transaction's locks for ever if its handler has started a lasting thread](abort-waits-for-ever-for-a-helper-thread.md) | fixed |
+|  | [While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed](callback-through-an-old-host-is-vetoed.md) | fixed |
+|  | [In a PostgreSQL database with some hundreds of triggers, each statement that is unlocked or not keyed takes over a second, so ordinary transactions time out](each-scan-takes-a-second-in-a-large-schema.md) | fixed |
+|  | [A standby whose process hangs takes the service over, and keeps it from a sound standby](hung-standby-keeps-a-service-from-a-sound-one.md) | **open** |
+|  | [After one aborted join, the PostgreSQL proxy refuses for 10 s all writes of that program's connections that have never joined](one-abort-refuses-a-programs-other-writes.md) | **open** |
+|  | [Two parallel calls of one transaction lose an update in PostgreSQL if one queries its SQLAlchemy object a second time](orm-requery-hides-a-parallel-update.md) | fixed |
+|  | [Two parallel calls of one transaction lose an update if their handler reads a key by one call to a store, and writes it by another](parallel-calls-lose-an-update-one-hop-away.md) | **open** |
+|  | [The PostgreSQL proxy refuses a row with the text "Reset password." if its table has a trigger that uses EXECUTE](proxy-takes-a-rows-text-for-a-set.md) | fixed |
+|  | [A helper of a Python server that looks shared, such as a queue's worker or a slow daemon thread, can change its state after an abort](shared-helper-writes-after-an-abort.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
