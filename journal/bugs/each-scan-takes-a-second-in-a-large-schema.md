@@ -8,7 +8,7 @@ Found by an independent check. Fixed.
 
 **Steps:** Debian's PostgreSQL 15 on its defaults has 400 tables, each with a one-line trigger, and is analyzed. A joined transaction runs `SELECT count(*)` on another, empty table 15 times. It times out after 10 s; before it committed in 0.5 s. One such statement takes 0.18 s with 200 tables, and 1.3 s with 400. With 600 tables and views, under load, it took 1.3 to 5 s, even for an unlocked read by key.
 
-**Repeats:** 3 of 3. The code before this round's fixes (1b8ef2bc) does not have it.
+**Repeats:** 3 of 3. The code of 1b8ef2bc does not have it.
 
 **Control:** With `jit = off` it commits in 0.8 s.
 

@@ -8,7 +8,7 @@ Found by an independent check. Open.
 
 **Steps:** A program has one connection for requests, and one for a job. A request's transaction aborts, and its retry commits. The job then inserts into another table once a second. All 8 writes are vetoed with 0A000. So a service that has an abort every 10 s, even one that is retried, can never run its job.
 
-**Repeats:** 3 of 3. The code before this round's fixes (1b8ef2bc) does not have it.
+**Repeats:** 3 of 3. The code of 1b8ef2bc does not have it.
 
 **Control:** Without the abort all 8 commit.
 

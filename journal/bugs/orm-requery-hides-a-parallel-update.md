@@ -8,7 +8,7 @@ Found by an independent check. Fixed.
 
 **Steps:** Two parallel calls each load an account of 100, check it, look it up again by its key, and say `account.balance -= 10`, with SQLAlchemy's defaults. The second call runs between the first's two queries. Both succeed, the owner is told committed, and the balance is 90.
 
-**Repeats:** 3 of 3. The code before this round's fixes (1b8ef2bc) has it too.
+**Repeats:** 3 of 3. The code of 1b8ef2bc has it too.
 
 **Control:** Without the second query the transaction is vetoed.
 

@@ -11,7 +11,7 @@ It has one lock in the adapter. A statement shares that if it, or any code in it
 Sessions that bypass the adapter do not wait. `nextval` is no part of any commit, so a sequence's `last_value` still moves.
 
 ## What it costs
-A migration waits for open transactions that have read the catalog, as drivers do to look up a type. They wait for it too.
+A migration waits for open transactions that have read the catalog, as drivers do to look up a type. They wait for its commit.
 
 ## Tests
 `a_reader_of_the_catalog_sees_no_mix` and `only_readers_of_the_catalog_or_of_a_sequence_hold_up_a_migration`.

@@ -8,7 +8,7 @@ Found by an independent check. Fixed.
 
 **Steps:** A table has a generic history trigger with `EXECUTE format('INSERT INTO %I ..')`. psycopg inserts `Reset password.` or `Pack, then set off.` as a bound parameter. The statement fails with 0A000, and its transaction is lost. So an end user's text decides whether a write works.
 
-**Repeats:** 3 of 3. The code before this round's fixes (1b8ef2bc) does not have it.
+**Repeats:** 3 of 3. The code of 1b8ef2bc does not have it.
 
 **Control:** The same texts without the full stop are stored, as all are by PostgreSQL itself.
 

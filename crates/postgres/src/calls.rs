@@ -141,7 +141,10 @@ impl Calls {
     /// A statement that returns rows has read all that it touched.
     pub fn note(&mut self, number: u64, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
         let Touched { read, changed, inserted, .. } = &done.touched;
-        let is_parallel = |&it: &u64| !self.is_within(it, number) && !self.is_within(number, it);
+        // Beside hosts of an earlier release, any call may be a nested one.
+        let has_lineage = self.0.values().all(|it| it.caller.has_lineage());
+        let is_parallel =
+            |&it: &u64| has_lineage && !self.is_within(it, number) && !self.is_within(number, it);
         let parallel = BTreeSet::from_iter(self.0.keys().copied().filter(is_parallel));
         let others = self.0.iter_mut().filter(|it| *it.0 != number);
         for (reader, earlier) in

@@ -16,7 +16,7 @@ use tokio_postgres::error::SqlState;
 use crate::{
     adapter::Adapter,
     catalog::Table,
-    claims::{Claim, Claimant},
+    claims::Claimant,
     code::Code,
     connection::{Connection, Trouble},
     keyed::Keyed,
@@ -385,13 +385,16 @@ impl Locking<'_> {
             return Err(Trouble::Refused(Reason::Vetoed, why));
         }
         after.note_cursors(&before, &mut lock(&self.part.cursors));
-        let (may_have_written, touched) =
+        let (may_have_written, mut touched) =
             (after.has_written_in_savepoint(&before), after.touched_since(&before));
         let (outside, is_caught) =
             (&self.adapter.control, done.is_err() && query.is_in_savepoint());
         let mut unlocked =
             after.unlocked_since(&before, (query, is_caught), self.connection, outside).await?;
         let code = Code::after(query, self.connection).await?;
+        if query.has_write() {
+            after.only_checked_by(&code).for_each(|it| touched.read.remove(it));
+        }
         for (id, table) in outsiders::tables_in_reach(self.connection, &code, query).await? {
             if !before.covers(id) {
                 unlocked.entry(table).or_insert(if may_have_written {
@@ -419,8 +422,7 @@ impl Locking<'_> {
         }
         if unlocked.is_empty() && done.is_ok() {
             after.note_views(&before, &mut lock(&self.part.views))?;
-            let claims = after.changed_since(&before).map(Claim::any).collect();
-            self.wait(self.claimant().take(claims)).await?;
+            self.claim_written(after.changed_since(&before).collect()).await?;
         }
         Ok((done, unlocked))
     }

@@ -59,6 +59,7 @@ pub struct Part {
     pub written: Mutex<Ids>,
     /// The proxy owns its transaction.
     pub is_unjoined: AtomicBool,
+    pub has_changed_catalog: AtomicBool,
     pub savepoints: Mutex<Savepoints>,
     pub afterwards: Mutex<Afterwards>,
     /// True once its owner has asked to commit, and false if it has ended before that.
@@ -118,8 +119,16 @@ impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
         let (rows, tables_asked, cursors, views, calls, numbers, applied, written) =
             Default::default();
-        let (is_unjoined, savepoints, afterwards, is_asked, state, loan, has_ended) =
-            Default::default();
+        let (
+            is_unjoined,
+            has_changed_catalog,
+            savepoints,
+            afterwards,
+            is_asked,
+            state,
+            loan,
+            has_ended,
+        ) = Default::default();
         Self {
             txn,
             serial,
@@ -132,6 +141,7 @@ impl Part {
             applied,
             written,
             is_unjoined,
+            has_changed_catalog,
             savepoints,
             afterwards,
             is_asked,
@@ -311,6 +321,8 @@ impl Part {
             state.promises_seen = adapter.promises.made();
             // If nothing is locked, PostgreSQL's own checks can wait for the vote.
             state.deferred = state.deferred.max(deferred.filter(|&it| it || adapter.locks_reads));
+            state.deferred =
+                state.deferred.or(self.has_changed_catalog.load(Relaxed).then_some(false));
             state.may_have_written |= done.may_have_written;
             state.may_hide_code |= done.may_hide_code;
             Ok(done)
@@ -360,6 +372,7 @@ impl Part {
         self.attempt(adapter, async {
             let has_triggers = lock(&self.state).deferred == Some(true);
             locking.check_deferred(has_triggers).await?;
+            locking.claim_catalog().await?;
             adapter.quit_losers(self, connection).await?;
             connection.check_server()
         })
@@ -560,6 +573,7 @@ impl Part {
     ) -> Result<(), Trouble> {
         let has_triggers = lock(&self.state).deferred == Some(true);
         self.locking(adapter, connection).check_deferred(has_triggers).await?;
+        self.locking(adapter, connection).claim_catalog().await?;
         if adapter.locks_reads && adapter.promises.made() != lock(&self.state).promises_seen {
             let why = "its deferred checks had no last call, and may have seen a later transaction";
             return Err(Trouble::Refused(Reason::Conflict, why.into()));

@@ -53,6 +53,10 @@ impl Reach {
         !other.is_anywhere && other.tables.iter().all(is_named)
     }
 
+    pub fn remove(&mut self, table: u32) {
+        self.tables.remove(&table);
+    }
+
     pub fn ids(&self) -> Vec<u32> {
         self.tables.keys().copied().collect()
     }

@@ -10,6 +10,7 @@ use amalgam::Reason;
 
 use crate::{
     calls::Touched,
+    code::Code,
     connection::{Connection, Trouble},
     control::Control,
     locking::HIDERS,
@@ -298,6 +299,18 @@ impl Scans {
                 .merge(&self.all_that(|it| it.has("AccessShareLock") || it.has("RowShareLock")));
         }
         Touched { changes, ..touched }
+    }
+
+    /// The tables that this code can have read only to check a foreign key, which takes no reader's lock.
+    pub fn only_checked_by(&self, code: &Code) -> impl Iterator<Item = u32> {
+        let is_checked = move |&(&id, table): &(&u32, &Table)| {
+            (id, &*table.kind) == (table.root, "r")
+                && table.has("RowShareLock")
+                && !table.has("AccessShareLock")
+                && !code.is_opaque()
+                && !code.names.contains(&table.short_name)
+        };
+        self.tables.iter().filter(is_checked).map(|it| *it.0)
     }
 
     /// Notes the views that have been read since `before`, and checks them all.

@@ -2,6 +2,10 @@
 //!
 //! Only a superuser may lock it, so all of it goes by one [claim](crate::claims). Its counts show who has written it.
 //! They cannot show who has read it, since every statement does, so that goes by the names in the statement's code.
+//!
+//! A writer takes that claim only as it commits. Until then nobody sees its changes, so drivers can look up their types.
+
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{
     claims::Claim,
@@ -54,10 +58,26 @@ pub fn may_read(code: &Code, query: Query<'_>) -> bool {
 }
 
 impl Locking<'_> {
+    /// A statement may have made any key in these tables, among which may be the catalog.
+    pub async fn claim_written(&self, mut tables: Vec<&str>) -> Result<(), Trouble> {
+        if tables.extract_if(.., |it| *it == CATALOG).count() > 0
+            && !self.part.has_changed_catalog.swap(true, Relaxed)
+        {
+            self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await?;
+        }
+        self.wait(self.claimant().take(tables.into_iter().map(Claim::any).collect())).await
+    }
+
+    /// For a transaction that is about to commit.
+    pub async fn claim_catalog(&self) -> Result<(), Trouble> {
+        let claim = self.part.has_changed_catalog.load(Relaxed).then(|| Claim::any(CATALOG));
+        self.wait(self.claimant().take(Vec::from_iter(claim))).await
+    }
+
     /// Does what the text alone shows to be needed. That spares a reader its second run. And a writer does not then
     /// wait with a table that a reader may want.
     pub async fn approach_catalog(&self, query: Query<'_>) -> Result<(), Trouble> {
-        if query.begins_with(&DEFINITIONS) {
+        if query.begins_with(&DEFINITIONS) && !self.part.has_changed_catalog.load(Relaxed) {
             self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await
         } else if may_read(&Code::shown_by(query), query) {
             self.claim_absences(vec![Claim::absence(CATALOG, std::iter::empty(), false)]).await

@@ -1,7 +1,6 @@
 //! Runs a statement with only the locks that it takes by itself. It still keeps off the keys that others have found absent.
 
 use crate::{
-    claims::Claim,
     code::Code,
     connection::Trouble,
     keyed::Keyed,
@@ -149,8 +148,7 @@ impl Locking<'_> {
         if self.adapter.locks_reads {
             let written = scans::written_tables(self.connection).await?;
             may_hide_write &= !written.is_empty();
-            self.wait(self.claimant().take(written.iter().map(|it| Claim::any(it)).collect()))
-                .await?;
+            self.claim_written(written.iter().map(String::as_str).collect()).await?;
         }
         if may_hide_write {
             done.touched.written.add_everything();

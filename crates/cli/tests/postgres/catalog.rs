@@ -38,3 +38,14 @@ async fn only_readers_of_the_catalog_or_of_a_sequence_hold_up_a_migration() {
         reader.commit().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_reader_of_the_catalog_goes_before_a_migration_that_is_still_open() {
+    let fleet = Fleet::start(2).await;
+    let (migration, reader) = (fleet.begin().await, fleet.begin_briefly().await);
+    sql(&migration, 1, "CREATE TABLE notes ()").await.unwrap();
+    let look = "SELECT count(*)::text FROM pg_tables WHERE tablename = 'notes'";
+    assert_eq!(sql(&reader, 1, look).await.unwrap(), "0");
+    _ = migration.commit().await;
+    assert_ne!(sql(&reader, 1, look).await, Ok("1".into()));
+}

@@ -71,6 +71,11 @@ impl Session {
         Ok(())
     }
 
+    /// The id of its latest savepoint, which is the greatest.
+    pub fn innermost(&self) -> Option<u64> {
+        self.savepoints.last().map(|it| it.id)
+    }
+
     fn place_of(&self, name: &str) -> Result<usize, Report> {
         self.check_in_block()?;
         let place = self.savepoints.iter().rposition(|it| it.name == name);

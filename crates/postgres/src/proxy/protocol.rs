@@ -58,6 +58,8 @@ struct Prepared {
 struct Portal {
     prepared: Arc<Prepared>,
     binding: Binding,
+    /// The innermost when it was bound.
+    savepoint: Option<u64>,
     /// What has not been sent yet, once it has run.
     answer: Option<Answer>,
 }
@@ -220,7 +222,10 @@ impl<'a> Conversation<'a> {
         });
         let binding =
             Binding { values: values.collect(), result_formats: bind.result_column_format_codes };
-        self.portals.insert(bind.portal_name, Portal { prepared, binding, answer: None });
+        self.portals.insert(
+            bind.portal_name,
+            Portal { prepared, binding, savepoint: self.session.innermost(), answer: None },
+        );
         self.client.send(BindComplete::new());
         Ok(())
     }
@@ -267,7 +272,7 @@ impl<'a> Conversation<'a> {
     async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result<(), Report> {
         let must_describe = self.undescribed.take().is_some();
         let portal = self.portals.remove(&name).ok_or_else(|| missing("34000", "portal", &name))?;
-        let Portal { prepared, binding, answer } = portal;
+        let Portal { prepared, binding, savepoint, answer } = portal;
         self.session.check_not_failed(&prepared.statement.command)?;
         let mut answer = match answer {
             Some(rest) => rest,
@@ -283,7 +288,7 @@ impl<'a> Conversation<'a> {
             send_columns(self.client, columns, &binding.result_formats);
         }
         self.send_rows(&mut answer, max_rows);
-        self.portals.insert(name, Portal { prepared, binding, answer: Some(answer) });
+        self.portals.insert(name, Portal { prepared, binding, savepoint, answer: Some(answer) });
         Ok(())
     }
 
@@ -307,6 +312,9 @@ impl<'a> Conversation<'a> {
         let mut answer = self.session.execute(statement, binding, self.client).await?;
         match &statement.command {
             Command::Commit | Command::Rollback | Command::CloseAll => self.portals.clear(),
+            Command::RollBackTo(_) => {
+                self.portals.retain(|_, it| it.savepoint < self.session.innermost())
+            }
             Command::Deallocate(None) | Command::DiscardAll => {
                 self.statements.retain(|name, _| name.is_none())
             }

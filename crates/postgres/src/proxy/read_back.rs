@@ -113,6 +113,16 @@ impl Session {
             let is_sure = any(|it| it.is_sure && it.name.is_some());
             let is_set = is_sure || text != before;
             let was_known = self.variables.known_names.as_ref().is_none_or(|it| it.contains(name));
+            // The user's own settings keep their spelling, so one of these would have shown.
+            let mut own = setters
+                .iter()
+                .filter(|it| it.name.as_ref().is_none_or(|it| it == name || it == "all"));
+            if !is_set
+                && name.contains('.')
+                && own.all(|it| it.value.as_ref().is_some_and(|it| *it != text))
+            {
+                continue;
+            }
             let lasts = may_last
                 && !may_be_local
                 && (is_sure

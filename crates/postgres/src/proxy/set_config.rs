@@ -21,6 +21,7 @@ pub struct SetConfig {
     /// Nothing if it is computed.
     is_local: Option<Operand>,
     may_be_null: bool,
+    value: Option<String>,
     /// It has run if its statement has.
     is_sure: bool,
 }
@@ -61,6 +62,7 @@ impl SetConfig {
                 name: Operand::of(name),
                 is_local: Operand::of(is_local),
                 may_be_null,
+                value: operand(value).and_then(Lexeme::string),
                 is_sure,
             });
         }
@@ -75,6 +77,7 @@ impl SetConfig {
             name: self.name.as_ref().filter(is_known).map(|it| it.text(given)),
             is_local: self.is_local.as_ref().filter(is_known).map(|it| it.is_true(given)),
             is_reset: self.may_be_null,
+            value: self.value.clone(),
             is_sure: self.is_sure && values.is_some(),
         }
     }
@@ -85,6 +88,7 @@ pub struct Setter {
     pub name: Option<String>,
     pub is_local: Option<bool>,
     pub is_reset: bool,
+    pub value: Option<String>,
     /// It has run if its statement has.
     pub is_sure: bool,
 }
@@ -134,7 +138,19 @@ impl Setter {
                 if !is_computed || is_a_start || is_local {
                     let (name, is_reset) =
                         ((!is_computed).then_some(name), is_default || verb.is("reset"));
-                    all.push(Self { name, is_local: Some(is_local), is_reset, is_sure: false });
+                    let value = match clause {
+                        [.., to, value] if is_any(to, &["=", "to"]) => {
+                            value.string().filter(|it| !it.contains('%'))
+                        }
+                        _ => None,
+                    };
+                    all.push(Self {
+                        name,
+                        value,
+                        is_local: Some(is_local),
+                        is_reset,
+                        is_sure: false,
+                    });
                 }
             }
         }

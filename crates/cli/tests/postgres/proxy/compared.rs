@@ -379,6 +379,11 @@ async fn a_setting_that_nested_or_dynamic_code_makes_lasts_or_is_refused() {
         ("SELECT choose('', false), choose('ed', true)", Some(""), None),
         ("SET LOCAL app.a = flo; SELECT log_in('flo')", Some("flo"), None),
         ("DO 'BEGIN RESET ALL; END'", Some(""), Some("")),
+        (
+            "SET LOCAL app.a = flo; DO $$BEGIN IF false THEN SET app.a = 'gus'; END IF; END$$",
+            Some("ada"),
+            Some("ada"),
+        ),
         (computed, None, None),
     ] {
         for (is_joined, lasting) in [(false, own), (true, in_join)] {

@@ -370,3 +370,13 @@ async fn an_aborted_request_stops_no_job_of_its_program() {
     joined(&*fleet.begin().await, &requests, "COMMIT").await.unwrap();
     assert_ne!(ask(&job, "COMMIT").await, REFUSED, "the job's write was refused");
 }
+
+#[tokio::test]
+async fn the_check_of_a_foreign_key_is_no_read_that_a_parallel_call_could_outdate() {
+    let (fleet, proxy) = Proxy::start().await;
+    fleet.alter("CREATE TABLE notes (cell int REFERENCES cells)").await;
+    let clients = [proxy.connect().await, proxy.connect().await];
+    let note = |cell| format!("INSERT INTO notes SELECT {cell} RETURNING cell");
+    let texts = [&*note(0), &format!("{}; {}", note(1), bump(1)), &bump(0)];
+    assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, "");
+}

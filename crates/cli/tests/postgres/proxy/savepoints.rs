@@ -101,3 +101,20 @@ async fn a_block_that_could_not_go_back_to_its_savepoint_ends_with_an_error() {
         expect(&proxy.connect().await, &script).await;
     }
 }
+
+#[tokio::test]
+async fn a_portal_ends_with_the_savepoint_in_which_it_was_bound() {
+    let (_fleet, _proxy, clients) = super::compared::start().await;
+    for mut client in clients {
+        let block = client.transaction().await.unwrap();
+        let outer = block.bind("TABLE cells", &[]).await.unwrap();
+        block.batch_execute("SAVEPOINT a").await.unwrap();
+        let inner = block.bind("TABLE cells", &[]).await.unwrap();
+        block.batch_execute("ROLLBACK TO a").await.unwrap();
+        assert_eq!(block.query_portal(&outer, 0).await.unwrap().len(), 10);
+        assert_eq!(
+            block.query_portal(&inner, 0).await.unwrap_err().code().unwrap().code(),
+            "34000"
+        );
+    }
+}
