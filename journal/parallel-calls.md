@@ -13,10 +13,10 @@ Locks belong to the transaction, so they do not keep its own calls apart. The fi
 Only the last was built. A lock table sees locks and not what is done under them, so there a call cannot stop waiting safely: after half of its time it aborts as `conflict`.
 
 ## Nested calls
-Every option must let a call come back to its own server. The server cannot tell that by itself: a short parallel call may lie wholly within another's outgoing call. So each call now carries its innermost ancestor on each host, and `Invoke.parent` names the one at the same server. An owner's own calls carry nothing. A daemon of 0.2.0 drops the field, so the rule [waits until the upgrade is finalized](bugs/callback-through-an-old-host-is-vetoed.md).
+Every option must let a call come back to its own server. The server cannot tell that by itself: a short parallel call may lie wholly within another's outgoing call. So each call now carries its ancestors, and `Invoke.parent` names the one at the same server. An owner's own calls carry nothing. A daemon of 0.2.0 drops the field, so the rule [waits until the upgrade is finalized](bugs/callback-through-an-old-host-is-vetoed.md).
 
 ## What it costs
 - Each use of a key makes one entry in an ordered map, until the transaction has no call left at that server. It was not timed.
 - A call may wait for a tenth of its time, and a second at most.
 - Parallel calls that each read a key with a shared lock and then `add` or `append` to it form a cycle, as two such transactions would deadlock. [An earlier fix](bugs/add-after-a-read-is-vetoed.md) let them pass, but the store cannot tell them from two that each check that a seat is free and then append it. With `get_for_update` they take turns and commit. So they do under `transact`: an owner that has tries to spare gets `conflict` for its first cycle, and in its retry all calls to that store wait for each other, within the same second.
-- The order holds at each server. Two servers may order the same two calls differently, and a read and a write that are two calls are not kept together.
+- The order holds at each server. Two servers may order the same two calls differently, and a read and a write that are two calls are [only partly checked](bugs/parallel-tasks-race-between-their-calls.md).

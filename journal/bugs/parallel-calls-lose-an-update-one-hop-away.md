@@ -1,9 +1,11 @@
 # Two parallel calls of one transaction lose an update if their handler reads a key by one call to a store, and writes it by another
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-A store [orders the calls that it gets](../parallel-calls.md), and these four are serial there: read, read, write, write. It is not told which of them come from one handler elsewhere. An owner's own parallel tasks can do the same, and those look like one task even to its daemon. Read and write in one call.
+**Cause.** A store [orders the calls that it gets](../parallel-calls.md), and these four are serial there: read, read, write, write.
 
-No fix was built. For handlers, the daemon could pass on each call's whole line of ancestors, and the store could keep its graph until the transaction ends. The nearest caller alone would not do, since it would veto a handler whose nested call has changed the key.
+**Fix.** Each call names the outermost 16 handlers from within which it is made. A store vetoes a `put` or `delete` for a handler that has read the key, if a call from outside that handler has changed it since. To order whole handlers would veto ordinary work, such as two opposite transfers, since the store cannot wait for a handler whose end it never sees.
 
-`test_parallel_calls_lose_no_update_in_a_store_one_hop_away` is expected to fail.
+**Cost.** Such a call carries its ancestors, and each key that it reads is noted until the transaction ends. It was not timed.
+
+**Tests.** `handlers_elsewhere_lose_no_update_between_two_of_their_calls`, `test_parallel_calls_lose_no_update_in_a_store_one_hop_away`.

@@ -37,7 +37,7 @@ def test_a_blocking_carry_ends_at_its_deadline(cluster):
 
 
 @pytest.mark.anyio
-async def test_parallel_calls_lose_no_update_in_a_store_one_hop_away(cluster):
+async def test_an_owners_parallel_tasks_lose_no_update_between_their_calls(cluster):
     both_have_read = asyncio.Barrier(2)
 
     async def cell(access, value):
@@ -45,14 +45,14 @@ async def test_parallel_calls_lose_no_update_in_a_store_one_hop_away(cluster):
             await access.put("n", value)
         return await access.get_for_update("n") or b"0"
 
-    async def count_up(access, _):
-        count = int(await access.tx.call(2, "cell", ""))
+    async def count_up(tx):
+        count = int(await tx.call(2, "cell", ""))
         await both_have_read.wait()
-        return await access.tx.call(2, "cell", str(count + 1))
+        return await tx.call(2, "cell", str(count + 1))
 
     host = AsyncHost(cluster.socket(0), timeout=60)
-    async with host, storing(cluster, 1, "up", count_up), storing(cluster, 2, "cell", cell):
+    async with host, storing(cluster, 2, "cell", cell):
         with suppress(Vetoed):
             async with host.transaction() as tx:
-                await asyncio.gather(tx.call(1, "up", ""), tx.call(1, "up", ""))
+                await asyncio.gather(count_up(tx), count_up(tx))
             raise Stands

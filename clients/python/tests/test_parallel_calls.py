@@ -76,3 +76,24 @@ async def test_a_servers_own_locks_keep_parallel_calls_apart_and_let_nested_ones
         with pytest.raises(Vetoed, match="no serial order"):
             await in_parallel(host, "upgrade", "upgrade")
     server.cancel()
+
+
+@pytest.mark.anyio
+async def test_parallel_calls_lose_no_update_in_a_store_one_hop_away(cluster):
+    both_have_read = asyncio.Barrier(2)
+
+    async def cell(access, value):
+        if value:
+            await access.put("n", value)
+        return await access.get_for_update("n") or b"0"
+
+    async def count_up(access, _):
+        count = int(await access.tx.call(2, "cell", ""))
+        await both_have_read.wait()
+        return await access.tx.call(2, "cell", str(count + 1))
+
+    host = AsyncHost(cluster.socket(0), timeout=60)
+    async with host, storing(cluster, 1, "up", count_up), storing(cluster, 2, "cell", cell):
+        with pytest.raises(Vetoed, match="one after the other"):
+            async with host.transaction() as tx:
+                await asyncio.gather(tx.call(1, "up", ""), tx.call(1, "up", ""))

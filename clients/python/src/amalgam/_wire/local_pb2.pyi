@@ -420,7 +420,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage", "callers")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -434,6 +434,7 @@ class Invoke(_message.Message):
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     HAS_LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    CALLERS_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -447,7 +448,8 @@ class Invoke(_message.Message):
     traceparent: str
     parent: int
     has_lineage: bool
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ...) -> None: ...
+    callers: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ..., callers: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")

@@ -293,6 +293,7 @@ impl Branch {
             payload: payload.unwrap_or_default(),
             caution: None,
             traceparent: self.traceparent(cx.config.host, call),
+            callers: self.calls.lineages.callers(call),
             has_lineage: (cx.config.placement.protocol() >= LINEAGE_SINCE).then_some(true),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),

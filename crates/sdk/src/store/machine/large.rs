@@ -100,7 +100,9 @@ impl Attempt<'_> {
     fn read_head(&mut self, key: &Bytes, sight: Sight) -> Result<Option<Bytes>, Stop> {
         let mode = if matches!(sight, Sight::ForUpdate) { Mode::Exclusive } else { Mode::Shared };
         let head = self.head(key, mode)?;
-        self.machine.part(self.txn).overlaps.note_read(self.call, key, sight);
+        let part = self.machine.part(self.txn);
+        part.overlaps.note_read(self.call, key, sight);
+        part.callers.note_read(self.call, key, matches!(sight, Sight::Whole | Sight::ForUpdate));
         Ok(head)
     }
 

@@ -1,6 +1,7 @@
 //! All of the store's logic, with no I/O and no clock.
 
 mod attempt;
+mod callers;
 mod events;
 mod further_waits;
 mod large;
@@ -31,8 +32,8 @@ pub use self::{
     scans::{Cursor, Page},
 };
 use self::{
-    events::Events, further_waits::FurtherWaits, large::owner_of, overlaps::Overlaps,
-    results::Results, scans::Ranges,
+    callers::Callers, events::Events, further_waits::FurtherWaits, large::owner_of,
+    overlaps::Overlaps, results::Results, scans::Ranges,
 };
 use super::{
     Durability, Options, Values, Writes,
@@ -121,6 +122,7 @@ struct Part {
     rank: Rank,
     writes: Writes,
     overlaps: Overlaps,
+    callers: Callers,
     /// What an earlier try was told, if its calls fitted no serial order.
     former_cycle: Option<String>,
     /// The counters for which it has adds in escrow. They stay there if it then overwrites one, since a
@@ -425,6 +427,7 @@ impl Machine {
             part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
         }
         if invoke.has_lineage() {
+            part.callers.begin(invoke.call, &invoke.callers);
             self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
         }
     }

@@ -88,9 +88,13 @@ impl Overlaps {
 impl Machine {
     /// The call's handler is over. Parallel calls of its transaction may be waiting for that.
     pub fn end_call(&mut self, txn: TxnId, call: u64) {
+        let was_ordered = !self.order.is_idle(txn);
         self.order.end(txn, call);
-        if let Some(part) = self.parts.get_mut(&txn).filter(|_| self.order.is_idle(txn)) {
-            part.overlaps = Overlaps::default();
+        if let Some(part) = self.parts.get_mut(&txn) {
+            part.callers.end(call);
+            if was_ordered && self.order.is_idle(txn) {
+                part.overlaps = Overlaps::default();
+            }
         }
     }
 
@@ -149,7 +153,9 @@ impl Attempt<'_> {
         let change = part.overlaps.changed.entry(key.clone()).or_default();
         let others_at = if change.by == self.call { change.others_at } else { change.at };
         *change = Change { by: self.call, at: part.overlaps.changes, others_at, adds: None };
-        if others_at > 0 && part.overlaps.is_stale(self.call, key, overwrites, others_at) {
+        if part.callers.note_change(self.call, key) && overwrites
+            || others_at > 0 && part.overlaps.is_stale(self.call, key, overwrites, others_at)
+        {
             let why = format!(
                 "one of its calls changed {:.100} between another's read and write of that key: \
                  make such calls one after the other",

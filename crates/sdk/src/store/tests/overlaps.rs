@@ -238,5 +238,36 @@ fn a_call_that_may_be_nested_is_not_taken_for_a_parallel_one() {
         rig.tell(Invoke { txn: id(1), call, ..Invoke::default() });
         rig.try_step(call, step).unwrap();
     }
+    rig.machine.end_call(id(1), 1);
     assert!(matches!(rig.try_step(2, "put"), Err(Stop::Aborted(_))), "an update is lost");
+}
+
+/// Each step is a call of its own, and begins with the handlers from within which that is made.
+#[test]
+fn handlers_elsewhere_lose_no_update_between_two_of_their_calls() {
+    for (steps, vote) in [
+        ("1-get 2-get 2-put 1-put", Vote::Abort),
+        ("31-peek 32-add 314-size 315-delete", Vote::Abort),
+        ("1-get -put 1-put", Vote::Abort),
+        ("1-get 1-put 2-get 2-put", Vote::Recoverable),
+        ("1-get 12-put 1-put", Vote::Recoverable),
+        ("1-get 2-put 1-get 1-put", Vote::Recoverable),
+        ("1-peek 2-peek 2-add 1-add", Vote::Recoverable),
+    ] {
+        let mut rig = Rig::new(Durability::Recoverable);
+        for (call, step) in (1..).zip(steps.split(' ')) {
+            let (callers, step) = step.split_once('-').unwrap();
+            let callers = callers.bytes().map(u64::from).collect();
+            rig.tell(Invoke {
+                txn: id(1),
+                call,
+                callers,
+                has_lineage: Some(true),
+                ..Invoke::default()
+            });
+            _ = rig.try_step(call, step);
+            rig.machine.end_call(id(1), call);
+        }
+        assert_eq!(rig.vote(1), vote, "{steps}");
+    }
 }
