@@ -941,13 +941,14 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A standby whose process hangs takes the service over, and keeps it from a sound standby](hung-standby-keeps-a-service-from-a-sound-one.md) | **open** |
 |  | [After one aborted join, the PostgreSQL proxy refuses for 10 s all writes of that program's connections that have never joined](one-abort-refuses-a-programs-other-writes.md) | **open** |
 |  | [Two parallel calls of one transaction lose an update in PostgreSQL if one queries its SQLAlchemy object a second time](orm-requery-hides-a-parallel-update.md) | fixed |
-|  | [Two parallel calls of one transaction lose an update if their handler reads a key by one call to a store, and writes it by another](parallel-calls-lose-an-update-one-hop-away.md) | **open** |
+|  | [Two parallel calls of one transaction lose an update if their handler reads a key by one call to a store, and writes it by another](parallel-calls-lose-an-update-one-hop-away.md) | fixed |
 |  | [The PostgreSQL proxy refuses a row with the text "Reset password." if its table has a trigger that uses EXECUTE](proxy-takes-a-rows-text-for-a-set.md) | fixed |
 |  | [A helper of a Python server that looks shared, such as a queue's worker or a slow daemon thread, can change its state after an abort](shared-helper-writes-after-an-abort.md) | **open** |
 |  | [Through the PostgreSQL proxy, a driver's cursor outlives `ROLLBACK TO` its savepoint, and gives rows that were rolled back](cursor-outlives-its-savepoint.md) | fixed |
 |  | [The PostgreSQL proxy vetoes a joined request that says `SET LOCAL`, if a function that it calls could have made that setting for the session](local-setting-fails-a-joined-commit.md) | fixed |
 |  | [While any migration is open in the PostgreSQL proxy, a new asyncpg connection cannot read an unrelated table that has an enum](migration-blocks-asyncpg-on-other-tables.md) | fixed |
 |  | [Parallel calls that each insert an order with its lines through SQLAlchemy, and then update their own order, are vetoed although they share no row](parallel-orders-on-their-own-rows-are-vetoed.md) | fixed |
+|  | [Parallel tasks of one transaction can lose an update if each reads by one call and writes by another](parallel-tasks-race-between-their-calls.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
