@@ -17,6 +17,14 @@ use crate::{
 
 /// Runs a command that stalls just before it delivers its decree. Returns whether it succeeded, and what it said.
 fn stall(directory: &Path, command: &str, meanwhile: impl FnOnce()) -> (bool, String) {
+    stall_work(directory, || try_fleet(directory, command), meanwhile)
+}
+
+fn stall_work<T: Send>(
+    directory: &Path,
+    command: impl FnOnce() -> T + Send,
+    meanwhile: impl FnOnce(),
+) -> T {
     // The command reads this file once to begin, and before it sends each of its two bids and its decree.
     let pipe = directory.join("cluster.toml");
     let founders = fs::read(&pipe).unwrap();
@@ -27,7 +35,7 @@ fn stall(directory: &Path, command: &str, meanwhile: impl FnOnce()) -> (bool, St
     let feed = |mut writer| std::io::Write::write_all(&mut writer, &founders).unwrap();
     lay_pipe();
     thread::scope(|scope| {
-        let command = scope.spawn(|| try_fleet(directory, command));
+        let command = scope.spawn(command);
         for _ in 0..3 {
             let writer = fs::File::create(&pipe).unwrap();
             lay_pipe();
@@ -129,4 +137,46 @@ fn a_command_goes_on_if_its_arbiter_dies() {
         cluster.apply(Fault::Kill, &[0]).unwrap();
     });
     assert!(succeeded, "{said}");
+}
+
+/// Only host 0, which is down, has the decree of a new authority. The directory is as the killed command left it.
+fn interrupt_a_rotation(cluster: &Fixture) -> amalgam_lab::faults::Applied {
+    let (directory, changes) =
+        (cluster.directory(), |host| cluster.layout().host(host).join("cluster.changes"));
+    let (mut keys, mut bids) = (Vec::new(), Vec::new());
+    let rotate = || {
+        let layout = cluster.layout().clone();
+        amalgam_daemon::operator::Fleet::open(layout, LIMIT, |_| ())?.renew_authority()
+    };
+    stall_work(directory, rotate, || {
+        keys = fs::read(directory.join("authority.key")).unwrap();
+        bids = fs::read(changes(1)).unwrap();
+    })
+    .unwrap();
+    fs::write(directory.join("authority.key"), keys).unwrap();
+    let dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    cluster.during(Fault::Kill, &[1, 2, 3, 4], || {
+        (1..5).for_each(|it| fs::write(changes(it), &bids).unwrap())
+    });
+    dead
+}
+
+#[test]
+fn a_rotation_that_died_with_its_arbiter_can_be_run_again() {
+    let cluster = Fixture::plain(5);
+    let dead = interrupt_a_rotation(&cluster);
+    refused(cluster.directory(), "rotate --authority", "key is void");
+    cluster.heal(dead).unwrap();
+    cluster.wait_ready(LIMIT).unwrap();
+    fleet(cluster.directory(), "rotate 0");
+}
+
+#[test]
+fn an_authority_that_returns_with_its_arbiter_does_not_lock_the_operator_out() {
+    let cluster = Fixture::plain(5);
+    let dead = interrupt_a_rotation(&cluster);
+    refused(cluster.directory(), "resume 2", "may already have made a new authority");
+    cluster.heal(dead).unwrap();
+    cluster.wait_ready(LIMIT).unwrap();
+    assert_eq!(fleet(cluster.directory(), "rotate")["authorities"].to_string(), "[1]");
 }

@@ -229,7 +229,7 @@ impl Fleet {
         })
     }
 
-    fn can_arbitrate(&self, host: HostId) -> bool {
+    pub(super) fn can_arbitrate(&self, host: HostId) -> bool {
         self.reply(host).is_some_and(|it| it.answer.protocol() >= ARBITERS_SINCE)
     }
 
@@ -315,7 +315,7 @@ fn blank(slot: u64) -> Bid {
     Bid { host: HostId::MAX, slot: Some(slot), ..Bid::default() }
 }
 
-fn proposed(bid: &Bid) -> Result<Decree> {
+pub(super) fn proposed(bid: &Bid) -> Result<Decree> {
     DecreeFrame::decode(bid.proposal())?.decree.context("a later release has proposed a change")
 }
 

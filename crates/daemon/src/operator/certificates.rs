@@ -9,15 +9,18 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    fleet::{Decree, ListLinks, Renew, Retire, Revocation, Revoke, Spared, Trust},
+    fleet::{Bid, Decree, ListLinks, Renew, Retire, Revocation, Revoke, Spared, Trust},
 };
 use anyhow::{Result, ensure};
 use rustls::pki_types::pem::PemObject;
 
-use super::{Fleet, POLL_PAUSE, list};
+use super::{Fleet, POLL_PAUSE, agreement::proposed, list};
 use crate::{
+    Cluster,
     certificate::{self, Der, Facts},
     durably::{self, SECRET},
+    setup::Authority,
+    steward::OLD_KEY,
 };
 
 /// A link that is cut, or whose other end has stolen the old key, never shows the new one. It must not
@@ -31,6 +34,14 @@ impl Fleet {
     /// [`Self::renew`] has given the hosts new certificates.
     pub fn renew_authority(&mut self) -> Result<()> {
         self.ensure_certificates_are_known(self.cluster.present())?;
+        // An earlier run's proposal may be past dropping. Its key is old by now, so another follows it.
+        if let Some((bid, trust, _)) = self.proposed_authority()
+            && !bid.arbiter.is_some_and(|it| self.can_arbitrate(it))
+        {
+            self.change(|fleet| {
+                Ok((fleet.authority.generation < trust.generation).then(|| trust.clone().into()))
+            })?;
+        }
         let ((trust, key), file) = (self.authority.beget()?, self.layout.authority_key());
         let known = self.cluster.present().flat_map(|host| self.certificates_of(host));
         let trust = Trust { known: known.collect(), ..trust };
@@ -51,6 +62,31 @@ impl Fleet {
         let _lock = self.lock_directory()?;
         let keys = fs::read_to_string(&file)?;
         durably::write(&file, &&keys[keys.find(&key).unwrap_or(0)..], SECRET)
+    }
+
+    /// The latest proposal of a next authority whose key is in this directory, and the map that it would make.
+    fn proposed_authority(&self) -> Option<(Bid, Trust, Cluster)> {
+        let mut bids = Vec::from_iter(self.bids(HostId::MAX, Some(self.cluster.next_slot())));
+        bids.sort_by_key(|it| it.ballot);
+        bids.into_iter().rev().find_map(|bid| {
+            let Decree::Trust(trust) = proposed(bid).ok()? else { return None };
+            let signed = self.authority.sign_encoded(bid.proposal().to_vec()).ok()?;
+            let later = self.cluster.with(vec![signed].into(), &self.first_authority).ok()??;
+            Authority::load(&self.layout.authority_key(), &later, &self.first_authority).ok()?;
+            Some((bid.clone(), trust, later))
+        })
+    }
+
+    /// An arbiter may have returned with a new authority that this directory has set aside. Hosts tell the old key
+    /// nothing, so this tries the new one. Its decree stays unconfirmed unless they show it.
+    pub(super) fn try_proposed_authority(&mut self) -> Result<()> {
+        if self.refusals().iter().any(|it| it.contains(OLD_KEY))
+            && let Some((.., later)) = self.proposed_authority()
+        {
+            self.adopt(Some(later))?;
+            self.canvass()?;
+        }
+        Ok(())
     }
 
     fn ensure_certificates_are_known(&self, hosts: impl Iterator<Item = HostId>) -> Result<()> {

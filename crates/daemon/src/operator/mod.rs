@@ -132,6 +132,7 @@ impl Fleet {
             authority,
         };
         fleet.canvass()?;
+        fleet.try_proposed_authority()?;
         Ok(fleet)
     }
 
@@ -144,7 +145,8 @@ impl Fleet {
         }
         self.was_confirmed = false;
         self.rosters.clear();
-        self.canvass()
+        self.canvass()?;
+        self.try_proposed_authority()
     }
 
     /// Fails unless some host answers, and says why not.

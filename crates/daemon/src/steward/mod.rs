@@ -36,6 +36,9 @@ const DAY: Duration = Duration::from_secs(86_400);
 /// So many orders may wait for the disk or the name server.
 const ORDERS_MAX: usize = 256;
 
+/// The refusal of an order by an earlier authority.
+pub const OLD_KEY: &str = "the authority has been rotated, and this is its old key";
+
 pub struct Steward {
     config: HostConfig,
     first_authority: Der,
@@ -154,11 +157,7 @@ impl Steward {
                     parts.host.handle_backup(parts.turn.now, id, order);
                 }
                 Mail::Order(id, _) if !parts.links.may_give_orders(id) => {
-                    refuse(
-                        parts.links,
-                        id,
-                        anyhow!("the authority has been rotated, and this is its old key"),
-                    );
+                    refuse(parts.links, id, anyhow!(OLD_KEY));
                 }
                 Mail::Order(id, _) if self.waiting.len() >= ORDERS_MAX => {
                     refuse(parts.links, id, anyhow!("too many orders wait for its disk"));
