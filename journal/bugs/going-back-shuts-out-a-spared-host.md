@@ -16,4 +16,4 @@ Found by an independent check. Fixed.
 
 **What it costs:** until the upgrade is finalized, [the old key stays good](old-authority-outlasts-an-upgrade.md) while a host is down and not replaced.
 
-**Test:** `no_certificate_is_spared_while_a_host_may_go_back_to_a_release_that_would_refuse_it`.
+**Test:** `no_certificate_is_spared_while_a_host_may_go_back_to_a_release_that_would_refuse_it`. The independent check now needs the second `rotate` that the first one asks for, since `fleet show --wait` waits while the old key is good. With that it passes.

@@ -170,7 +170,7 @@ impl RollCall {
 
     /// A host through which this round's questions go too, since only the direct link may be cut.
     pub fn next_detour(&mut self, now: Time) -> Option<HostId> {
-        self.rounds.as_ref().filter(|it| now > it.since)?;
+        self.rounds.as_ref().filter(|it| !it.must_wait && now > it.since)?;
         let detour = self.detours.pop_front()?;
         self.detours.push_back(detour);
         Some(detour)

@@ -111,6 +111,9 @@ impl Host {
                 return Ok(());
             }
         }
+        if let Request::Scan(_) = request {
+            cx.servers.note_scan(session);
+        }
         if let Some(txn) = self.routes.overtaken_by(txns, session, &request) {
             txns.fail(cx, txn, Abort::new(Reason::Vetoed, "a caller did not wait for its call"));
         }

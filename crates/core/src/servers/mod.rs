@@ -51,8 +51,8 @@ pub(crate) struct Server {
     /// The calls that it has yet to answer, with the cost and the transaction of each, and the sum of the costs.
     unanswered: FxHashMap<u64, (usize, TxnId)>,
     unanswered_bytes: usize,
-    /// How many its present process has answered.
-    pub replies: u64,
+    /// How many its present process has answered, and how often it has read its records.
+    pub steps: u64,
     /// The ends that it has yet to hear.
     ends: Vec<End>,
     /// When it must hear them at the latest.
@@ -313,7 +313,13 @@ impl Servers {
     pub fn note_reply(&mut self, id: ServerId, call: u64) {
         let server = &mut self.servers[id.0];
         server.unanswered_bytes -= server.unanswered.remove(&call).map_or(0, |(bytes, _)| bytes);
-        server.replies += 1;
+        server.steps += 1;
+    }
+
+    pub fn note_scan(&mut self, session: SessionId) {
+        if let Some(id) = self.of(session) {
+            self.servers[id.0].steps += 1;
+        }
     }
 
     pub fn note_vote(&mut self, id: ServerId, vote: Vote) {

@@ -644,7 +644,9 @@ fn a_service_whose_process_hangs_fails_over() {
         play.owner,
         amalgam_wire::local::Call { tag: 9, txn, host, service, ..Default::default() },
     );
-    play.stage.pass_ms(60_000);
+    play.stage.pass_ms(19_000);
+    play.open(8);
+    play.stage.pass_ms(41_000);
     assert!(play.serving() == [8], "the service stays with the process that hangs");
 }
 
@@ -670,4 +672,15 @@ fn a_service_with_volatile_data_stays_with_a_process_that_may_be_only_slow() {
     play.stage.send_call(play.owner, None, txn, play.stores[&4]);
     play.stage.pass_ms(60_000);
     assert_eq!(play.serving(), [4]);
+}
+
+#[test]
+fn a_standby_whose_process_hangs_as_it_starts_gives_way_to_the_next() {
+    let mut play = Play::new();
+    play.commit_at(4);
+    play.kill(4);
+    play.stage.pass_ms(3000);
+    assert_eq!(play.serving(), [8]);
+    play.stage.pass_ms(6000);
+    assert_eq!(play.serving(), [12]);
 }
