@@ -14,6 +14,6 @@ Found by an independent check. Fixed.
 
 **Cause:** By reading: SQLAlchemy inserts the lines with `INSERT .. SELECT .. RETURNING`, and `Calls::note` counts the check of their foreign key as a read of all of `orders`. Each update by key then overtakes the other call's read, which the new search finds as a cycle.
 
-**Fix:** A table that a write's code does not name, and on which the transaction has no reader's lock, does not count as read by that call.
+**Fix:** A table that a write's code does not name, and on which the transaction has no reader's lock, does not count as read by that call. That was not enough: a new row with a serial key also stood for its whole table. Now only a write that names no key can outdate it.
 
 **Test:** `the_check_of_a_foreign_key_is_no_read_that_a_parallel_call_could_outdate`.

@@ -47,6 +47,8 @@ struct Read {
     rows: Reach,
     /// Those that it has inserted, or found by their keys, which no insert can outdate.
     own: Reach,
+    /// The tables of its new rows that have no exact key, as when PostgreSQL draws it. No other call names those.
+    unnamed: Reach,
     /// What other calls have written there since.
     overtaken: Vec<Write>,
 }
@@ -157,7 +159,10 @@ impl Calls {
                 rows: rows.clone(),
                 are_unnamed,
             };
-            if changed.overlaps(&earlier.rows) || changed.overlaps(&earlier.own) {
+            if changed.overlaps(&earlier.rows)
+                || changed.overlaps(&earlier.own)
+                || changed.size().is_none() && changed.overlaps(&earlier.unnamed)
+            {
                 earlier.overtaken.push(write(changed, false));
             }
             if inserted.overlaps(&earlier.rows) {
@@ -193,7 +198,7 @@ impl Calls {
                 earlier.overtaken.retain(|it| it.is_parallel || !read.names_all_of(&it.rows));
             }
         }
-        let Read { rows, own, .. } = reads.entry(columns).or_default();
+        let Read { rows, own, unnamed, .. } = reads.entry(columns).or_default();
         for seen in [read, changed] {
             if seen.size() == Some(done.count) && !list.contains('(') {
                 own.merge(seen)
@@ -201,7 +206,7 @@ impl Calls {
                 rows.merge(seen)
             }
         }
-        own.merge(inserted);
+        if inserted.size().is_some() { own } else { unnamed }.merge(inserted);
         Ok(())
     }
 }

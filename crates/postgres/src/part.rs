@@ -179,7 +179,7 @@ impl Part {
     /// Fails if one of its statements did, or is running although its call has returned.
     pub fn check(&self) -> Result<(), Abort> {
         if lock(&self.state).call.as_ref().is_some_and(Caller::is_over) {
-            self.fail(Abort::new(Reason::Vetoed, "it ran SQL after its call had returned"));
+            self.fail(outlived_call());
         }
         lock(&self.state).doom.clone().map_or(Ok(()), Err)
     }
@@ -661,6 +661,10 @@ impl Part {
         (state.activity.busy_since, state.call) = (None, None);
         checked.and(done)
     }
+}
+
+pub fn outlived_call() -> Abort {
+    Abort::new(Reason::Vetoed, "it ran SQL after its call had returned")
 }
 
 fn ended() -> Abort {

@@ -7,7 +7,7 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::sync::oneshot;
 
 use super::Proxy;
-use crate::{Postgres, Sql, report::Report};
+use crate::{Postgres, Sql, part::outlived_call, report::Report};
 
 type Call = BoxFuture<'static, Result<()>>;
 type Handler = Box<dyn FnOnce(Visit<Postgres>) -> Call + Send>;
@@ -96,6 +96,8 @@ impl Work {
 
     /// Aborts the transaction, and returns what to tell the client. Only an owner hears why one has aborted elsewhere.
     pub async fn abort(self, error: Error) -> Report {
+        // A client's call ends under its statement only by an abort elsewhere.
+        let error = if error == outlived_call().into() { has_aborted() } else { error };
         let report = self.sql.part.report();
         _ = self.verdict.send(Err(error.clone()));
         let heard = self.call.await.err().filter(|_| self.own.is_some());

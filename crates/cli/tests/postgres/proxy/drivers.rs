@@ -104,8 +104,9 @@ async fn conforms(command: impl FnOnce(u16) -> Command) {
     let (carried, answer) = tokio::join!(carried, asked);
     assert_eq!((carried.unwrap_err().reason(), &*answer), (Some(Reason::Vetoed), "error 23514"));
 
-    // Another process is no part of that request, and may write without a join.
-    assert_eq!(Service::start(&mut command).lock().await.ask("check").await, "checked");
+    // For that long, a write without a join could be the rest of the request that has just failed.
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+    assert_eq!(service.lock().await.ask("check").await, "checked");
     survives_kills(&fleet, proxy, &services).await;
 }
 

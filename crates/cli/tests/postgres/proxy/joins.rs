@@ -379,4 +379,9 @@ async fn the_check_of_a_foreign_key_is_no_read_that_a_parallel_call_could_outdat
     let note = |cell| format!("INSERT INTO notes SELECT {cell} RETURNING cell");
     let texts = [&*note(0), &format!("{}; {}", note(1), bump(1)), &bump(0)];
     assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, "");
+    fleet.alter("CREATE TABLE orders (id serial PRIMARY KEY, n int)").await;
+    let (order, set) =
+        ("INSERT INTO orders (n) VALUES (0) RETURNING id", "UPDATE orders SET n = 1");
+    let texts = [order, &format!("{order}; {set} WHERE id = 2"), &format!("{set} WHERE id = 1")];
+    assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, "");
 }
