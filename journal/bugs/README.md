@@ -930,7 +930,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java transaction that then aborts can see half of a commit, through a full-text search that its pool had no cause to expect](java-unforeseen-search-is-caught-late.md) | **open** |
 |  | [A FastAPI background task keeps its aborted transaction's locks for as long as it runs](background-task-holds-an-aborts-locks.md) | fixed |
 |  | [After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut](cut-link-after-a-reboot-fails-nested-calls.md) | fixed |
-|  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | **open** |
+|  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | fixed |
 |  | [Work that a Python handler gives to `ThreadPoolExecutor.map` outlives its abort, and overwrites a later commit](pool-map-writes-after-its-abort.md) | fixed |
 |  | [Through the PostgreSQL proxy, a cursor `WITH HOLD` ended with its transaction, so Django's `iterator()` failed](postgres-held-cursor-is-lost.md) | fixed |
 |  | [A rescue forgot that its cluster had been restored from a backup](rescue-forgets-a-restore.md) | fixed |
@@ -938,7 +938,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Python server keeps an aborted transaction's locks for ever if its handler has started a lasting thread](abort-waits-for-ever-for-a-helper-thread.md) | fixed |
 |  | [While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed](callback-through-an-old-host-is-vetoed.md) | fixed |
 |  | [In a PostgreSQL database with some hundreds of triggers, each statement that is unlocked or not keyed takes over a second, so ordinary transactions time out](each-scan-takes-a-second-in-a-large-schema.md) | fixed |
-|  | [A standby whose process hangs takes the service over, and keeps it from a sound standby](hung-standby-keeps-a-service-from-a-sound-one.md) | **open** |
+|  | [A standby whose process hangs takes the service over, and keeps it from a sound standby](hung-standby-keeps-a-service-from-a-sound-one.md) | fixed |
 |  | [After one aborted join, the PostgreSQL proxy refuses for 10 s all writes of that program's connections that have never joined](one-abort-refuses-a-programs-other-writes.md) | **open** |
 |  | [Two parallel calls of one transaction lose an update in PostgreSQL if one queries its SQLAlchemy object a second time](orm-requery-hides-a-parallel-update.md) | fixed |
 |  | [Two parallel calls of one transaction lose an update if their handler reads a key by one call to a store, and writes it by another](parallel-calls-lose-an-update-one-hop-away.md) | fixed |
@@ -949,6 +949,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [While any migration is open in the PostgreSQL proxy, a new asyncpg connection cannot read an unrelated table that has an enum](migration-blocks-asyncpg-on-other-tables.md) | fixed |
 |  | [Parallel calls that each insert an order with its lines through SQLAlchemy, and then update their own order, are vetoed although they share no row](parallel-orders-on-their-own-rows-are-vetoed.md) | fixed |
 |  | [Parallel tasks of one transaction can lose an update if each reads by one call and writes by another](parallel-tasks-race-between-their-calls.md) | **open** |
+|  | [If `rotate --authority` dies together with its arbiter, the next command leaves the operator locked out of the whole fleet](interrupted-rotation-locks-the-operator-out.md) | fixed |
+|  | [A Java pool serves a half-loaded MariaDB dump if that was made with --complete-insert](java-dump-with-column-names-is-served.md) | **open** |
+|  | [After a full-text search, a Java pool overwrites FOUND_ROWS() and ROW_COUNT(), and the transaction commits the wrong count](java-search-guard-overwrites-found-rows.md) | **open** |
+|  | [A Java program's plain full-text search is vetoed for good if another database on its MariaDB server has a full-text table](java-search-is-vetoed-for-a-strangers-table.md) | **open** |
+|  | [A statement through the PostgreSQL proxy could get 0A000, and not 40001, when its transaction aborted elsewhere](postgres-abort-elsewhere-passes-for-a-veto.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
