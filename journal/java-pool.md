@@ -50,3 +50,12 @@ The machine's load average was about 40, its disk was busy, and PostgreSQL was b
 | | 8 | 313, 321, 319 | 222, 253, 256 |
 | an update in PostgreSQL | 1 | 53, 47, 47 | 24, 27, 28 |
 | | 8 | 186, 186, 285 | 37, 47, 46 |
+
+The later checks for searches, standbys, replicas and dumps add about four queries to each branch. Beside the jar of 1b8ef2bc, with inserts on a debug build and a busy machine, noise hid their cost:
+
+| work | owners | before | after |
+| --- | --- | --- | --- |
+| MariaDB | 1 | 15, 30, 32 | 39, 27, 29 |
+| | 8 | 115, 203, 183 | 180, 201, 205 |
+| PostgreSQL | 1 | 22, 27, 37 | 32, 26, 29 |
+| | 8 | 39, 35, 40 | 35, 35, 38 |
