@@ -1,4 +1,4 @@
-# A handler on a rolled-back machine or an old copy of a host, or one that is called from there, can see half of a transaction
+# A handler on a rolled-back machine, or one that is called from there, can see half of a transaction
 
 Found by the audit, which then excused it. Open.
 
@@ -8,8 +8,13 @@ Such a handler gets an old value from that machine and a newer one from elsewher
 ## The cause
 The machine holds the same bits as one that was only paused, and runs a handler before it has asked its guardians.
 
-## The fix
-None was tried. A proof before each handler would add a round trip to every call.
+## What is fixed
+An old copy of a replaced host did the same. But a newer value comes with the news of its successor's term, and a host that has that news now runs no handler with locks. The simulator's judge no longer excuses old copies.
+A rollback begins no term until it is noticed, so it makes no such news.
+
+## What was tried
+We built two steps for each call whose transaction has locks on another host. The callee has an entry proved, and then its callers confirm the call, back to the root. In the simulator four calls in a row then took 18.5 round trips in place of 11, and a chain of four 25.5 in place of 9, all with locks held.
+[One more round trip](lost-lock-hides-an-earlier-commit.md) already fails the tests of recovery at hot keys, so we took it out without running those or the judges. A fix is possible, and asking only the direct caller would halve its cost.
 
 ## Tests
 The audit's `no_handler_sees_a_mix` reports it when a scenario with rollbacks meets it, which is by chance. `a_handler_is_stopped_in_time_when_its_caller_is_rolled_back` is expected to fail.

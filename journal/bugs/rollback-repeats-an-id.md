@@ -1,18 +1,22 @@
 # After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was
 
-Found by the audit. Open.
+Found by the audit. Fixed.
 
 ## How it showed
-A machine is rolled back with its memory, under a hypervisor that shows no generation. It gives out an id again under which it had committed. The second owner is shown nothing and cannot commit, but `outcome` answers for the first.
+A machine was rolled back with its memory, under a hypervisor that shows no generation. It gave out an id again under which it had committed. The second owner could not commit, but `outcome` answered for the first.
 
 ## The cause
-An id is given out before any other machine has heard of it. The rolled-back machine holds the same bits as one that was only paused, so it gives the same id.
+An id was given out before any other machine had heard of it.
 
-## What was tried
-Nothing was built. These were worked through:
-- A proof before each begin is sound. It adds a round trip and a log entry to every transaction, and no transaction could begin while guardians are slow.
-- Random bits in each id are sound if the machine's randomness does not go back too. But a log keeps a day's outcomes at one bit each, and would need 64 bits or more, in a new format. Tokens, events and users' databases hold ids too.
-- Leasing ids for a time fails, since the clock goes back with the machine.
+## The fix
+An owner gets its id only once an entry that names it is proved. A machine that has forgotten such an entry gets no other proved.
+A transaction that was open at the snapshot still has one id in both histories, since it is one transaction.
+
+Random bits in each id would take 64 bits for each of a day's outcomes, where a log keeps one, and the machine's randomness may go back too. A lease fails since its clock does.
+
+## What it costs
+A begin takes a round trip to the guardians, or a force after 10 idle seconds, and fails without a majority. It holds no lock meanwhile.
+That proof replaces the one of the first calls to other hosts, so most transactions need no more packets. One that stays on its host needs a third more.
 
 ## Tests
-`a_machine_that_is_rolled_back_gives_out_no_id_again` is expected to fail, with six replicas.
+`a_machine_that_is_rolled_back_gives_out_no_id_again`.

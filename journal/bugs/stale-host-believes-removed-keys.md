@@ -27,6 +27,9 @@ Host 6 is switched off at time T. Two of its three guardians are G and H.
 Host 6 has the same disk and clock in both, and gets the same bytes under the same keys. Let the three be paused in place of switched off, and they are a majority with sound disks in A, which must decide within 5 s. So host 6 acts on their word in B too.
 Certificates that expire would bound how long B can last. But a cut that outlasts them would then stop A.
 
+## Left to try
+That covers wrong answers. A second reader points out that no promise makes a host stop, or drop a replica, on a roster alone. It could wait for the signed decree, and set the replica aside. That was not built.
+
 ## Tests
 `a_host_that_reaches_only_removed_keys_does_not_act_on_their_word` is expected to fail.
 

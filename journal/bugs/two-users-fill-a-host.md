@@ -1,15 +1,17 @@
 # Two users together can take all of a host's transactions
 
-Found by reading, and then played in a test. Open.
+Found by reading, and then played in a test. Fixed.
 
 ## How it showed
-Each user may have half of `transactions_max`. Several users, or one by way of several services, can also fill the 256 MiB of calls that one server has yet to answer. Whoever comes next is refused as `overload`.
+Each user could have half of `transactions_max`. Whoever came after two such users was refused as `overload`.
 
 ## The cause
-Those limits are fixed shares, and they add up to more than the host has.
+The limit was a fixed share.
 
-## What was tried
-Nothing was built. [The rule for a service's requests and waits](../who-gives-way.md) would fit both.
+## The fix
+By default a user gets half of what the other limited users leave. One user alone has as much as before. A limit that is set in the config stays as it is.
+
+The 256 MiB of calls that one server has yet to answer are still first come, first served. It takes eight users, or one on eight hosts, to fill them, and only that server's callers are refused.
 
 ## Tests
-`two_users_together_leave_room_for_a_third` is expected to fail.
+`two_users_together_leave_room_for_a_third`.

@@ -234,7 +234,8 @@ fn no_command_calls_a_reader_aborted_that_was_told_committed() {
     let id = reader.commit().unwrap().to_string();
     std::fs::write(cluster.directory().join("script"), format!("outcome {id}")).unwrap();
     for line in [&["outcome", &id, "--json"][..], &["abort", &id, "--json"], &["shell", "script"]] {
-        assert_says(cluster.run(line).1, "aborted_or_read_only");
+        let said = cluster.run(line).1;
+        assert!(said.contains("committed") && !said.contains("aborted"), "{said}");
     }
 }
 

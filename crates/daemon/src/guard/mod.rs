@@ -223,10 +223,18 @@ impl Guard {
         of_user: usize,
     ) -> Result<(), String> {
         let at = resource as usize;
+        let user_limit = match resource {
+            Resource::Transactions if !client.identity.is_trusted => {
+                let limited = self.users.values().filter(|it| !it.is_trusted);
+                let others = limited.map(|it| it.used[at]).sum::<usize>() - of_user;
+                self.limits.per_user(self.transactions_max.saturating_sub(others))[at]
+            }
+            _ => self.per_user[at],
+        };
         let (scope, limit) = if own > self.per_connection[at] {
             ("connection", self.per_connection[at])
-        } else if !client.identity.is_trusted && of_user > self.per_user[at] {
-            ("user", self.per_user[at])
+        } else if !client.identity.is_trusted && of_user > user_limit {
+            ("user", user_limit)
         } else {
             return Ok(());
         };

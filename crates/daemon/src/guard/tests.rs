@@ -116,15 +116,16 @@ fn a_users_connections_share_its_limits_and_leave_others_theirs() {
     client(guard, 1000);
 }
 
-// Known issue: journal/bugs/two-users-fill-a-host.md
 #[test]
-#[should_panic(expected = "two users hold all of the host's transactions")]
 fn two_users_together_leave_room_for_a_third() {
     let guard = &mut guard("");
     let mut users = [1000, 2000].map(|uid| client(guard, uid));
     let is_any_refused =
         (0..4096).any(|id| begin(guard, &mut users[id as usize % 2], id, None).is_none());
     assert!(is_any_refused, "two users hold all of the host's transactions");
+    (5000..9096).for_each(|id| _ = begin(guard, &mut users[id as usize % 2], id, None));
+    let mut third = client(guard, 3000);
+    assert!((10_000..10_500).all(|id| begin(guard, &mut third, id, None).is_some()));
 }
 
 #[test]

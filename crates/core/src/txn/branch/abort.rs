@@ -258,8 +258,15 @@ impl Branch {
         self.undelivered.drain(..).for_each(|(_, invocation)| invocation.give_up(cx));
         self.retracting.drain(..).for_each(|invocation| invocation.give_up(cx));
         for (_, unproved) in std::mem::take(&mut self.unproved) {
-            if let Unproved::Reply(caller, _) = unproved {
-                callers.push((shared.next_stamp().sequence, caller));
+            match unproved {
+                Unproved::Reply { caller, .. } => {
+                    callers.push((shared.next_stamp().sequence, caller))
+                }
+                Unproved::Begun(session, tag) => {
+                    self.set_owner(Owner::Gone);
+                    owner::refuse(cx, session, tag, abort.clone());
+                }
+                Unproved::Call(..) | Unproved::Round => {}
             }
         }
         for call in std::mem::take(&mut self.calls) {
@@ -325,7 +332,8 @@ impl Branch {
     /// A call can have led only to calls that were made after it, so no two returns wait for each other.
     fn return_cancelled_calls(&mut self, cx: &mut Context, shared: &mut Shared, abort: &Abort) {
         let State::Stopped(stop) = &mut self.state else { return };
-        let later = self.calls.last().unwrap_or(0)..;
+        // A confirmation that was passed on is owed under the number of that very call.
+        let later = self.calls.last().map_or(0, |it| it + 1)..;
         for (_, caller) in
             Vec::from_iter(stop.owed.extract_if(later, |_, it| it.session().is_none()))
         {

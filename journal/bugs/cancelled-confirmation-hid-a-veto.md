@@ -1,0 +1,15 @@
+# A veto is reported as `failure` if a confirmation is under way
+
+Found by the simulator, once roots rechecked their locks. Fixed.
+
+## How it showed
+Three of 250 seeds with `--vetoes` gave "its hosts did not all confirm their calls", with no fault.
+
+## The cause
+A host that had passed a confirmation on returned it as soon as it was cancelled, before its own call had come back. So the root never heard that host own up to that call.
+
+## The fix
+It waits for that call too.
+
+## Tests
+`amalgam sim --seed 70368751477848`, and the simulator's runs with vetoes.
