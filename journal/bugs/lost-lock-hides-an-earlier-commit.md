@@ -13,12 +13,14 @@ If a transaction rests on several hosts, its root now *rechecks* them before it 
 - A branch that has not voted can lose its locks alone, as when PostgreSQL or its adapter restarts. It gets a confirmation, which takes one and a half round trips. That closes the case that was found.
 - A store has voted, and keeps its locks until the birth group aborts the transaction. The root can miss that only if it was deposed or rolled back. So it has an entry proved, if its last proof is twelve round trips old.
 
+A store whose host still has a call in hand has not voted either, so the standard mix has one confirmation in 2.5 transactions. A small fleet on a full network then recovered too slowly, until a congested host spaced its entries up to 12 ms apart, in place of 8.
+
 ## What is left
 A takeover and two commits take about twelve round trips. They can be quicker on other links than the root's, and a machine that is frozen or rolled back does not count the time.
 
 ## What was tried
 We built a proof after every reply, which closes that. It adds a round trip to each stage of calls while locks are held, and six packets. Two fault tests then failed: `hot_keys_at_their_limit_recover_from_a_pause_even_if_no_owner_can_yield`, and
-`small_fleets_and_those_without_guardians_recover_from_a_full_network`, with 444 commits where 540 are due. Starting the proof as the return arrives saves half of that round trip, and both still failed, with or without wider spacing of entries.
+`small_fleets_and_those_without_guardians_recover_from_a_full_network`, with 444 commits where 540 are due. Starting the proof as the return arrives saves half of that round trip, and both still failed, with entries up to 8 or 32 ms apart.
 The first also failed with a limit of six round trips. `PROOF_ROUND_TRIPS_MAX = 0` gives the whole fix, for whoever accepts slower hot keys.
 
 ## Tests
