@@ -1,13 +1,13 @@
-# A Java pool serves a half-loaded MariaDB dump if that was made with --complete-insert
+# A Java pool serves a half-loaded MariaDB dump that was made with --complete-insert
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** wrong answer.
+**How it showed.** A transaction saw an order without its bill.
 
-**Promise:** a transaction sees no half of a commit, and a pool refuses a database that lacks a commit or is being loaded from a dump.
+**Cause.** The pattern for a loader's statements allowed no column names.
 
-**Steps:** commit a bill with a call to a store. Dump the database with `mariadb-dump --complete-insert`, make it anew with its empty schema, and load the dump while the program runs. While a large table between `amalgam_branches` and `bills` loads, a transaction sees the store's half and no bill, and commits.
+**Fix.** It allows those, `IGNORE` and `REPLACE`. [A dump with a statement for each row is still missed](java-restored-table-is-served.md).
 
-**Repeated:** 2 of 2 runs. Builds before `Dumps` had no such check at all. **Control:** without that option, the pool waits for the load.
+**Cost.** None.
 
-**Cause:** `Dumps.MYSQL_LOADER` wants a backtick just before ` VALUES`. With column names there is a parenthesis. By the code, `--insert-ignore`, `--replace` and `--skip-extended-insert` miss it too.
+**Test.** `SwitchoverTest.databaseIsRefusedWhileItsDumpIsLoaded`.

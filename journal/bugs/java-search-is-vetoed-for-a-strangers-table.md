@@ -1,13 +1,13 @@
-# A Java program's plain full-text search is vetoed for good if another database on its MariaDB server has a full-text table
+# A Java program's plain full-text search is vetoed if another database on its server has a full-text table
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-**Kind:** other.
+**How it showed.** A batch of searching updates, or a `WITH` clause that was used twice, never committed.
 
-**Promise:** "A search by `MATCH ... AGAINST` locks its whole table". Only one "in a view, routine or trigger that the user cannot read" may be vetoed (docs/java.md).
+**Cause.** MariaDB counted more searches than the text has. The pool took that for a hidden one, and wanted every table.
 
-**Steps:** the user has all rights on its own database, and none on another, which has a full-text table. It runs a JDBC batch of `UPDATE docs ... WHERE MATCH(body) AGAINST(?)`, or a query that uses a searching `WITH` clause or readable view twice. The first try aborts as `conflict`, and every later one is vetoed with "Grant SELECT on" the other application's table.
+**Fix.** A higher count is accepted if the statement searches, and reaches nothing unreadable.
 
-**Repeated:** 3 of 3 runs. It is new: the build before `SearchGuard` commits both. **Control:** both commit if the other table has no full-text index.
+**Cost.** Beside such a search, [one that the pool has no cause to expect](java-unforeseen-search-is-caught-late.md) is not caught at all.
 
-**Cause:** `covered` is the number of times that `AGAINST` is in the text, but `Feature_fulltext` counts each row of a batch and each use of a `WITH` clause. `SearchGuard.check` takes the excess for a hidden search, although the statement reaches nothing opaque, and learns `LOCK_ALL`. That needs every full-text table of the server.
+**Test.** `readableSearchMayRunMoreThanOnce`.

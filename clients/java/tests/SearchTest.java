@@ -160,6 +160,31 @@ public class SearchTest extends Fixture {
     assertEquals("committed", result(once(10, work)));
   }
 
+  @Test
+  public void countOfSearchIsRightInUnreadableRoutineAndInDiagnostics() throws Exception {
+    Rig.sql("INSERT hidden.memos (memo) VALUES ('oolong'), ('oolong'), ('oolong')");
+    Rig.sql("CREATE PROCEDURE hidden.note(n INT) INSERT tallies VALUES (n)");
+    var steps =
+        List.of(
+            SEARCH.replace("COUNT(*) n", "*"),
+            "CALL note(FOUND_ROWS())",
+            SEARCH.replace("SELECT COUNT(*) n", "DELETE"),
+            "GET DIAGNOSTICS @n = ROW_COUNT",
+            "CALL note(@n)");
+    manager.begin();
+    for (var step : steps) {
+      Biller.sql(own, step);
+    }
+    manager.commit();
+    assertEquals(List.of("3", "3"), Rig.sql("SELECT n FROM hidden.tallies"));
+  }
+
+  @Test
+  public void readableSearchMayRunMoreThanOnce() throws Exception {
+    var twice = "WITH hits AS (" + SEARCH + ") SELECT (SELECT n FROM hits) FROM hits";
+    assertEquals("committed", result(once(10, () -> Biller.sql(own, twice))));
+  }
+
   /** Open: journal/bugs/java-unforeseen-search-is-caught-late.md. */
   @Test
   public void expectedToFailSearchThatCouldNotBeForeseenShowsNothing() throws Exception {

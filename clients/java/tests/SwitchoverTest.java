@@ -85,7 +85,7 @@ public class SwitchoverTest extends Fixture {
     try (var brake = primary.getConnection();
         var second = Rig.connect(0)) {
       brake.createStatement().execute("LOCK TABLES bills READ");
-      var insert = "INSERT INTO `bills` VALUES (1)" + ",(1)".repeat(20_000);
+      var insert = "INSERT IGNORE INTO `bills` (`n`) VALUES (1)" + ",(1)".repeat(20_000);
       final var load = Rig.inBackground(() -> Biller.sql(primary, insert));
       var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%lock'";
       Rig.eventually(() -> !Rig.sql(waits).isEmpty());

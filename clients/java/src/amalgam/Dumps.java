@@ -23,7 +23,7 @@ final class Dumps {
           + " WHERE table_schema = DATABASE() AND table_name = 'amalgam_branches'";
   private static final String MYSQL_LOADER =
       "SELECT 1 FROM information_schema.PROCESSLIST WHERE db = DATABASE()"
-          + " AND (info LIKE 'INSERT INTO `%` VALUES%' AND LENGTH(info) > 60000"
+          + " AND (LEFT(info, 40) RLIKE '^(INSERT|REPLACE)[A-Z ]* INTO `' AND LENGTH(info) > 60000"
           + " OR ? AND info RLIKE '^(/[*]!|(CREATE|DROP|LOCK|UNLOCK) TABLE)')";
 
   /** What tells the last amalgam_branches that was accepted from one that is made anew. */

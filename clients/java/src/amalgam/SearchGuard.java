@@ -19,7 +19,9 @@ import java.util.regex.Pattern;
  */
 final class SearchGuard {
   private static final Pattern ABOUT_LAST_STATEMENT =
-      Pattern.compile("(?i)\\b(found_rows|row_count)\\s*+\\(");
+      Pattern.compile("(?i)^[^;]*?(\\b(found_rows|row_count)\\s*+\\(|=\\s*+row_count\\b)");
+  private static final Pattern WARNINGS =
+      Pattern.compile("(?i)^\\s*+(show|get)\\b.*\\b(warnings|diagnostics)\\b|warning_count");
   private static final Pattern COUNTS_ROWS = Pattern.compile("(?i)\\bsql_calc_found_rows\\b");
   private static final Set<Integer> DENIED = Set.of(1044, 1142, 1143);
   private static final int NO_SUCH_TABLE = 1146;
@@ -39,6 +41,8 @@ final class SearchGuard {
 
   private List<Table> denied = List.of();
   private boolean isWatched;
+  /** All its searches could be read, so a higher count only means that they ran more than once. */
+  private boolean isReadable;
 
   SearchGuard(Session session, FullText searches) {
     this.session = session;
@@ -59,7 +63,14 @@ final class SearchGuard {
     // The count would not tell a hidden search from one that can be read.
     boolean locksAll = care != Care.NONE && (care != Care.WATCH || forecast.searches() > 0);
     boolean locks = locksAll || forecast.searches() > 0;
-    if (isAboutLast && covered > 0 && !locks && care == Care.NONE) {
+    if (isAboutLast && locks) {
+      String why = "its search would overwrite the last count of rows. Read that first";
+      throw AbortedException.of(Reason.VETOED, why, null);
+    } else if (covered > 0 && !locks && (isAboutLast || WARNINGS.matcher(sql).find())) {
+      // One check then stands for both statements.
+      last = sql;
+      isWatched = care == Care.WATCH;
+      isReadable &= !isWatched;
       return;
     } else if (locks || covered > 0) {
       check();
@@ -70,6 +81,7 @@ final class SearchGuard {
     }
     last = sql;
     covered = locksAll ? Long.MAX_VALUE : forecast.searches();
+    isReadable = locks && !locksAll;
     isWatched = locks ? !denied.isEmpty() && care != Care.LOCK_ALL_UNWATCHED : care == Care.WATCH;
     if (unchecked.size() < UNCHECKED_MAX) {
       unchecked.add(sql);
@@ -100,7 +112,7 @@ final class SearchGuard {
     long now = Long.parseLong(session.rows("SHOW STATUS LIKE 'Feature_fulltext'").get(0)[1]);
     if (now != count) {
       refuseIfDenied();
-      if (now - count > covered) {
+      if (now - count > covered && !isReadable) {
         // The next try finds the one among them.
         Care care = unchecked.size() == 1 ? Care.LOCK_ALL : Care.WATCH;
         unchecked.forEach(sql -> searches.learn(sql, care));
@@ -110,6 +122,7 @@ final class SearchGuard {
     }
     count = now;
     covered = 0;
+    isReadable = false;
     unchecked.clear();
   }
 
