@@ -269,3 +269,16 @@ fn an_owner_whose_host_was_deposed_unnoticed_sees_commits_in_the_order_of_real_t
 fn an_owner_far_from_its_guardians_sees_commits_in_the_order_of_real_time() {
     assert_order_of_real_time_after_a_takeover(90);
 }
+
+#[test]
+fn a_recheck_beside_a_parallel_call_uses_only_the_links_of_the_calls() {
+    let mut stage = Stage::new(16);
+    let (owner, plain, slow) =
+        (stage.owner(0), stage.server(8, "plain"), stage.server(12, "plain"));
+    let relay = stage.styled_server(4, "relay", Style::Stateless);
+    stage.lose(|from, to, _| (from.min(to), from.max(to)) == (0, 8));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, slow);
+    stage.call(txn, &[owner, relay, plain]);
+    assert_eq!(stage.counter(0, "branches_rechecked"), 1);
+}

@@ -83,15 +83,9 @@ impl Branch {
         if self.calls.latest().any(brings_vote) {
             return false;
         }
-        // With no call outstanding the tree is complete, and its links are known to work.
-        let hosts = if self.calls.is_empty() {
-            let paths = self.ballots.paths_to(|it| is_unsure(it.host));
-            Vec::from_iter(
-                self.subordinates.iter().map(|it| it.host).filter(|it| paths.contains(it)),
-            )
-        } else {
-            self.rests_on.iter().map(|it| it.host).filter(|&it| is_unsure(it)).collect()
-        };
+        // Only the links of its calls are known to work, so the others are asked through their superiors.
+        let paths = self.ballots.paths_to(|it| is_unsure(it.host));
+        let hosts = Vec::from_iter(self.callees_so_far().filter(|it| paths.contains(it)));
         self.recheck.asked = last;
         if hosts.is_empty() {
             self.recheck.done = last;

@@ -1,0 +1,15 @@
+# Parallel calls abort as `failure` while a link that none of them uses is cut
+
+Found by an independent check of [another fix](lost-lock-hides-an-earlier-commit.md). Fixed.
+
+## How it showed
+One call went through a relay to a plain two-phase server, whose host was cut off from the birth host. With a second call outstanding, the transaction always failed.
+
+## The cause
+While calls were outstanding, the root rechecked each host directly.
+
+## The fix
+It asks only hosts that it has called, and they pass the question down the tree.
+
+## Tests
+`a_recheck_beside_a_parallel_call_uses_only_the_links_of_the_calls`.
