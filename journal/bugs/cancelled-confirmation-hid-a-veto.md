@@ -9,7 +9,7 @@ Three of 250 seeds with `--vetoes` gave "its hosts did not all confirm their cal
 A host that had passed a confirmation on returned it as soon as it was cancelled, before its own call had come back. So the root never heard that host own up to that call.
 
 ## The fix
-It waits for that call too.
+It waits for all the calls that it has made for the confirmation, also if one of them brought the abort.
 
 ## Tests
-`amalgam sim --seed 70368751477848`, and the simulator's runs with vetoes.
+`owners_hear_the_true_reason_when_servers_veto_beside_many_calls`.

@@ -270,9 +270,12 @@ impl Branch {
             }
         }
         for call in std::mem::take(&mut self.calls) {
-            let is_repeat = matches!(call.caller, Caller::Confirmer { .. } | Caller::Peer { .. })
-                && callers.iter().any(|it| it.1 == call.caller);
-            callers.extend((!is_repeat).then_some((call.stamp.sequence, call.caller)));
+            // A confirmation makes several calls, and is answered once, after all of them.
+            let may_repeat = matches!(call.caller, Caller::Confirmer { .. } | Caller::Peer { .. });
+            match may_repeat.then(|| callers.iter_mut().find(|it| it.1 == call.caller)).flatten() {
+                Some((sequence, _)) => *sequence = call.stamp.sequence.min(*sequence),
+                None => callers.push((call.stamp.sequence, call.caller)),
+            }
             if !self.is_late && matches!(call.callee, Callee::Peer(host) if host != cx.config.host)
             {
                 self.calls.push(call);
