@@ -801,12 +801,12 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
 |  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | fixed |
-|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
+|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | fixed |
 |  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | fixed |
 |  | [A slow service or an uneven network held back all owners of a host](slow-service-holds-back-all-owners.md) | fixed |
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
-|  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | **open** |
+|  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | fixed |
 |  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | fixed |
 |  | [A `fleet show --wait` that is waiting while the hosts are restored removes a host again](waiting-show-undoes-a-restore.md) | fixed |
 |  | [A store now vetoes parallel calls that read a key and then `add` or `append` to it, although they lose no update](add-after-a-read-is-vetoed.md) | fixed |
@@ -839,7 +839,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | fixed |
 |  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
-|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
+|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | fixed |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
 |  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | fixed |
@@ -950,10 +950,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Parallel calls that each insert an order with its lines through SQLAlchemy, and then update their own order, are vetoed although they share no row](parallel-orders-on-their-own-rows-are-vetoed.md) | fixed |
 |  | [Parallel tasks of one transaction can lose an update if each reads by one call and writes by another](parallel-tasks-race-between-their-calls.md) | **open** |
 |  | [If `rotate --authority` dies together with its arbiter, the next command leaves the operator locked out of the whole fleet](interrupted-rotation-locks-the-operator-out.md) | fixed |
-|  | [A Java pool serves a half-loaded MariaDB dump if that was made with --complete-insert](java-dump-with-column-names-is-served.md) | **open** |
-|  | [After a full-text search, a Java pool overwrites FOUND_ROWS() and ROW_COUNT(), and the transaction commits the wrong count](java-search-guard-overwrites-found-rows.md) | **open** |
-|  | [A Java program's plain full-text search is vetoed for good if another database on its MariaDB server has a full-text table](java-search-is-vetoed-for-a-strangers-table.md) | **open** |
+|  | [A Java pool serves a half-loaded MariaDB dump if that was made with --complete-insert](java-dump-with-column-names-is-served.md) | fixed |
+|  | [After a full-text search, a Java pool overwrites FOUND_ROWS() and ROW_COUNT(), and the transaction commits the wrong count](java-search-guard-overwrites-found-rows.md) | fixed |
+|  | [A Java program's plain full-text search is vetoed for good if another database on its MariaDB server has a full-text table](java-search-is-vetoed-for-a-strangers-table.md) | fixed |
 |  | [A statement through the PostgreSQL proxy could get 0A000, and not 40001, when its transaction aborted elsewhere](postgres-abort-elsewhere-passes-for-a-veto.md) | fixed |
+|  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
+|  | [A slow CREATE TABLE ... AS SELECT in another database of a MariaDB server makes all of a Java pool's transactions time out](java-pool-stalls-behind-another-databases-report.md) | **open** |
+|  | [After a power loss, the last few retries can be turned away from a busy key for seconds](last-retries-starved-at-a-busy-key.md) | fixed |
+|  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | **open** |
+|  | [Parallel calls abort as `failure` while a link that none of them uses is cut](recheck-needs-a-link-that-no-call-uses.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
