@@ -8,6 +8,7 @@ from math import inf
 
 MS, SECOND = 1_000, 1_000_000
 LANDING = 30 * MS  # A fault lands within this of its time.
+SETTLING = 5 * SECOND  # After a fault or a move, a service may take so long to find its place.
 KILLS = {"kill", "kill_manager", "power_loss", "wipe", "rollback"}
 STOPS = KILLS | {"pause", "revert"}
 
@@ -170,7 +171,26 @@ class Record:
         else:
             earlier = (each for each in self.tries[attempt["id"]] if each["try"] < attempt["try"])
             steps = attempt["ops"] or [op for each in earlier for op in each["ops"]]
-        return {attempt["from"]} | {host for step in steps if "host" in step for host in places(self.header, cell(step))}
+        return {attempt["from"]} | {host for step in steps if "host" in step for host in self.places_for(attempt, cell(step))}
+
+    def places_for(self, attempt: dict, address: tuple) -> list[int]:
+        """The hosts that may have served a cell to the attempt, without the standbys that are known to have been idle.
+
+        A service stays where it began, or was last moved to, for as long as faults strike only one other host.
+        """
+        hosts = places(self.header, address)
+        if len(hosts) == 1 or self.header.get("fleet_changes") or self.restores:
+            return hosts
+        name = next(each.get("name") for each in self.header["named"] if each["service"] == address[1] and each["hosts"] == hosts)
+        begun = self.tries[attempt["id"]][0]["begin_us"]
+        moves = (f for f in self.faults if f["fault"] == "move" and f["name"] == name and f.get("code") == 0)
+        move = max((f for f in moves if ends(f) + SETTLING < begun), key=ends, default=None)
+        owner, since = (move["to"], move["at_us"] - SETTLING) if move else (hosts[0], -inf)
+        faults = (f for f in self.faults if f is not move and (f["fault"] != "move" or f["name"] == name))
+        struck = {host for f in faults if since <= ends(f) and f.get("to_us", f["at_us"]) - self.landing <= attempt["end_us"] for host in f["hosts"]}
+        # A snapshot from before the move may be of the host that served then.
+        is_revived = move and any(f["fault"] == "revert" and f.get("to_us", 0) <= ends(move) <= ends(f) for f in self.faults)
+        return hosts if owner in struck or len(struck) > 1 or is_revived else [owner]
 
     def ancestors(self, attempt):
         before = self.by_name.get(attempt.get("heir_of"))

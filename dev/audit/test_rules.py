@@ -512,6 +512,20 @@ class Rules(unittest.TestCase):
         found = [places(header, each) for each in ((0, 1, "k"), (0, 0, "k"), (2, 1, "k"))]
         self.assertEqual(found, [[4, 0], [0], [2]])
 
+    def test_a_fault_on_a_standby_excuses_a_failure_only_if_the_service_may_have_been_there(self):
+        def move(to, at_s, code=0):
+            return {"fault": "move", "at_us": at_s * SECOND, "for_us": MS, "hosts": [1, 3], "name": "s", "to": to, "code": code}
+
+        pause = {"fault": "pause", "at_us": -20 * SECOND, "for_us": SECOND, "hosts": [1]}
+        idle = [], [move(3, -20), move(1, -10)], [pause, move(1, -10)], [move(3, 10)]
+        unknown = [move(3, -20)], [pause], [pause, move(1, -10, code=1)]
+        for earlier in (*idle, *unknown):
+            story = Story()
+            story.aborts(9, "failure")
+            story.history[0]["named"] = [{"name": "s", "service": 1, "hosts": [1, 3]}]
+            story.history += earlier
+            self.assertEqual("no_false_alarm" in story.broken_rules(), earlier in idle, earlier)
+
     def test_a_view_that_a_handler_has_confirmed_is_current_on_any_machine(self):
         for sights, confirmed_ms, is_wrong in (([(B, None)], 9, False), ([(B, None)], 11, True), ([(B, None), (A, "1.0")], 9, True)):
             story = Story()

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from functools import lru_cache
 from math import inf
 
-from record import cell, committed, ends, every_step, name, places, told
+from record import cell, committed, ends, every_step, name, told
 
 from .cells import cells_of, conflicts, is_one_story
 
@@ -102,7 +102,7 @@ def callers(steps, address):
 def is_on_a_stale_machine(record, attempt, address):
     """Whether the handler for this cell runs on a reverted machine or an old copy, or is called from one."""
     cells = {address} | callers(record.plans.get(attempt["id"], {}).get("steps", []), address)
-    hosts = {attempt["from"]} | {host for each in cells for host in places(record.header, each)}
+    hosts = {attempt["from"]} | {host for each in cells for host in record.places_for(attempt, each)}
     stale = (fault for fault in record.faults if fault["fault"] == "revert" or fault.get("only_paused"))
     return "on_old_copy" in attempt or any(
         fault.get("to_us", fault["at_us"]) <= attempt["end_us"] and attempt["begin_us"] <= ends(fault)

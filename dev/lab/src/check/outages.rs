@@ -59,7 +59,8 @@ impl<'a> Outages<'a> {
     /// When the operation's service may have been unable to learn that a transaction of `birth` is over, or
     /// to serve the next who wants its lock.
     pub fn excuses_for_freeing(&self, birth: u16, op: &Op) -> Vec<Span> {
-        self.candidates(op).flat_map(|host| self.excuses_of_host(birth, host)).collect()
+        let excuses = |(host, from_us)| since(from_us, self.excuses_of_host(birth, host));
+        self.places(op).flat_map(excuses).collect()
     }
 
     fn excuses_of_host(&self, birth: u16, host: u16) -> Vec<Span> {
@@ -88,10 +89,17 @@ impl<'a> Outages<'a> {
 
     /// When a fault may have taken a lock from the attempt or kept one of its calls from its server.
     pub fn disturbances(&self, attempt: &Attempt) -> Vec<Span> {
-        let faults = self.history.faults.iter().filter(|fault| self.stops_calls(fault, attempt));
-        let hosts = attempt.ops.iter().flat_map(|op| self.candidates(op)).chain([attempt.from]);
-        let stalls = BTreeSet::from_iter(hosts).into_iter().flat_map(|host| self.no_majority(host));
-        faults.map(|fault| self.felt(fault)).chain(stalls).collect()
+        let faults = self.history.faults.iter().filter_map(|fault| {
+            Some(overlap(
+                &self.felt(fault),
+                &(self.stops_calls_from_us(fault, attempt)?..=u64::MAX),
+            ))
+        });
+        let places = attempt.ops.iter().flat_map(|op| self.places(op)).chain([(attempt.from, 0)]);
+        let stalls = BTreeSet::from_iter(places)
+            .into_iter()
+            .flat_map(|(host, from_us)| since(from_us, self.no_majority(host)));
+        faults.filter(|span| !span.is_empty()).chain(stalls).collect()
     }
 
     /// When the attempt was over for its birth host. One that is paused has yet to hear that the
@@ -103,13 +111,34 @@ impl<'a> Outages<'a> {
         ends.fold(attempt.end_us, u64::max)
     }
 
-    /// The hosts on which an operation may have run. A history does not say where a service with standbys was.
     fn candidates(&self, op: &Op) -> Range<u16> {
         self.history.header.candidates(op.host, op.service)
     }
 
-    /// Whether the fault hits a host, a server or a link that the attempt's calls use.
-    fn stops_calls(&self, fault: &Fault, attempt: &Attempt) -> bool {
+    /// The hosts on which an operation may have run, each with the time from which it may have. A history does not
+    /// say where a service with standbys was, but it leaves its first host only for a reason.
+    fn places(&self, op: &Op) -> impl Iterator<Item = (u16, u64)> + use<> {
+        let hosts = self.candidates(op);
+        let first = hosts.start;
+        let may_move_it = |fault: &&Fault| match fault.kind {
+            FaultKind::Move { service } => {
+                service == op.service && fault.hosts.iter().any(|it| hosts.contains(it))
+            }
+            _ => {
+                fault.hosts.contains(&first)
+                    || sidelined(fault, &self.group(first)).contains(&first)
+            }
+        };
+        let moves_from_us = (hosts.len() > 1).then(|| {
+            let faults = self.history.faults.iter().filter(may_move_it).map(|it| self.applied(it));
+            faults.chain(self.no_majority(first)).map(|span| *span.start()).min()
+        });
+        let moves_from_us = moves_from_us.flatten();
+        hosts.filter_map(move |host| Some((host, if host == first { 0 } else { moves_from_us? })))
+    }
+
+    /// From when the attempt's calls may use a host, a server or a link that the fault hits, if they ever do.
+    fn stops_calls_from_us(&self, fault: &Fault, attempt: &Attempt) -> Option<u64> {
         let is_stopped = |op: &Op, host| {
             let is_killed = matches!(
                 fault.kind,
@@ -121,7 +150,8 @@ impl<'a> Outages<'a> {
                 || (!op.nested && parts(fault, attempt.from, host))
                 || callers.flat_map(|it| self.candidates(it)).any(|it| parts(fault, it, host))
         };
-        attempt.ops.iter().any(|op| self.candidates(op).any(|host| is_stopped(op, host)))
+        let stops = |op| self.places(op).filter(move |&(host, _)| is_stopped(op, host));
+        attempt.ops.iter().flat_map(stops).map(|(_, from_us)| from_us).min()
     }
 
     /// The hosts that may hold a host's replicas.
@@ -200,6 +230,11 @@ pub fn length_us(span: &Span) -> u64 {
 /// What two spans have in common, which may be empty.
 pub fn overlap(one: &Span, other: &Span) -> Span {
     *one.start().max(other.start())..=*one.end().min(other.end())
+}
+
+/// The parts of these spans from that time on.
+fn since(from_us: u64, spans: Vec<Span>) -> impl Iterator<Item = Span> {
+    spans.into_iter().map(move |it| overlap(&it, &(from_us..=u64::MAX))).filter(|it| !it.is_empty())
 }
 
 /// Whether the fault keeps two hosts from talking. An exchange needs both directions.

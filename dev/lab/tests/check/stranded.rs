@@ -53,6 +53,20 @@ fn a_lock_may_wait_for_a_majority_or_for_its_own_host() {
 }
 
 #[test]
+fn a_fault_on_a_standby_excuses_a_wait_only_once_the_service_may_have_moved() {
+    for kind in [FaultKind::Pause, FaultKind::Kill, CUT] {
+        let holder = holding().at(2000).abort(Reason::Requested);
+        let mut left = run([holder, waiter(9000)]).ring().fault(kind, &[2], 2000, 3000);
+        left.0.header.services[0].standbys = Some(2);
+        left.clone().breaks(Rule::StrandedLock);
+        for (cause, host) in [(FaultKind::Move { service: 0 }, 2), (FaultKind::Pause, 0)] {
+            left.clone().fault(cause, &[host], 100, 100).passes();
+            left.clone().fault(cause, &[host], 20_000, 100).breaks(Rule::StrandedLock);
+        }
+    }
+}
+
+#[test]
 fn a_wait_for_the_next_holder_is_no_stranded_lock() {
     let vanished = || holding().at(2000).abort(Reason::Requested);
     let next = || txn(3, 2000).add("a", 1, EMPTY).at(9000).abort(Reason::Vetoed);
