@@ -16,7 +16,7 @@ Random bits in each id would take 64 bits for each of a day's outcomes, where a 
 
 ## What it costs
 A begin takes a round trip to the guardians, or a force after 10 idle seconds, and fails without a majority. It holds no lock meanwhile.
-That proof replaces the one of the first calls to other hosts, so most transactions need no more packets. One that stays on its host needs a third more.
+It takes six packets, unless it shares an entry with other work. [It cannot replace the proof of the first call](rolled-back-owner-is-told-of-anothers-commit.md).
 
 ## Tests
 `a_machine_that_is_rolled_back_gives_out_no_id_again`.

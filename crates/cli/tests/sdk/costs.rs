@@ -94,24 +94,24 @@ async fn servers_that_do_not_vote_cost_a_force_only_if_they_must_hear_the_outcom
         Probe::default().start(&fleet, 1, name, style).await;
         costs.push(cost(&fleet, &[(1, name, "")]).await);
     }
-    // The root logs the begin and the decision, with a checksum if that is not forced.
+    // The root logs the begin, the call and the decision, with a checksum if that is not forced.
     // The other logs its return, and the end if the server must hear that.
     // An immediate server hears with a Prepare, which the root logs too, as the other does its answer.
     // The root forces an outcome that the other host may have to ask for.
-    let told = [(2, 1), (2, 0)];
-    assert_eq!(costs, [[(3, 0), (1, 0)], [(4, 0), (2, 0)], told, told]);
+    let told = [(3, 1), (2, 0)];
+    assert_eq!(costs, [[(4, 0), (1, 0)], [(5, 0), (2, 0)], told, told]);
 }
 
 #[tokio::test]
 async fn with_two_phase_commit_only_changes_cost_forces() {
     let costs = costs_of_stores(Durability::with_two_phase_commit).await;
-    assert_eq!(costs, [[(7, 0), (3, 0)], [(3, 1), (3, 1)], [(4, 1), (0, 0)], [(3, 1), (4, 1)]]);
+    assert_eq!(costs, [[(7, 0), (3, 0)], [(4, 1), (3, 1)], [(4, 1), (0, 0)], [(4, 1), (4, 1)]]);
 }
 
 #[tokio::test]
 async fn with_the_coordinator_log_only_the_decision_is_forced() {
     let costs = costs_of_stores(Options::from).await;
-    assert_eq!(costs, [[(6, 0), (3, 0)], [(2, 1), (2, 0)], [(4, 1), (0, 0)], [(2, 1), (3, 0)]]);
+    assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (2, 0)], [(4, 1), (0, 0)], [(3, 1), (3, 0)]]);
 }
 
 const EIGHT: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
@@ -127,12 +127,6 @@ async fn cost_of_writes(options: Options, servers: u64, together: bool) -> Cost 
     cost_of_steps(&fleet, &Vec::from_iter(steps)).await
 }
 
-/// The root logs no call that leaves before the first reply has come, and of calls together that may be any number.
-fn assert_cost([(records, forces), other]: Cost, expected: Cost, together: bool) {
-    let records = if together { records.max(expected[0].0) } else { records };
-    assert_eq!([(records, forces), other], expected);
-}
-
 /// How many stores are called, and whether at the same time.
 const CALLS: [(u64, bool); 5] = [(8, true), (1, false), (3, false), (4, false), (8, false)];
 
@@ -140,10 +134,10 @@ const CALLS: [(u64, bool); 5] = [(8, true), (1, false), (3, false), (4, false), 
 async fn the_recoverable_servers_of_a_host_prepare_with_one_force() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.with_two_phase_commit();
-        // The root logs its begin, each later call, its Prepare and its decision. The other logs each redo and each return, its vote
+        // The root logs its begin, each call, its Prepare and its decision. The other logs each redo and each return, its vote
         // and the end.
-        let expected = [(servers + 2, 1), (2 * servers + 2, 1)];
-        assert_cost(cost_of_writes(options, servers, together).await, expected, together);
+        let expected = [(servers + 3, 1), (2 * servers + 2, 1)];
+        assert_eq!(cost_of_writes(options, servers, together).await, expected);
     }
 }
 
@@ -152,8 +146,8 @@ async fn with_the_coordinator_log_they_all_share_the_force_of_the_decision() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.into();
         // There is no Prepare, and a return holds the vote.
-        let expected = [(servers + 1, 1), (2 * servers + 1, 0)];
-        assert_cost(cost_of_writes(options, servers, together).await, expected, together);
+        let expected = [(servers + 2, 1), (2 * servers + 1, 0)];
+        assert_eq!(cost_of_writes(options, servers, together).await, expected);
     }
 }
 

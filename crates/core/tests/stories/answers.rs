@@ -282,3 +282,27 @@ fn a_recheck_beside_a_parallel_call_uses_only_the_links_of_the_calls() {
     stage.call(txn, &[owner, relay, plain]);
     assert_eq!(stage.counter(0, "branches_rechecked"), 1);
 }
+
+/// It could otherwise ask to commit, and be told of the first history's commit.
+#[test]
+fn an_owner_that_is_rolled_back_to_before_its_first_call_is_shown_no_reply() {
+    let [(mut stage, owner, txn), (snapshot, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(12);
+        let owner = stage.owner(0);
+        let stores = [4, 8].map(|host| stage.server(host, "store of earlier work"));
+        stage.warm_up(owner, &stores);
+        let txn = stage.begin(owner);
+        (stage, owner, txn)
+    });
+    let [first, second] = [4, 8].map(|host| stage.server(host, "store"));
+    stage.write_in(txn, owner, first);
+    assert_eq!(stage.returned(owner), Ok(()));
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.set_back(0, snapshot);
+    stage.write_in(txn, owner, second);
+    let is_reply = |it| matches!(it, Some(amalgam_wire::Answer::Reply(_)));
+    assert!(
+        !matches!(stage.next(owner), Some(Notice::Returned(it)) if is_reply(it.result.answer.clone()))
+    );
+}

@@ -4,7 +4,7 @@
 //! its own calls have returned. So when the owner has no call outstanding, nobody has. And a call that
 //! is lost aborts the transaction, so the root of one that commits has the latest ballot of every host.
 //!
-//! A call leaves at once. A root that has locks also logs it, and shows the reply only once that entry is proved:
+//! A call leaves at once. The root also logs each of its calls, and shows the reply only once that entry is proved:
 //! a root that was rolled back may have ended the transaction, and have forgotten that.
 
 use std::time::Duration;
@@ -168,9 +168,7 @@ impl Branch {
             self.pledge = shared.proofs.pledge(cx, digest);
             return self.after_proof(cx, shared, Unproved::Call(host, call.into()));
         }
-        // Until it has locks, the proof of its id will do.
-        let may_carry_reads = !self.rests_on.is_empty() && caller != Caller::Recheck;
-        if self.is_root() && may_carry_reads && !planted!("call-unlogged") {
+        if self.is_root() && caller != Caller::Recheck && !planted!("call-unlogged") {
             self.pledge = shared.proofs.pledge(cx, digest);
         }
         cx.send(host, call);
