@@ -94,6 +94,11 @@ fn campaign(args: &Args) -> anyhow::Result<bool> {
         total("sim_faults"),
         campaign.violations.len(),
     );
+    if let Some(seeds) = campaign.reached.get("sim_stalls_between_branches") {
+        println!(
+            "known issue: in {seeds} of them, six replicas waited for the operator after a rollback"
+        );
+    }
     // Neither clusters of one size nor reverts alone can reach them all.
     let is_varied = args.hosts.is_none() && args.seed & REVERT == 0;
     let missed = if is_varied { campaign.missed_paths() } else { Vec::new() };

@@ -8,6 +8,7 @@ use amalgam_wire::{HostId, fleet::Assurance};
 
 use crate::{
     progress::gate_quorum,
+    truth::Entry,
     world::{Machine, Soundness, World},
 };
 
@@ -78,6 +79,7 @@ impl World {
             is_outranked,
             is_between_branches: report.as_ref().is_some_and(|it| it.is_between_branches)
                 && self.machine_of(ward).was_set_back
+                && self.truth.lineage.has_forked(ward)
                 && !is_intact,
             has_passed,
             is_lost,
@@ -125,14 +127,15 @@ impl World {
                 || hears_all && shown >= needed && !rests_on_one_disk && !is_majority_behind)
     }
 
-    /// Whether three of these guardians' logs end alike, which leaves any other branch without a quorum of six.
+    /// Whether three of these guardians' logs lie on one branch, which leaves any other branch without a quorum of six.
     fn agree_on_a_branch<'a>(&self, ward: HostId, logs: impl Iterator<Item = &'a Member>) -> bool {
         let end_of = |it: &Member| {
             let state = self.machine_of(it.host).daemon.as_ref()?.host.replicas().state(ward)?;
-            Some((state.roster.epoch, state.last, state.checksum))
+            Some(Entry::new(ward, state.roster.epoch, state.last, state.checksum))
         };
         let ends = Vec::from_iter(logs.filter(|it| it.host != ward).filter_map(end_of));
-        ends.iter().any(|end| ends.iter().filter(|&it| it == end).count() >= 3)
+        let lineage = &self.truth.lineage;
+        ends.iter().any(|&end| ends.iter().filter(|&&it| lineage.leads_to(it, end)).count() >= 3)
     }
 
     /// Whether enough of the fleet is in reach to tell a host that its group has other members by now.
@@ -155,9 +158,19 @@ impl World {
             && (0..self.mix.hosts()).any(must_wait)
         {
             self.count("sim_words_asked_for", 1);
+            let stalls = (0..self.mix.hosts()).filter(|&it| self.is_stalled_by_a_fork(it)).count();
+            if stalls > 0 {
+                self.count("sim_stalls_between_branches", stalls as u64);
+            }
             self.vouch();
             (0..self.mix.hosts()).for_each(|ward| self.refound_if_asked(ward));
         }
+    }
+
+    /// It breaks a promise, but is a known issue: journal/bugs/reboot-between-two-branches.md.
+    fn is_stalled_by_a_fork(&self, ward: HostId) -> bool {
+        let kept = self.kept_at_gate(ward, &self.members(ward));
+        kept.into_iter().any(|host| self.member(host, ward).is_between_branches)
     }
 
     /// No word is true of a restored survivor. So if it leaves two newcomers with one sound copy, and they

@@ -7,7 +7,7 @@ use std::{
 };
 
 use amalgam_core::{State, Time};
-use amalgam_wire::{HostId, Reason, TxnId};
+use amalgam_wire::{HostId, Reason, TxnId, peer::ClaimService};
 
 use crate::{
     actors::{Role, Service},
@@ -20,12 +20,14 @@ use crate::{
 /// After a host is back, others may for this long still believe that it is not.
 pub const GRUDGE: Duration = ms(1000);
 
+/// A host gives up a move that has not begun by then.
+const MOVE_TIME_MAX: Duration = ms(5000);
+
 #[derive(Default)]
 pub struct Health {
     hosts: BTreeMap<HostId, Record>,
     next_look_at: Time,
-    /// When the roaming store was last claimed, or seen to run nowhere.
-    pub roamed_until: Time,
+    roaming: Roaming,
     /// When each host last asked each group to answer its fence.
     fenced_at: BTreeMap<(HostId, HostId), Time>,
     /// The last look at which a process that waits for a transaction's end was not owed it.
@@ -48,6 +50,18 @@ struct Record {
     is_full: bool,
     /// Its group changed members, or was about to.
     moved_until: Time,
+}
+
+/// The last times at which the roaming store had a reason to turn calls away.
+#[derive(Default)]
+struct Roaming {
+    /// The operator's word to name it or to change its standbys, or a claim for a move that was ordered.
+    operated_at: Time,
+    /// When each host was last ordered to take it.
+    ordered_at: BTreeMap<HostId, Time>,
+    /// Each of these two counts only if it followed a fault or the operator.
+    claimed_at: Time,
+    vacant_at: Time,
 }
 
 impl Health {
@@ -91,11 +105,49 @@ impl Health {
     pub fn note_move(&mut self, ward: HostId, now: Time) {
         self.record(ward).moved_until = now;
     }
+
+    pub fn note_new_standbys(&mut self, now: Time) {
+        self.roaming.operated_at = now;
+    }
+
+    pub fn note_order_to_take(&mut self, host: HostId, now: Time) {
+        self.roaming.ordered_at.insert(host, now);
+    }
 }
 
 impl World {
     pub fn note_illness(&mut self, id: MachineId, until: Time) {
         self.health.note_illness(self.machines[id].host, until);
+    }
+
+    /// A claim excuses failures only if it has a cause itself.
+    pub fn note_claim(&mut self, claim: &ClaimService) {
+        let (now, roaming) = (self.now(), &self.health.roaming);
+        let ordered_at = roaming.ordered_at.get(&claim.claimer);
+        if claim.is_planned && ordered_at.is_some_and(|&at| now <= at + MOVE_TIME_MAX + GRUDGE) {
+            self.health.roaming.operated_at = now;
+        } else if now <= self.roaming_provoked_until().max(roaming.vacant_at + LOOK_INTERVAL) {
+            self.health.roaming.claimed_at = now;
+        } else {
+            self.count("sim_needless_claims", 1);
+        }
+    }
+
+    /// Until when the operator, or trouble among its hosts, may set the roaming store moving.
+    fn roaming_provoked_until(&self) -> Time {
+        let hosts = (0..self.mix.workload.roaming_hosts).filter(|&it| !self.is_removed(it));
+        let hosts = BTreeSet::from_iter(hosts);
+        let troubles = hosts.iter().map(|&host| self.troubled_until(host));
+        let operated_at = self.health.roaming.operated_at;
+        troubles.fold(self.network.troubled_until(&hosts).max(operated_at) + GRUDGE, Time::max)
+    }
+
+    fn look_for_vacancy(&mut self) {
+        let (now, Roaming { claimed_at, vacant_at, .. }) = (self.now(), &self.health.roaming);
+        let goes_on = now <= *claimed_at + GRUDGE || now <= *vacant_at + 2 * LOOK_INTERVAL;
+        if self.roaming_host().is_none() && (goes_on || now <= self.roaming_provoked_until()) {
+            self.health.roaming.vacant_at = now;
+        }
     }
 
     /// Follows every event, and draws no dice.
@@ -106,9 +158,7 @@ impl World {
         if self.health.next_look_at <= self.now() {
             self.health.next_look_at = self.now() + LOOK_INTERVAL;
             (0..self.machines.len()).for_each(|id| self.examine(id));
-            if self.roaming_host().is_none() {
-                self.health.roamed_until = self.now();
-            }
+            self.look_for_vacancy();
             self.judge_decisions_of_the_well();
             self.judge_cycles_of_the_well();
         }
@@ -191,6 +241,14 @@ impl World {
         });
     }
 
+    /// Until when a host may fail calls, or others may believe that it does.
+    fn troubled_until(&self, host: HostId) -> Time {
+        match self.health.of(host) {
+            record if record.is_closed || self.is_excused(host) => self.now(),
+            record => record.closed_until.max(self.leads_majority_since(host)) + GRUDGE,
+        }
+    }
+
     fn judge_complaint(&mut self, Complaint { txn, abort, begun_at }: Complaint) {
         let (now, hosts) = (self.now(), self.truth.hosts_of(txn));
         let troubled_until = |&host: &HostId| {
@@ -198,8 +256,7 @@ impl World {
             match abort.reason() {
                 Reason::Overload if record.is_full => now,
                 Reason::Overload => record.full_until,
-                _ if record.is_closed || self.is_excused(host) => now,
-                _ => record.closed_until.max(self.leads_majority_since(host)) + GRUDGE,
+                _ => self.troubled_until(host),
             }
         };
         // A host that redeems a stray token is called, and refuses like any other.
@@ -211,8 +268,9 @@ impl World {
             hosts.contains(&lost) && hosts.iter().any(knows)
         };
         let is_fencing = |lost| hosts.contains(&lost) && self.has_fenced_in_vain(lost, begun_at);
-        let has_roamed =
-            self.truth.has_called_roaming(txn) && begun_at <= self.health.roamed_until + GRUDGE;
+        let Roaming { operated_at, claimed_at, vacant_at, .. } = self.health.roaming;
+        let has_roamed = self.truth.has_called_roaming(txn)
+            && begun_at <= operated_at.max(claimed_at).max(vacant_at) + GRUDGE;
         let has_cause = hosts.iter().chain(strays).any(|host| begun_at <= troubled_until(host))
             || abort.reason() == Reason::Failure && has_roamed
             || abort.reason() == Reason::Failure && abort.lost_host.is_some_and(is_shunned)
@@ -226,10 +284,9 @@ impl World {
     fn has_fenced_in_vain(&self, host: HostId, since: Time) -> bool {
         let mut fences = self.health.fenced_at.range((host, 0)..=(host, HostId::MAX));
         fences.any(|(&(_, birth), &at)| {
-            // A birth host that is closed cannot answer, and a takeover takes its time.
-            let answers_from = self
-                .in_reach_of_majority_since(host, birth)
-                .max(self.health.of(birth).closed_until);
+            // A takeover takes its time, which the judge of decisions bounds.
+            let answers_from =
+                self.in_reach_of_majority_since(host, birth).max(self.health.of(birth).ill_until);
             since <= at + GRUDGE && (self.is_excused(birth) || since <= answers_from + GRUDGE)
         })
     }

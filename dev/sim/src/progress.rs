@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use amalgam_core::{Host, Time, replica::Standing};
-use amalgam_wire::{HostId, Outcome, TxnId};
+use amalgam_wire::{HostId, Outcome, TxnId, replica::Position};
 
 use crate::{
     actors::Role,
@@ -14,6 +14,22 @@ use crate::{
 
 pub const DECISION_TIME_MAX: Duration = ms(5000);
 pub const LOOK_INTERVAL: Duration = ms(100);
+/// More than a small ledger waits for its save.
+const SAVE_PAUSE: Duration = ms(1500);
+/// The save that was due, the trim that follows it, and the save that the trim calls for.
+const SAVES_TO_REST: u32 = 3;
+/// For some time after the last transaction, hosts log that they release redo and forget outcomes.
+const PAUSES_TO_REST_MAX: u32 = 20;
+
+#[derive(Default)]
+struct LogState {
+    ends: Vec<Position>,
+    cleanings: u64,
+}
+
+fn cleanings(daemon: &mut Host) -> u64 {
+    daemon.outbox().counters().find(|&(event, _)| event == "cleanings").map_or(0, |(_, it)| it)
+}
 
 /// How many sound replicas of a group it takes to meet every majority.
 pub fn gate_quorum(replicas: usize) -> usize {
@@ -63,6 +79,43 @@ impl World {
                 return require!(self.truth, false, Rest, "after {within:?}, {unrest}");
             }
         }
+    }
+
+    /// A log that seems at rest may only be waiting for its next save. This runs until none has been cleaned for
+    /// longer than that wait, and then judges the disks' sizes.
+    pub fn expect_cleaning_to_end(&mut self) {
+        if self.is_any_excused() {
+            return;
+        }
+        let quiet = SAVE_PAUSE + self.longest_pause_for_news();
+        let (mut before, mut spells) = (self.log_states(), vec![0; self.machines.len()]);
+        for _ in 0..PAUSES_TO_REST_MAX {
+            self.run_until(self.now() + quiet);
+            let after = self.log_states();
+            let mut has_cleaned = false;
+            for (id, (old, new)) in before.iter().zip(&after).enumerate() {
+                let (is_idle, is_cleaned) = (old.ends == new.ends, old.cleanings != new.cleanings);
+                has_cleaned |= is_cleaned;
+                spells[id] = if is_idle { spells[id] + u32::from(is_cleaned) } else { 0 };
+                let (host, ends) = (self.machines[id].host, spells[id] <= SAVES_TO_REST);
+                require!(self.truth, ends, Rest, "host {host} cleans its idle log again and again");
+            }
+            if !has_cleaned || self.truth.violation().is_some() {
+                return self.expect_rest(DECISION_TIME_MAX);
+            }
+            self.count("sim_cleanings_resumed", 1);
+            before = after;
+        }
+        require!(self.truth, false, Rest, "the logs of an idle fleet keep growing");
+    }
+
+    fn log_states(&mut self) -> Vec<LogState> {
+        let state = |host: &mut Host| LogState {
+            ends: host.replicas().reports().iter().map(|it| it.last).collect(),
+            cleanings: cleanings(host),
+        };
+        let daemons = self.machines.iter_mut().map(|machine| machine.daemon.as_mut());
+        daemons.map(|daemon| daemon.map(|it| state(&mut it.host)).unwrap_or_default()).collect()
     }
 
     /// A storm that delays each read of a readback may leave logs of any length, since nothing is cleaned
@@ -124,8 +177,7 @@ impl World {
 
     fn cleanings(&mut self) -> u64 {
         let daemons = self.machines.iter_mut().filter_map(|machine| machine.daemon.as_mut());
-        let counters = daemons.flat_map(|daemon| daemon.host.outbox().counters());
-        counters.filter(|&(event, _)| event == "cleanings").map(|(_, count)| count).sum()
+        daemons.map(|daemon| cleanings(&mut daemon.host)).sum()
     }
 
     fn unrest(&self) -> Option<String> {

@@ -169,6 +169,7 @@ impl World {
         self.ambush();
         self.expect_release(RELEASE_TIME_MAX);
         self.harassment();
+        self.expect_cleaning_to_end();
         audit
     }
 

@@ -57,6 +57,9 @@ impl World {
         } else {
             let id = self.current[self.dice.pick(&service.candidates) as usize];
             let result = self.command(id, |host, now| host.take_service(now, ROAMING));
+            if result == Some(Ok(())) {
+                self.health.note_order_to_take(self.machines[id].host, self.now());
+            }
             trace!(self, id, "FAULT takes the service: {result:?}");
         }
     }

@@ -95,6 +95,11 @@ impl World {
         if self.mix.config.placement.state(host) != Some(State::Active) {
             self.health.note_closed(host, self.now());
         }
+        if self.machines[id].map.services() != self.mix.config.placement.services()
+            && host < self.mix.workload.roaming_hosts
+        {
+            self.health.note_new_standbys(self.now());
+        }
         self.machines[id].map = self.mix.config.placement.clone();
         self.tell_daemon(id, Input::Map(self.mix.config.placement.clone()));
     }

@@ -172,7 +172,7 @@ impl Truth {
     pub fn keep(&mut self, txn: TxnId, host: HostId, service: Service) {
         let instant = self.tick();
         if let Some(fork) = self.fork_met_by(txn) {
-            fork.kept.entry((txn, host, service)).or_insert(instant);
+            fork.ends.entry((txn, host, service)).or_default().push((instant, true));
         }
         self.note_fate(txn, true, Hearer::Server(host));
     }
@@ -181,7 +181,7 @@ impl Truth {
     pub fn undo(&mut self, txn: TxnId, host: HostId, service: Service) {
         let instant = self.tick();
         match self.fork_met_by(txn) {
-            Some(fork) => drop(fork.undone.insert((txn, host, service), instant)),
+            Some(fork) => fork.ends.entry((txn, host, service)).or_default().push((instant, false)),
             None => self.note_fate(txn, false, Hearer::Server(host)),
         }
     }

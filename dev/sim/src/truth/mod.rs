@@ -17,6 +17,7 @@ mod cells;
 mod diaries;
 mod fates;
 mod heirs;
+mod lineage;
 mod old_copies;
 mod reverts;
 mod views;
@@ -30,6 +31,7 @@ use amalgam_wire::{HostId, Token, TxnId};
 pub use self::{
     cells::{AccessId, Cell, Currency, Generation, StoreId},
     fates::{Attempt, Complaint, Hearer},
+    lineage::Entry,
     old_copies::HostCopy,
     views::Knowledge,
 };
@@ -104,6 +106,7 @@ pub struct Truth {
     pub retention: Duration,
     /// Whether the hosts have room for only a few transactions.
     pub crowded: bool,
+    pub lineage: lineage::Lineage,
     instant: Instant,
     /// Only the first, since the rest may follow from it.
     violation: OnceCell<Violation>,

@@ -33,10 +33,17 @@ pub struct Fork {
     hearers: BTreeMap<(TxnId, bool), Hearer>,
     /// Those of late calls, which no owner is shown. Either history may have made them in vain.
     pub(super) late_accesses: Vec<AccessId>,
-    /// When a server that had promised last heard of an abort.
-    pub(super) undone: BTreeMap<(TxnId, HostId, Service), Instant>,
-    /// When a server first heard of a commit.
-    pub(super) kept: BTreeMap<(TxnId, HostId, Service), Instant>,
+    /// Each time that a server heard of a commit, or of an abort after its promise, and which it was.
+    pub(super) ends: BTreeMap<(TxnId, HostId, Service), Vec<(Instant, bool)>>,
+}
+
+/// Whether a server has heard that a write was aborted. Once it has committed the write, the other life may call
+/// it under the same id, and an abort that follows such a call is that life's.
+fn is_undone(written_at: Instant, ends: &[(Instant, bool)], alien_calls: &[Instant]) -> bool {
+    let mut later = ends.iter().filter(|&&(at, _)| written_at < at);
+    let Some(&(kept_at, is_kept)) = later.next() else { return false };
+    let is_alien = |until| alien_calls.iter().any(|call| (kept_at..until).contains(call));
+    !is_kept || later.any(|&(at, committed)| !committed && !is_alien(at))
 }
 
 fn first_life(txn: TxnId) -> TxnId {
@@ -313,29 +320,39 @@ impl Truth {
     /// A server may undo the work of a history that has lost. Away from the reverted machine, it undoes no other.
     fn judge_undone(&self) {
         let Some(fork) = &self.fork else { return };
-        for (&life, _) in self.attempts.iter().filter(|(_, it)| it.is_committed()) {
+        for (&life, attempt) in self.attempts.iter().filter(|(_, it)| it.is_committed()) {
             for write in self.writes_of(life).into_iter().map(|id| self.cells[id]) {
                 let store = write.cell.store;
                 let part = (id_of(life), store.host, store.service);
-                let Some(&undone_at) = fork.undone.get(&part) else { continue };
-                // After it has committed this write, the other life may call it again, and is what it undoes.
-                let is_called_again = |&kept_at: &Instant| {
-                    let mut calls = self.cells.accesses.iter().filter(|it| it.cell.store == store);
-                    write.at < kept_at
-                        && calls.any(|it| {
-                            id_of(it.txn) == part.0 && (kept_at..undone_at).contains(&it.at)
-                        })
-                };
-                let is_undone = store.host != fork.host
-                    && write.at < undone_at
-                    && !fork.kept.get(&part).is_some_and(is_called_again);
+                let Some(ends) = fork.ends.get(&part) else { continue };
+                let calls = self.cells.accesses.iter().zip(0..).filter(|(it, id)| {
+                    it.cell.store == store
+                        && id_of(it.txn) == part.0
+                        && !attempt.accesses.contains(id)
+                });
+                let alien_calls = Vec::from_iter(calls.map(|(it, _)| it.at));
                 require!(
                     self,
-                    !is_undone,
+                    store.host == fork.host || !is_undone(write.at, ends, &alien_calls),
                     Atomicity,
                     "{life} committed, but aborted for {store:?}"
                 );
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_undone;
+
+    #[test]
+    fn only_a_call_of_the_other_life_between_the_commit_and_an_abort_excuses_that_abort() {
+        let kept_first = [(5, false), (20, true), (40, false), (60, false)];
+        assert!(!is_undone(10, &kept_first, &[30]));
+        for calls in [&[][..], &[15], &[50], &[70]] {
+            assert!(is_undone(10, &kept_first, calls), "{calls:?}");
+        }
+        assert!(is_undone(10, &[(20, false), (40, true), (60, false)], &[30, 50]));
     }
 }

@@ -249,6 +249,9 @@ impl World {
     /// Tells the truth what only a host's outputs show.
     fn observe(&mut self, id: MachineId, output: &Output) {
         let host = self.machines[id].host;
+        if let Output::Message(_, Message::Replica(message)) = output {
+            self.truth.lineage.note(message);
+        }
         match output {
             Output::Message(_, Message::Abort(it)) if it.txn.birth == host => {
                 self.truth.doom(it.txn);
@@ -277,8 +280,8 @@ impl World {
                     self.health.note_fence(host, fence.birth, self.now());
                 }
             }
-            Output::Message(_, Message::ClaimService(_) | Message::ClaimAnswer(_)) => {
-                self.health.roamed_until = self.now();
+            Output::Message(_, Message::ClaimService(claim)) if claim.claimer == host => {
+                self.note_claim(claim);
             }
             Output::Notice(_, Notice::End(end)) if end.txn.birth == host && !end.committed => {
                 self.truth.doom(end.txn);
