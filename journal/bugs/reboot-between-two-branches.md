@@ -14,4 +14,6 @@ The fifth guardian cannot tell its disk from a backup. If it was restored, it ma
 None is safe: the six replicas hold the same bits in all three histories.
 
 ## Tests
-`a_rebooted_guardian_between_two_equal_branches_waits_for_the_operator` demands the wait, its report and its end. The simulator's operator gives that word.
+`six_replicas_open_by_themselves_beside_a_rollback_and_an_old_disk` is expected to fail.
+`a_rebooted_guardian_between_two_equal_branches_waits_for_the_operator` demands the wait, its report and its end.
+The simulator excuses the wait only if it has itself seen two entries sent for one place, and no three other guardians lie on one branch. Its operator then gives that word, and `amalgam sim` says in how many seeds.

@@ -17,4 +17,4 @@ The guardian sends `CaughtUp` to the leader as soon as its disk takes entries ag
 A shorter retry was not tried: it would add packets when the network is full, which is what the longer one is there to prevent.
 
 ## Tests
-Seed 1309 is among the standing seeds. There is no story yet.
+`a_guardian_that_has_dropped_entries_asks_for_them_as_soon_as_its_disk_has_caught_up`. It also shows that the force waits for the retry if that message is lost.

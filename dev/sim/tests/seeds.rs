@@ -6,8 +6,8 @@ use amalgam_sim::{
     Campaign, Case, Cost, DEFAULTS, LAST_CALLS, SEEDS_FOR_RARE_PATHS, TWIN, VETOES, cost, run,
 };
 
-/// Each of these once failed. What a seed does changes with the code, so each bug that they found in
-/// a host also has a story among the tests of the core.
+/// Each of these once failed. What a seed does changes with the code, so most no longer play their bugs. A bug
+/// that a seed finds in a host needs a story among the tests of the core.
 #[rustfmt::skip]
 const ONCE_FAILED: &[u64] = &[
     29, 41, 159, 223, 466, 1028, 1302, 1589, 1726, 1757, 1864, 5004, 5110, 7082, 9083, 9341, 11384, 12181,
@@ -21,7 +21,7 @@ const ONCE_FAILED: &[u64] = &[
     140963457, 770570681, 7203816, 6021898, 5003017, 25322, 104285, 201002469, 2199223258089,
     2199223263892, 2199223264365, 2199023258508, 5004371, 2199032355565, 2199031362172,
     2199032356951, 1099821695823, 1099821720803, 70368744179182, 70368744179738, 70368744179846,
-    70368744181805,
+    70368744181805, 281088611,
 ];
 
 #[test]

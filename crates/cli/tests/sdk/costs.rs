@@ -114,6 +114,24 @@ async fn with_the_coordinator_log_only_the_decision_is_forced() {
     assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (2, 0)], [(4, 1), (0, 0)], [(3, 1), (3, 0)]]);
 }
 
+/// The costs above leave out transactions with a late proof, so this shows that those are the exception. A host calls a
+/// proof late only if it takes much longer than the last few did, so most are in time on a busy machine too.
+#[tokio::test]
+async fn most_commits_have_no_late_proof() {
+    const COMMITS: u64 = 400;
+    let fleet = busy_fleet().await;
+    fleet.add_store(1, "disk", Options::from(Durability::Recoverable)).await;
+    for store in ["warm", "disk"] {
+        let mut unlucky = 0;
+        for _ in 0..COMMITS {
+            let (_, before) = spent(&fleet).await;
+            fleet.call(1, store, "put a 1").await;
+            unlucky += u64::from(spent(&fleet).await.1 != before);
+        }
+        assert!(unlucky < COMMITS / 2, "{unlucky} commits to {store} had a late proof");
+    }
+}
+
 const EIGHT: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 
 /// What it costs to write to so many of eight stores on host 1.

@@ -234,3 +234,32 @@ fn a_gap_that_nobody_can_fill_keeps_no_other_servers_records_from_being_fetched(
     stage.pass_ms(20_000);
     assert_eq!(incomplete(&mut stage), ["a"]);
 }
+
+#[test]
+fn a_guardian_that_has_dropped_entries_asks_for_them_as_soon_as_its_disk_has_caught_up() {
+    for is_heard in [true, false] {
+        let (mut stage, server) = stage();
+        let others = [1, 2, 7].map(|host| stage.server(host, "s"));
+        stage.crash(3);
+        stage.hang_disks([2]);
+        for lsn in 0..40 {
+            for other in others {
+                stage.ask(other, Write { lsn, txn: None, data: vec![0; RECORD_BYTES].into() });
+                stage.ask(other, Force { tag: lsn });
+            }
+            stage.pass_ms(5);
+        }
+        stage.ask(server, Write { lsn: 0, txn: None, data: vec![0].into() });
+        stage.ask(server, Force { tag: 0 });
+        stage.pass_ms(20);
+        assert!(stage.counter(2, "appends_shed") > 0 && stage.next(server).is_none());
+
+        stage.lose(move |_, _, it| !is_heard && matches!(body(it), Some(Body::CaughtUp(_))));
+        stage.resume_disks();
+        if !is_heard {
+            assert!(stage.next(server).is_none(), "only the leader's next retry is left");
+            stage.pass_ms(1000);
+        }
+        hears!(stage, server, Forced);
+    }
+}

@@ -120,6 +120,19 @@ fn a_rebooted_guardian_between_two_equal_branches_waits_for_the_operator() {
     assert!(!stage.host(3).replicas().state(0).unwrap().at_gate);
 }
 
+/// journal/bugs/reboot-between-two-branches.md
+#[test]
+#[should_panic(expected = "six running replicas wait between two branches")]
+fn six_replicas_open_by_themselves_beside_a_rollback_and_an_old_disk() {
+    let mut stage = fork_beside(|stage| stage.backup(3), &[4, 5]);
+    if !stage.status(0).open {
+        let stall = stage.host(3).replicas().stall(0).unwrap();
+        assert!(stall.contains("logs differ"), "{stall}");
+        panic!("six running replicas wait between two branches");
+    }
+    assert_commits_kept(stage);
+}
+
 #[test]
 fn three_old_disks_lose_no_commit_although_its_fourth_copy_is_a_second_late() {
     let mut stage = stage_of(6);
