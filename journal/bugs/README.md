@@ -959,6 +959,11 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a power loss, the last few retries can be turned away from a busy key for seconds](last-retries-starved-at-a-busy-key.md) | fixed |
 |  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | **open** |
 |  | [Parallel calls abort as `failure` while a link that none of them uses is cut](recheck-needs-a-link-that-no-call-uses.md) | fixed |
+|  | [Hand-overs that nobody took go on shrinking other users' shares of transactions after they have ended](ended-hand-overs-shrink-others-shares.md) | **open** |
+|  | [A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql](java-dump-that-another-role-loads-is-served.md) | **open** |
+|  | [A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function](java-pool-misses-the-proxys-indirect-write.md) | **open** |
+|  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | **open** |
+|  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -1,0 +1,13 @@
+# A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql
+
+Found by an independent check. Open.
+
+**Kind:** wrong answer.
+
+**Promise:** a transaction sees no half of a commit, and a pool refuses a database that is being loaded from a dump.
+
+**Steps:** commit a bill with a call to a store. Make the database anew, and as `postgres` load its schema and then its data with `psql`, while the program runs. While a large table loads, a transaction sees the store's half and no bill, and commits.
+
+**Repeated:** 2 of 2 runs. Builds before `Dumps` had no such check at all. **Control:** if the pool's own role loads it, the pool waits.
+
+**Cause:** `Dumps.POSTGRES_LOADER` needs `state` or `state_change`, and `pg_stat_activity` hides both for another role's session.
