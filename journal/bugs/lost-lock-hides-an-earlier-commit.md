@@ -1,4 +1,4 @@
-# An owner whose host has just been deposed or rolled back can see a later commit and miss an earlier one, before it aborts
+# An owner that has lost a lock can see a later commit and miss an earlier one, if it has another call outstanding or its host has just been deposed
 
 Found by reading, and then played in a test. Open.
 
@@ -13,9 +13,11 @@ If a transaction rests on several hosts, its root now *rechecks* them before it 
 - A branch that has not voted can lose its locks alone, as when PostgreSQL or its adapter restarts. It gets a confirmation, which takes one and a half round trips. That closes the case that was found.
 - A store has voted, and keeps its locks until the birth group aborts the transaction. The root can miss that only if it was deposed or rolled back. So it has an entry proved, if its last proof is twelve round trips old.
 
-A store whose host still has a call in hand has not voted either, so the standard mix has one confirmation in 2.5 transactions. A small fleet on a full network then recovered too slowly, until a congested host spaced its entries up to 12 ms apart, in place of 8.
+With these packets and those of begins, a small fleet on a full network recovered too slowly, until a congested host spaced its entries up to 12 ms apart, in place of 8.
 
 ## What is left
+While another call is outstanding, no branch gets a confirmation. An independent check showed that it could bring a ballot which names a running call, so that a quick reply waited for a slow one. Of parallel calls, only the last reply is rechecked.
+
 A takeover and two commits take about twelve round trips. They can be quicker on other links than the root's, and a machine that is frozen or rolled back does not count the time.
 
 ## What was tried

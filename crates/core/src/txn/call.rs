@@ -235,7 +235,7 @@ impl Calls {
     }
 
     /// The last few, newest first.
-    pub fn latest(&self) -> impl Iterator<Item = &Call> {
+    fn latest(&self) -> impl Iterator<Item = &Call> {
         self.by_sequence.values().rev().take(8)
     }
 

@@ -280,7 +280,11 @@ fn a_recheck_beside_a_parallel_call_uses_only_the_links_of_the_calls() {
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, slow);
     stage.call(txn, &[owner, relay, plain]);
-    assert_eq!(stage.counter(0, "branches_rechecked"), 1);
+    assert_eq!(stage.counter(0, "branches_rechecked"), 0, "the reply could wait for the slow call");
+    let call = hears!(stage, slow, Invoke).call;
+    stage.reply(slow, call);
+    assert_eq!(stage.returned(owner), Ok(()));
+    assert_eq!(stage.counter(0, "branches_rechecked"), 2);
 }
 
 /// It could otherwise ask to commit, and be told of the first history's commit.

@@ -74,15 +74,12 @@ impl Branch {
         if came_at <= done || done < asked {
             return came_at <= done;
         }
+        // A confirmation could bring a ballot that names a running call, and the reply would then wait for that.
+        if !self.calls.is_empty() {
+            return true;
+        }
         let is_unsure =
             |host| host != cx.config.host && Some(host) != sender && !self.ballots.has_voted(host);
-        // A return that only waits for its proof will most likely bring the vote.
-        let brings_vote = |it: &Call| {
-            it.is_returning && matches!(it.callee, Callee::Peer(host) if is_unsure(host))
-        };
-        if self.calls.latest().any(brings_vote) {
-            return false;
-        }
         // Only the links of its calls are known to work, so the others are asked through their superiors.
         let paths = self.ballots.paths_to(|it| is_unsure(it.host));
         let hosts = Vec::from_iter(self.callees_so_far().filter(|it| paths.contains(it)));
