@@ -181,6 +181,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [Models](gate-model.md) | Is each rule of the gate, of commit and of the detector needed? | Yes: each has a counter-example without it |
 | [Models of the coordinator log](coordinator-log-model.md) | Does it hold in deep trees, at old copies, and through crashes in a restart? | Yes, with 41 rules, each of which has a counter-example. Seven were missing or loosely worded |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and availability? | Measured in alternating runs |
+| [Proved ids and rechecked locks](proved-ids-and-rechecks.md) | Can a round trip before each begin and reply end two wrong answers? | Perhaps. The first try brought worse bugs, and was undone |
 | [Planted bugs](planted-bugs.md) | Can the tests fail? | They catch every one now, but some only by a scripted test |
 | [Fuzzing](fuzzing.md) | How do we get behind the parser? | By mutating the traffic of a working cluster |
 | [What the simulator cannot reach](second-attack.md) | What does reading find after a million seeds? | Four bugs, one of which erased every log |

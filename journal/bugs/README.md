@@ -801,7 +801,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`fleet replace` misses an edit that only the dead host's config had, if no `fleet` command has run since](replace-misses-a-late-edit.md) | fixed |
 |  | [With six replicas, a second use of an added host's first disk beside two lost disks could lose commits](reused-founder-hides-lost-disks-of-six.md) | fixed |
 |  | [A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction](reverted-reader-hears-two-answers.md) | fixed |
-|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | fixed |
+|  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
 |  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | fixed |
 |  | [A slow service or an uneven network held back all owners of a host](slow-service-holds-back-all-owners.md) | fixed |
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
@@ -839,7 +839,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | fixed |
 |  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
-|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | fixed |
+|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
 |  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | fixed |
@@ -956,10 +956,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A statement through the PostgreSQL proxy could get 0A000, and not 40001, when its transaction aborted elsewhere](postgres-abort-elsewhere-passes-for-a-veto.md) | fixed |
 |  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
 |  | [A slow CREATE TABLE ... AS SELECT in another database of a MariaDB server makes all of a Java pool's transactions time out](java-pool-stalls-behind-another-databases-report.md) | **open** |
-|  | [After a power loss, the last few retries can be turned away from a busy key for seconds](last-retries-starved-at-a-busy-key.md) | fixed |
-|  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | **open** |
+|  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | fixed |
 |  | [Parallel calls abort as `failure` while a link that none of them uses is cut](recheck-needs-a-link-that-no-call-uses.md) | fixed |
-|  | [Hand-overs that nobody took go on shrinking other users' shares of transactions after they have ended](ended-hand-overs-shrink-others-shares.md) | **open** |
+|  | [Hand-overs that nobody took go on shrinking other users' shares of transactions after they have ended](ended-hand-overs-shrink-others-shares.md) | fixed |
 |  | [A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql](java-dump-that-another-role-loads-is-served.md) | **open** |
 |  | [A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function](java-pool-misses-the-proxys-indirect-write.md) | **open** |
 |  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | **open** |

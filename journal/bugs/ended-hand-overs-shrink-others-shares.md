@@ -1,6 +1,6 @@
 # Hand-overs that nobody took go on shrinking other users' shares of transactions after they have ended
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 Kind: other (minor). It came with "Prove an id before its owner gets it, and recheck locks before a reply".
 
@@ -13,3 +13,9 @@ Two of two runs. If the first user just leaves its transactions, or on the build
 
 ## The cause
 `check_amounts` sums `used` over all users. But `forget_ended_offers` runs only for a user who is itself at its limit, so an absent user's ended offers count until the daemon restarts. They also add up slowly in ordinary use.
+
+## The fix
+Other users' hand-overs no longer count against a share.
+
+## Tests
+`hand_overs_that_nobody_took_leave_other_users_their_share`, which was not run without the fix.

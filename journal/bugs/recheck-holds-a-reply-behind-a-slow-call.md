@@ -1,6 +1,6 @@
 # With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 Kind: hang or crash. It came with "Prove an id before its owner gets it, and recheck locks before a reply".
 
@@ -16,3 +16,6 @@ Three of three tries time out. With stores that vote in their replies, or with t
 ## The cause
 The recheck's confirmation fetches a new ballot from host 2. Its `taken` names host 1's call, which is still running, and which only host 1's return can confirm. So `is_accounted_for` turns false for a reply that was accounted for when it came.
 Before, that could happen only if the owner's own parallel calls met on one host.
+
+## The fix
+The recheck is [undone](../proved-ids-and-rechecks.md). No test plays this hang.

@@ -9,7 +9,7 @@ One call went through a relay to a plain two-phase server, whose host was cut of
 While calls were outstanding, the root rechecked each host directly.
 
 ## The fix
-It asks only hosts that it has called, and they pass the question down the tree.
+The recheck is [undone](../proved-ids-and-rechecks.md).
 
 ## Tests
-`a_recheck_beside_a_parallel_call_uses_only_the_links_of_the_calls`.
+`parallel_calls_need_only_their_own_links`.

@@ -1,22 +1,17 @@
 # After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was
 
-Found by the audit. Fixed.
+Found by the audit. Open.
 
 ## How it showed
-A machine was rolled back with its memory, under a hypervisor that shows no generation. It gave out an id again under which it had committed. The second owner could not commit, but `outcome` answered for the first.
+A machine is rolled back with its memory, under a hypervisor that shows no generation. It gives out an id again under which it had committed. The second owner is shown nothing and cannot commit, but `outcome` answers for the first.
 
 ## The cause
-An id was given out before any other machine had heard of it.
+An id is given out before any other machine has heard of it. The rolled-back machine holds the same bits as one that was only paused, so it gives the same id.
 
-## The fix
-An owner gets its id only once an entry that names it is proved. A machine that has forgotten such an entry gets no other proved.
-A transaction that was open at the snapshot still has one id in both histories, since it is one transaction.
-
-Random bits in each id would take 64 bits for each of a day's outcomes, where a log keeps one, and the machine's randomness may go back too. A lease fails since its clock does.
-
-## What it costs
-A begin takes a round trip to the guardians, or a force after 10 idle seconds, and fails without a majority. It holds no lock meanwhile.
-It takes six packets, unless it shares an entry with other work. [It cannot replace the proof of the first call](rolled-back-owner-is-told-of-anothers-commit.md).
+## What was tried
+- A proof before each begin is sound. It [was built and undone](../proved-ids-and-rechecks.md), and is worth another try. It adds a round trip and a log entry to every transaction, and no transaction could begin while guardians are slow.
+- Random bits in each id are sound if the machine's randomness does not go back too. But a log keeps a day's outcomes at one bit each, and would need 64 bits or more, in a new format. Tokens, events and users' databases hold ids too.
+- Leasing ids for a time fails, since the clock goes back with the machine.
 
 ## Tests
-`a_machine_that_is_rolled_back_gives_out_no_id_again`.
+`a_machine_that_is_rolled_back_gives_out_no_id_again` is expected to fail, with six replicas.

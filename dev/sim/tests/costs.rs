@@ -6,22 +6,22 @@ use amalgam_sim::{Shape, TotalCost, total_cost};
 type Limits = [(Shape, f64, u64, u64, u64); 6];
 
 const WHEN_BUSY: Limits = [
-    (Shape::OneHost, 3.0, 1, 8, 24),
-    (Shape::ReadOnly(3), 3.5, 0, 32, 93),
-    (Shape::Parallel(3), 3.5, 1, 40, 105),
-    (Shape::Parallel(4), 3.5, 1, 48, 128),
-    (Shape::Serial(4), 8.0, 1, 48, 146),
-    (Shape::Chain(4), 8.0, 1, 48, 128),
+    (Shape::OneHost, 2.0, 1, 8, 18),
+    (Shape::ReadOnly(3), 2.5, 0, 32, 87),
+    (Shape::Parallel(3), 2.5, 1, 40, 99),
+    (Shape::Parallel(4), 2.5, 1, 48, 122),
+    (Shape::Serial(4), 7.0, 1, 48, 140),
+    (Shape::Chain(4), 7.0, 1, 48, 122),
 ];
 
 /// These include the forces with which each host names its witnesses, and does without them again.
 const AFTER_A_PAUSE: Limits = [
-    (Shape::OneHost, 3.0, 2, 24, 42),
-    (Shape::ReadOnly(3), 4.0, 2, 96, 183),
-    (Shape::Parallel(3), 4.0, 3, 104, 195),
-    (Shape::Parallel(4), 4.0, 3, 128, 242),
-    (Shape::Serial(4), 10.0, 6, 128, 260),
-    (Shape::Chain(4), 10.0, 6, 128, 248),
+    (Shape::OneHost, 2.0, 2, 24, 36),
+    (Shape::ReadOnly(3), 3.0, 1, 96, 183),
+    (Shape::Parallel(3), 3.0, 2, 104, 189),
+    (Shape::Parallel(4), 3.0, 2, 128, 236),
+    (Shape::Serial(4), 9.0, 5, 128, 254),
+    (Shape::Chain(4), 9.0, 5, 128, 236),
 ];
 
 #[test]

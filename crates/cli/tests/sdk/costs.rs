@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Records written and forces asked for, on the birth host and on host 1. The records that release the parts of
-/// earlier commits are left out, since they come at any time, and so are those that renew an old proof of the root.
+/// earlier commits are left out, since they come at any time.
 type Cost = [(u64, u64); 2];
 
 /// Each counts something that only a slow machine causes, and that takes forces or records of its own.
@@ -27,7 +27,7 @@ async fn spent(fleet: &Fleet) -> (Cost, u64) {
     for (host, cost) in fleet.hosts.iter().zip(&mut cost) {
         let counters = host.status().await.unwrap().counters;
         let count = |name: &str| counters.get(name).copied().unwrap_or(0);
-        *cost = (count("records") - count("releases") - count("roots_rechecked"), count("forces"));
+        *cost = (count("records") - count("releases"), count("forces"));
         mishaps += MISHAPS.map(count).iter().sum::<u64>();
     }
     (cost, mishaps)
@@ -94,24 +94,24 @@ async fn servers_that_do_not_vote_cost_a_force_only_if_they_must_hear_the_outcom
         Probe::default().start(&fleet, 1, name, style).await;
         costs.push(cost(&fleet, &[(1, name, "")]).await);
     }
-    // The root logs the begin, the call and the decision, with a checksum if that is not forced.
+    // The root logs the call and the decision, with a checksum if that is not forced.
     // The other logs its return, and the end if the server must hear that.
     // An immediate server hears with a Prepare, which the root logs too, as the other does its answer.
     // The root forces an outcome that the other host may have to ask for.
-    let told = [(3, 1), (2, 0)];
-    assert_eq!(costs, [[(4, 0), (1, 0)], [(5, 0), (2, 0)], told, told]);
+    let told = [(2, 1), (2, 0)];
+    assert_eq!(costs, [[(3, 0), (1, 0)], [(4, 0), (2, 0)], told, told]);
 }
 
 #[tokio::test]
 async fn with_two_phase_commit_only_changes_cost_forces() {
     let costs = costs_of_stores(Durability::with_two_phase_commit).await;
-    assert_eq!(costs, [[(7, 0), (3, 0)], [(4, 1), (3, 1)], [(4, 1), (0, 0)], [(4, 1), (4, 1)]]);
+    assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (3, 1)], [(3, 1), (0, 0)], [(3, 1), (4, 1)]]);
 }
 
 #[tokio::test]
 async fn with_the_coordinator_log_only_the_decision_is_forced() {
     let costs = costs_of_stores(Options::from).await;
-    assert_eq!(costs, [[(6, 0), (3, 0)], [(3, 1), (2, 0)], [(4, 1), (0, 0)], [(3, 1), (3, 0)]]);
+    assert_eq!(costs, [[(5, 0), (3, 0)], [(2, 1), (2, 0)], [(3, 1), (0, 0)], [(2, 1), (3, 0)]]);
 }
 
 /// The costs above leave out transactions with a late proof, so this shows that those are the exception. A host calls a
@@ -152,9 +152,9 @@ const CALLS: [(u64, bool); 5] = [(8, true), (1, false), (3, false), (4, false), 
 async fn the_recoverable_servers_of_a_host_prepare_with_one_force() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.with_two_phase_commit();
-        // The root logs its begin, each call, its Prepare and its decision. The other logs each redo and each return, its vote
+        // The root logs each call, its Prepare and its decision. The other logs each redo and each return, its vote
         // and the end.
-        let expected = [(servers + 3, 1), (2 * servers + 2, 1)];
+        let expected = [(servers + 2, 1), (2 * servers + 2, 1)];
         assert_eq!(cost_of_writes(options, servers, together).await, expected);
     }
 }
@@ -164,7 +164,7 @@ async fn with_the_coordinator_log_they_all_share_the_force_of_the_decision() {
     for (servers, together) in CALLS {
         let options = Durability::Recoverable.into();
         // There is no Prepare, and a return holds the vote.
-        let expected = [(servers + 2, 1), (2 * servers + 1, 0)];
+        let expected = [(servers + 1, 1), (2 * servers + 1, 0)];
         assert_eq!(cost_of_writes(options, servers, together).await, expected);
     }
 }

@@ -239,10 +239,6 @@ impl Admission {
                 }
                 let mut marks = request.marks(now);
                 marks.set(Marks::PACED, is_paced);
-                // A lock lets only one of the backlog wait. The last few of it would starve at a busy key.
-                if has_spare && !self.queue.is_crowded(now) {
-                    marks.remove(Marks::BACKLOG);
-                }
                 return Some(Admitted { request, marks, spends_budget: must_pay && can_pay });
             }
         }
@@ -279,11 +275,7 @@ impl Admission {
     ) {
         self.brake.note_lateness(signals.lateness, signals.hosts);
         let round_trip = signals.round_trip.or(self.pings.take_round_trip());
-        // A host that is far behind times its own late turns, which the limit deals with.
-        let latest = round_trip.or(signals.awaited_since.map(|at| now.since(at)));
-        if signals.lull.is_zero() || latest > Some(4 * signals.lateness) {
-            self.slow_start.note_round_trip(now, round_trip, signals.awaited_since, signals.hosts);
-        }
+        self.slow_start.note_round_trip(now, round_trip, signals.awaited_since, signals.hosts);
         if self.slow_start.tick(now, take_answers) && self.slow_start.is_on() {
             out.count("slow_start_rounds");
         }

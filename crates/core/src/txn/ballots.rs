@@ -100,10 +100,6 @@ impl Ballots {
         all.flat_map(|it| it.last_calls.iter().map(|server| (it.host, server.clone()))).collect()
     }
 
-    pub fn has_voted(&self, host: HostId) -> bool {
-        self.0.iter().any(|it| it.host == host && it.vote.is_some())
-    }
-
     pub fn strongest(&self) -> Vote {
         self.0.iter().map(Ballot::vote).fold(Vote::ReadOnly, Vote::max)
     }

@@ -21,7 +21,7 @@ const PACES_MAX: u32 = 4;
 /// A host is congested if its round trips take this much longer than the quickest, on average.
 const QUEUEING_MAX: Duration = Duration::from_millis(2);
 /// Its entries are then as far apart as that delay, up to this.
-const SPACING_MAX: Duration = Duration::from_millis(12);
+const SPACING_MAX: Duration = Duration::from_millis(8);
 
 pub(super) fn is_congested(cx: &Context) -> bool {
     cx.strain.queueing > QUEUEING_MAX

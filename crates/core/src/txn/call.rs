@@ -45,9 +45,7 @@ pub(super) enum Caller {
     Token(Stamp),
     /// The root itself, which makes the last calls when its owner has asked to commit.
     Root,
-    /// The root itself, which makes sure of its locks before it shows a reply.
-    Recheck,
-    /// The branch itself, which retracts its votes before it delivers the call of this number.
+    /// The branch itself, which retracts its votes at the root before it delivers the call of this number.
     Retraction(u64),
     /// The owner or a handler, who has asked to confirm, and so calls every host that it rests on.
     Confirmer {
@@ -82,11 +80,7 @@ impl Caller {
     pub fn session(self) -> Option<SessionId> {
         match self {
             Self::Session { session, .. } | Self::Confirmer { session, .. } => Some(session),
-            Self::Peer { .. }
-            | Self::Token(_)
-            | Self::Root
-            | Self::Recheck
-            | Self::Retraction(_) => None,
+            Self::Peer { .. } | Self::Token(_) | Self::Root | Self::Retraction(_) => None,
         }
     }
 
@@ -94,11 +88,7 @@ impl Caller {
     pub fn within(self) -> Option<u64> {
         match self {
             Self::Session { within, .. } | Self::Confirmer { within, .. } => within,
-            Self::Peer { .. }
-            | Self::Token(_)
-            | Self::Root
-            | Self::Recheck
-            | Self::Retraction(_) => None,
+            Self::Peer { .. } | Self::Token(_) | Self::Root | Self::Retraction(_) => None,
         }
     }
 
@@ -108,11 +98,7 @@ impl Caller {
         match self {
             Self::Session { session, .. } => cx.reserve(Recipient::Session(session), bytes),
             Self::Peer { host, .. } => cx.reserve(Recipient::Peer(host), bytes),
-            Self::Token(_)
-            | Self::Root
-            | Self::Recheck
-            | Self::Retraction(_)
-            | Self::Confirmer { .. } => Ok(()),
+            Self::Token(_) | Self::Root | Self::Retraction(_) | Self::Confirmer { .. } => Ok(()),
         }
     }
 
@@ -131,7 +117,7 @@ impl Caller {
                 cx.send(host, Return { call, result, may_run_on: Some(true), ..Return::default() })
             }
             // Its issuer hears of an abort through the call that stands for the token.
-            Self::Token(_) | Self::Root | Self::Recheck | Self::Retraction(_) => {}
+            Self::Token(_) | Self::Root | Self::Retraction(_) => {}
         }
     }
 }
@@ -172,7 +158,7 @@ impl Key {
             Caller::Session { session, within, .. } => Self::BySession(session, within.is_some()),
             Caller::Peer { host, call } => Self::ByPeer(host, call),
             Caller::Token(stamp) => Self::ByToken(stamp),
-            Caller::Root | Caller::Recheck | Caller::Retraction(_) => Self::ByRoot,
+            Caller::Root | Caller::Retraction(_) => Self::ByRoot,
             Caller::Confirmer { session, tag, .. } => Self::ByConfirmer(session, tag),
         }
     }
@@ -234,11 +220,6 @@ impl Calls {
         self.by_sequence.values()
     }
 
-    /// The last few, newest first.
-    fn latest(&self) -> impl Iterator<Item = &Call> {
-        self.by_sequence.values().rev().take(8)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.by_sequence.is_empty()
     }
@@ -270,7 +251,8 @@ impl Calls {
 
     /// Whether a server of this host has been called within that time, and waits for no call of its own.
     pub fn expect_reply(&self, now: Time, within: Duration) -> bool {
-        let mut recent = self.latest().take_while(|it| now.since(it.since) < within);
+        let mut recent =
+            self.by_sequence.values().rev().take(8).take_while(|it| now.since(it.since) < within);
         recent.any(|it| {
             matches!(it.callee, Callee::Server(_)) && !self.has_any_within(it.stamp.sequence)
         })

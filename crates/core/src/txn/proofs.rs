@@ -103,7 +103,6 @@ pub(super) struct Proofs {
     timed: Option<(Ticket, Time)>,
     /// What the last of those took, until somebody asks.
     took: Option<Duration>,
-    proved_as_of: Time,
 }
 
 /// What waits for one entry: the messages that it holds, or a ticket if it is this host's own.
@@ -251,11 +250,6 @@ impl Proofs {
         self.took.take()
     }
 
-    /// When the last one began that has ended. This host still led its group after that.
-    pub fn proved_as_of(&self) -> Time {
-        self.proved_as_of
-    }
-
     /// When the round trip began that is being timed.
     pub fn timed_since(&self) -> Option<Time> {
         self.timed.map(|(_, since)| since)
@@ -270,7 +264,7 @@ impl Proofs {
         self.proved = self.proved.max(ticket);
         self.waits.retain(|&(of, _), wait| of != cx.config.host || wait.ticket > ticket);
         if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= ticket) {
-            (self.took, self.proved_as_of) = (Some(cx.now.since(since)), since);
+            self.took = Some(cx.now.since(since));
         }
     }
 }

@@ -48,7 +48,7 @@ impl Manager {
         root.user = cx.user(session);
         root.annotate(begin.label.as_deref(), begin.traceparent.as_deref());
         self.table.insert(root);
-        self.step(cx, txn, |root, cx, shared| root.begin(cx, shared, session, begin.tag));
+        cx.notify(session, Begun { tag: begin.tag, txn, age, timeout_ms: None });
         Some(txn)
     }
 

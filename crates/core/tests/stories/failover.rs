@@ -625,10 +625,9 @@ fn a_handler_on_a_former_host_gets_no_value_that_is_newer_than_its_own() {
 
 #[test]
 fn a_former_host_runs_no_handler_after_a_standby_has_committed() {
-    let mut play = Play::new();
+    let (mut play, _) = play_with_a_former_host();
     let (former, reader) = (play.stores[&4], play.stage.owner(4));
     let txn = play.stage.begin(reader);
-    take_over_unnoticed(&mut play);
     play.stage.send_call(reader, None, txn, former);
     assert!(
         !matches!(play.stage.next(former), Some(Notice::Invoke(_))),

@@ -252,8 +252,7 @@ fn a_host_that_has_missed_an_update_of_the_news_gets_it_before_the_writer_ends()
         scene.commit();
         scene.assert_stopped_in_time();
         let has_asked = scene.stage.counter(8, "news_asked_for") > asked;
-        // A plain server's host has had the news with the recheck of the writer's last reply.
-        assert!(has_asked || scene.cast.servers != Servers::StoresThatQuit);
+        assert!(has_asked || scene.cast.servers == Servers::StoresThatDie);
     }
 }
 

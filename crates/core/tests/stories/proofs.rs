@@ -3,7 +3,7 @@
 use amalgam_core::{Input, Placement};
 use amalgam_wire::{
     Answer, HostId, Outcome, Reason,
-    local::{Begin, Reply},
+    local::Reply,
     peer::{Message, Prove},
     replica::{Body, Point},
 };
@@ -121,11 +121,10 @@ fn the_restart_of_any_one_guardian_aborts_nothing() {
         [1, 2, 3, 5, 6, 7].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
         let (mut stage, owner, store) = warm(Stage::new(12), 4);
-        let txn = stage.begin(owner);
         if is_midway {
             stage.lose(|_, _, it| matches!(it, Message::Witnessed(_)));
         }
-        stage.write_in(txn, owner, store);
+        let txn = stage.write_once(owner, store);
         stage.restart(guardian);
         stage.heal();
         stage.pass_ms(1000);
@@ -200,9 +199,8 @@ fn two_histories_give_different_names_to_different_ballots_in_one_position() {
 #[test]
 fn a_vote_is_freed_although_its_birth_host_has_forgotten_giving_out_the_id() {
     let [(mut stage, owner, store), (snapshot, ..)] = [(); 2].map(|()| warm(Stage::new(12), 4));
-    let txn = stage.begin(owner);
     stage.lose(|from, _, it| from == 0 && is_append(it));
-    stage.write_in(txn, owner, store);
+    stage.write_once(owner, store);
     stage.set_back(0, snapshot);
     stage.heal();
     stage.pass_ms(4000);
@@ -214,9 +212,8 @@ fn congested() -> (Stage, Process, Process) {
     let (mut stage, owner, store) = warm(Stage::new(12), 4);
     let local = stage.owner(4);
     for delay_ms in [0; 2].into_iter().chain([10; 40]) {
-        let txn = delayed_begin(&mut stage, local, delay_ms);
         stage.lose(|_, to, _| to == 4);
-        stage.write_in(txn, local, store);
+        let txn = stage.write_once(local, store);
         stage.pass_ms(delay_ms);
         stage.deliver_lost();
         assert_eq!(stage.returned(local), Ok(()));
@@ -272,13 +269,4 @@ fn a_large_reply_is_proved_however_long_it_has_queued_for_its_link() {
     stage.deliver_lost();
     stage.pass_ms(300);
     assert_eq!(stage.returned(owner), Ok(()));
-}
-
-/// Its proof takes so long too, and the host's next entry is not held back by it.
-fn delayed_begin(stage: &mut Stage, owner: Process, delay_ms: u64) -> amalgam_wire::TxnId {
-    stage.lose(move |_, to, _| to == owner.host);
-    stage.ask(owner, Begin { tag: 1, timeout_ms: 10_000, ..Begin::default() });
-    stage.pass_ms(delay_ms);
-    stage.deliver_lost();
-    hears!(stage, owner, Begun).txn
 }

@@ -314,15 +314,15 @@ fn a_ward_that_is_set_back_beside_a_lost_disk_loses_nothing_while_all_are_in_rea
 }
 
 #[test]
-fn work_that_is_done_after_a_set_back_is_not_taken_for_a_forgotten_commit() {
-    let (mut stage, mut snapshot, _) = twins(|_, _| {});
-    let (owner, txn) = begin_in_both([&mut stage, &mut snapshot]);
-    let store = stage.server(4, "store");
-    write_and_commit(&mut stage, txn, owner, store);
+fn a_transaction_that_begins_after_a_set_back_is_not_taken_for_a_forgotten_one() {
+    let (mut stage, snapshot, _) = twins(|_, _| {});
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    stage.transact(owner, &[store]);
     stage.pass_ms(2000);
     cut_off(&mut stage, &[1, 2, 3]);
     stage.set_back(0, snapshot);
-    let other = stage.server(5, "store");
+    let (owner, other) = (stage.owner(0), stage.server(5, "store"));
+    let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, other);
     stage.offer(other, txn, Vote::Recoverable);
     stage.reply_if_called(other);
@@ -348,10 +348,9 @@ fn aborted_records(stage: &mut Stage, store: Process) -> Vec<bool> {
 #[test]
 fn a_store_does_not_take_a_commit_for_a_later_transaction_with_the_same_id() {
     for restarts_host in [false, true] {
-        let (mut stage, mut snapshot, _) = twins(|_, _| {});
-        let (owner, first) = begin_in_both([&mut stage, &mut snapshot]);
-        let store = stage.server(4, "store");
-        write_and_commit(&mut stage, first, owner, store);
+        let (mut stage, snapshot, _) = twins(|_, _| {});
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        let first = stage.transact(owner, &[store]);
         stage.pass_ms(100);
         stage.server(4, "new, so that the end is forced");
         // So it takes a second call with the same stamp.
@@ -362,6 +361,8 @@ fn a_store_does_not_take_a_commit_for_a_later_transaction_with_the_same_id() {
             is_asking(it) || [from, to].contains(&0) && matches!(it, Message::Replica(_))
         });
         stage.set_back(0, snapshot);
+        let owner = stage.owner(0);
+        assert_eq!(stage.begin(owner), first);
         stage.send_call(owner, None, first, store);
         stage.offer(store, first, Vote::Recoverable);
         stage.reply_if_called(store);
@@ -497,16 +498,13 @@ fn no_server_meets_the_next_transaction_of_a_chain_before_it_has_passed_the_lock
 
 #[test]
 fn a_transaction_with_the_id_of_a_forgotten_heir_is_no_news_of_a_commit() {
-    let (mut stage, snapshot, [owner, ..], txn) = at_work(|_, _, _, _| {});
+    let (mut stage, snapshot, [owner, _, store], txn) = at_work(|_, _, _, _| {});
     stage.lose(|_, _, it| matches!(it, Message::Voted(_)));
     stage.ask(owner, Checkpoint { tag: 1, txn, timeout_ms: 10_000 });
     cut_off(&mut stage, &[1, 2, 3]);
     stage.set_back(0, snapshot);
-    stage.ask(
-        owner,
-        amalgam_wire::local::Begin { tag: 2, timeout_ms: 10_000, ..Default::default() },
-    );
-    assert_eq!(stage.next(owner), None, "the heir's id is given out again");
+    let other = stage.begin(owner);
+    stage.send_call(owner, None, other, store);
     assert_eq!(stage.counter(4, "commits_learned_from_heirs"), 0);
     stage.heal();
     stage.pass_ms(10_000);
@@ -1367,19 +1365,4 @@ fn commits_with_implicit_votes_survive_crashes_of_their_hosts_in_any_order() {
         assert_eq!((in_doubt, stage.outcome(4, undecided)), (vec![], Outcome::Aborted));
         assert_eq!(stage.scan(store).iter().filter(|&&aborted| !aborted).count(), 3, "{order:?}");
     }
-}
-
-fn begin_in_both(twins: [&mut Stage; 2]) -> (Process, TxnId) {
-    twins.map(|stage| {
-        let owner = stage.owner(0);
-        (owner, stage.begin(owner))
-    })[0]
-}
-
-fn write_and_commit(stage: &mut Stage, txn: TxnId, owner: Process, store: Process) {
-    stage.write_in(txn, owner, store);
-    assert_eq!(stage.returned(owner), Ok(()));
-    stage.commit(owner, txn);
-    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
-    assert!(stage.ended(store));
 }

@@ -434,8 +434,8 @@ fn a_ward_with_round_trips_of_200_ms_is_not_deposed_by_a_question() {
             stage.hop();
         }
     };
-    let txn = stage.begin(owner);
     stage.lose(|from, to, _| from == 0 || to == 0);
+    let txn = stage.begin(owner);
     for _ in 0..3 {
         stage.send_call(owner, None, txn, store);
         pass_slowly(&mut stage);

@@ -134,11 +134,11 @@ fn news_outlives_the_crash_of_a_whole_group_that_only_read() {
 }
 
 #[test]
-fn a_reader_needs_no_word_from_a_host_that_has_voted_when_a_later_one_has_restarted() {
+fn a_reader_needs_no_word_from_an_earlier_host_when_a_later_one_has_restarted() {
     for cast in casts() {
         let mut scene = Scene::having_read_x(cast);
         scene.restart(8);
-        scene.stage.lose(move |from, _, _| from == 4 && cast.servers != Servers::Plain);
+        scene.stage.lose(|from, _, _| from == 4);
         assert_eq!([scene.read_y(), scene.read_y()], [Some(Ok(())); 2]);
     }
 }

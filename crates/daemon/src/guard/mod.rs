@@ -225,8 +225,11 @@ impl Guard {
         let at = resource as usize;
         let user_limit = match resource {
             Resource::Transactions if !client.identity.is_trusted => {
-                let limited = self.users.values().filter(|it| !it.is_trusted);
-                let others = limited.map(|it| it.used[at]).sum::<usize>() - of_user;
+                let others = (self.users.iter())
+                    .filter(|&(&uid, it)| uid != client.identity.uid && !it.is_trusted);
+                // What they have handed over may have ended unnoticed.
+                let others =
+                    others.map(|(_, it)| it.used[at].saturating_sub(it.offered.len())).sum();
                 self.limits.per_user(self.transactions_max.saturating_sub(others))[at]
             }
             _ => self.per_user[at],

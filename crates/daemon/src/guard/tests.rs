@@ -129,6 +129,20 @@ fn two_users_together_leave_room_for_a_third() {
 }
 
 #[test]
+fn hand_overs_that_nobody_took_leave_other_users_their_share() {
+    let guard = &mut guard("");
+    let mut giver = client(guard, 1000);
+    for id in 0..100 {
+        let txn = begin(guard, &mut giver, id, None).unwrap().txn;
+        ask(guard, &mut giver, HandOver { tag: 3, txn, ..HandOver::default() }).unwrap();
+        guard.note(&mut giver, &Issued { tag: 3, ..Issued::default() }.into());
+    }
+    guard.forget(giver);
+    let mut other = client(guard, 2000);
+    assert!((1000..3048).all(|id| begin(guard, &mut other, id, None).is_some()));
+}
+
+#[test]
 fn a_transaction_counts_until_it_is_really_out_of_the_users_hands() {
     let guard = &mut guard("user.transactions = 1");
     let mut greedy = client(guard, 1000);

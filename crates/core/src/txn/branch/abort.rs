@@ -258,15 +258,8 @@ impl Branch {
         self.undelivered.drain(..).for_each(|(_, invocation)| invocation.give_up(cx));
         self.retracting.drain(..).for_each(|invocation| invocation.give_up(cx));
         for (_, unproved) in std::mem::take(&mut self.unproved) {
-            match unproved {
-                Unproved::Reply { caller, .. } => {
-                    callers.push((shared.next_stamp().sequence, caller))
-                }
-                Unproved::Begun(session, tag) => {
-                    self.set_owner(Owner::Gone);
-                    owner::refuse(cx, session, tag, abort.clone());
-                }
-                Unproved::Call(..) | Unproved::Round => {}
+            if let Unproved::Reply(caller, _) = unproved {
+                callers.push((shared.next_stamp().sequence, caller));
             }
         }
         for call in std::mem::take(&mut self.calls) {

@@ -168,7 +168,7 @@ impl Branch {
             self.pledge = shared.proofs.pledge(cx, digest);
             return self.after_proof(cx, shared, Unproved::Call(host, call.into()));
         }
-        if self.is_root() && caller != Caller::Recheck && !planted!("call-unlogged") {
+        if self.is_root() && !planted!("call-unlogged") {
             self.pledge = shared.proofs.pledge(cx, digest);
         }
         cx.send(host, call);

@@ -25,7 +25,6 @@ mod chain;
 mod commit;
 mod confirm;
 mod observed;
-mod recheck;
 mod returns;
 mod timing;
 mod tokens;
@@ -45,8 +44,8 @@ use amalgam_wire::{
 
 pub(super) use self::calls::Target;
 use self::{
-    abort::Stop, chain::Chain, observed::Observed, recheck::Recheck, returns::Unproved,
-    timing::Timing, watch::Inquiry,
+    abort::Stop, chain::Chain, observed::Observed, returns::Unproved, timing::Timing,
+    watch::Inquiry,
 };
 use super::{
     accounts::Accounts, ballots::Ballots, call::Calls, held::Invocation, owner::Owner,
@@ -110,7 +109,6 @@ pub(super) struct Branch {
     undelivered: VecDeque<(Ticket, Invocation)>,
     /// Those that wait for their callers' proofs, since they void a volatile vote.
     retracting: Vec<Invocation>,
-    recheck: Recheck,
     inquiry: Inquiry,
     chain: Chain,
     timing: Timing,
@@ -225,7 +223,6 @@ impl Branch {
             unproved: VecDeque::new(),
             undelivered: VecDeque::new(),
             retracting: Vec::new(),
-            recheck: Recheck::default(),
             inquiry: Inquiry::default(),
             chain: Chain::default(),
             timing: Timing::new(now),

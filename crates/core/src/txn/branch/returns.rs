@@ -6,7 +6,7 @@
 
 use amalgam_wire::{
     Abort, Answer, CallResult, HostId, Reason, Vote,
-    local::{Begun, Reply},
+    local::Reply,
     peer::{self, Ballot, HostTerm, Return},
     record::{BallotName, Pledge},
 };
@@ -15,7 +15,6 @@ use prost::Message;
 
 use super::{Branch, State, Subordinate};
 use crate::{
-    SessionId,
     comparison::Comparison,
     context::Context,
     fencing,
@@ -31,27 +30,14 @@ use crate::{
 /// What waits for an entry of this host's own log to be proved.
 #[derive(Debug)]
 pub(super) enum Unproved {
-    /// For the owner it also waits until all calls are accounted for, and for a [recheck](super::recheck) since then.
-    Reply {
-        caller: Caller,
-        result: CallResult,
-        came_at: u64,
-    },
+    /// For the owner it also waits until all calls are accounted for.
+    Reply(Caller, CallResult),
     Call(HostId, Box<peer::Call>),
-    /// The answer to this request to begin.
-    Begun(SessionId, u64),
     /// The root's first round of Prepare.
     Round,
 }
 
 impl Branch {
-    /// Tells the owner its id, once that is proved. A machine that was rolled back may have given it out before.
-    pub fn begin(&mut self, cx: &mut Context, shared: &mut Shared, owner: SessionId, tag: u64) {
-        self.pledge =
-            shared.proofs.pledge(cx, digest_of("begin", (self.txn, owner, tag, cx.now.0)));
-        self.after_proof(cx, shared, Unproved::Begun(owner, tag));
-    }
-
     /// A local server answers a call, and may offer its vote.
     pub fn handle_reply(
         &mut self,
@@ -70,7 +56,7 @@ impl Branch {
             *abort = Abort::new(Reason::Conflict, &abort.detail);
         }
         let veto = |detail: &str| Abort::new(Reason::Vetoed, detail);
-        let is_held = |(_, it): &(_, Unproved)| matches!(it, Unproved::Reply { caller, .. } if caller.within() == Some(reply.call));
+        let is_held = |(_, it): &(_, Unproved)| matches!(it, Unproved::Reply(to, _) if to.within() == Some(reply.call));
         if self.calls.has_any_within(reply.call) || self.unproved.iter().any(is_held) {
             let abort = match reply.result.answer {
                 Some(Answer::Aborted(abort)) => abort,
@@ -78,12 +64,10 @@ impl Branch {
             };
             return self.fail(cx, shared, abort);
         }
-        let Some(call @ Call { caller, since, .. }) =
-            self.untrack(cx, shared, reply.call, |_| true)
+        let Some(Call { caller, since, .. }) = self.untrack(cx, shared, reply.call, |_| true)
         else {
             return;
         };
-        self.recheck.note_reply(shared, &call);
         let served_us = cx.now.since(since).as_micros().try_into().ok();
         self.served_us = served_us.filter(|_| cx.strain.has_spare_cpu());
         if reply.wants_last_call() {
@@ -144,7 +128,6 @@ impl Branch {
             }
             (_, Err(abort)) => self.fail_call(cx, shared, call.caller, abort),
             _ => {
-                self.recheck.note_reply(shared, &call);
                 // A callee that has restarted since may have forgotten that this very call was cancelled.
                 if self.is_root()
                     && call.news != cx.news.version()
@@ -258,16 +241,13 @@ impl Branch {
             (Caller::Root, Some(Answer::Rejected(why))) => {
                 self.fail(cx, shared, Abort::new(Reason::Vetoed, why))
             }
-            (Caller::Root | Caller::Recheck | Caller::Confirmer { .. }, _)
-                if self.calls.has_any_by(caller) => {}
-            (Caller::Recheck, _) => self.handle_rechecked(cx, shared),
+            (Caller::Root | Caller::Confirmer { .. }, _) if self.calls.has_any_by(caller) => {}
             (Caller::Session { within, .. }, _)
                 if within.is_some() || !self.is_root() || self.is_late =>
             {
                 self.show(cx, shared, caller, result)
             }
-            (Caller::Session { .. }, _) => self.answer_owner(cx, shared, caller, result),
-            _ => self.after_proof(cx, shared, Unproved::Reply { caller, result, came_at: 0 }),
+            _ => self.after_proof(cx, shared, Unproved::Reply(caller, result)),
         }
     }
 
@@ -376,10 +356,7 @@ impl Branch {
         while let Some((ticket, next)) = self.unproved.get(at)
             && shared.proofs.is_proved(*ticket)
         {
-            let (is_for_owner, came_at) = match *next {
-                Unproved::Reply { caller, came_at, .. } => (caller.within().is_none(), came_at),
-                _ => (false, 0),
-            };
+            let is_for_owner = matches!(next, Unproved::Reply(to, _) if to.within().is_none());
             if is_for_owner && self.is_root() && !self.is_late && !self.is_accounted_for(cx) {
                 // The caller of an unconfirmed call has yet to return, unless it has forgotten that call.
                 if self.calls.hosts().next().is_none() {
@@ -393,15 +370,9 @@ impl Branch {
                 at += 1;
                 continue;
             }
-            if !self.recheck(cx, shared, came_at) {
-                return;
-            }
             match self.unproved.remove(at).expect("it was just seen").1 {
-                Unproved::Reply { caller, result, .. } => self.show(cx, shared, caller, result),
+                Unproved::Reply(caller, result) => self.show(cx, shared, caller, result),
                 Unproved::Call(host, call) => cx.send(host, *call),
-                Unproved::Begun(owner, tag) => {
-                    cx.notify(owner, Begun { tag, txn: self.txn, age: self.age, timeout_ms: None })
-                }
                 Unproved::Round => self.start_first_round(cx, shared),
             }
         }
