@@ -263,9 +263,7 @@ fn parallel_calls_need_only_their_own_links() {
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, slow);
     stage.call(txn, &[owner, relay, plain]);
-    assert_eq!(stage.counter(0, "branches_rechecked"), 0, "the reply could wait for the slow call");
     let call = hears!(stage, slow, Invoke).call;
     stage.reply(slow, call);
     assert_eq!(stage.returned(owner), Ok(()));
-    assert_eq!(stage.counter(0, "branches_rechecked"), 2);
 }

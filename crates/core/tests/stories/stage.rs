@@ -664,11 +664,16 @@ impl Stage {
     /// The owner begins a transaction and calls the server, which writes and replies.
     pub fn write_once(&mut self, owner: Process, server: Process) -> TxnId {
         let txn = self.begin(owner);
+        self.write_in(txn, owner, server);
+        txn
+    }
+
+    /// The same, in a transaction that has begun.
+    pub fn write_in(&mut self, txn: TxnId, owner: Process, server: Process) {
         self.offer(server, txn, Vote::Recoverable);
         self.send_call(owner, None, txn, server);
         let call = hears!(self, server, Invoke).call;
         self.reply(server, call);
-        txn
     }
 
     pub fn returned(&mut self, caller: Process) -> Result<(), Reason> {
