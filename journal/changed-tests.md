@@ -406,3 +406,50 @@ A second reader has since found the test of two removed keys stricter than at `f
 Both members of `expectedToFailCycleThroughLargeObjectIsBroken` had a timeout of 10 s. In one full run the Blob's waiter timed out first, and got the driver's I/O error, which is another sign of [the same open bug](bugs/java-wait-in-a-large-object-is-not-seen.md).
 **Changed after that failure:** the Blob's waiter has 60 s, so the other always times out first. The cycle must still be broken within the same 10 s.
 A second reader found it as strict, and so [the tests that two fixes outdated](#tests-that-two-fixes-outdated). No test now shows the I/O error.
+
+## More checks that were restored
+| check | what it demands now | what it still lets pass |
+| --- | --- | --- |
+| The simulator's `Reasons`: fences | A birth host that is only closed excuses no `failure` again. It must be ill, or its group without a majority | A fence at any troubled group excuses every `failure` that names the fencing host, for a second longer |
+| The same, through a relay | Unchanged, and read by somebody who did not write it. It notes only a host's own fences, and a relay's trouble excuses nothing. 20 seeds of 50 hosts pass | The same as in smaller fleets |
+| The same, for a store with standbys | A claim, or a time in which nobody serves, excuses a `failure` only if it follows the operator's order or trouble among the store's hosts. Other claims count as `sim_needless_claims` | A needless claim that fails nobody, as in 1 seed of 300. Trouble on an idle standby. Claims and gaps that follow each other without a break, if the first had a cause |
+| A committed write is not undone, after a revert | The first end that its server hears after the write must be the commit. Each later abort needs a call, since that commit, which is not the committed life's. A unit test pins that | The reverted machine and the store with standbys, as before. The other judges still cover their writes |
+| The stall of six replicas between two branches | The judge must itself have seen two entries sent for one place. The excuse ends once three other guardians lie on one branch, laggards included. `amalgam sim` says how many seeds stalled, and `six_replicas_open_by_themselves_beside_a_rollback_and_an_old_disk` is an expected failure | The stall fails no seed. No campaign has reported one yet, so only a unit test covers the new rule. The excuse for a reboot beside two dead hosts is unchanged |
+| The end of cleaning | A full run ends only after a whole pause between saves with no cleaning, and then judges the disks' sizes again. A host whose logs get no entry may clean in three such pauses at most. Seed 1099521673000 was followed to its end, on today's course: it cleans in two more pauses, and then rests within the bound | The raised bounds on size and on the time to rest stay. The larger size counts watermarks and news, which are live. Runs with a ruined group are left out |
+| The seeds that once failed | A script looked for a living test in each of the 46 bug files that name the simulator or a seed as finder. One bug of a host had none, and now has a story. The veto's bug has stories, and its second seed joins the list | Most seeds no longer play their bugs. Three faults of judges name no living test. The older table of bugs was not matched, and the script found 56 seeds in no journal file |
+| The lab: a fault on a standby | It excuses a wait only after a move, a fault on the service's first host, or a loss of that host's majority | Every standby counts from then on |
+| The audit: the same | A service counts as being where it began or was last moved to, while faults strike only one other host. That places 0, 12 and 15% of its calls in three recorded runs, whose counts of findings stay the same | All other times, and runs with fleet changes or restores |
+| The SDK's costs | `most_commits_have_no_late_proof`: fewer than half of 400, in both styles. One run had 20 and 11 | The costs are still measured again after a late proof |
+| Admission's rate is back in 3 s | **Not restored.** It demands 4 s | By arithmetic the rate is 58% of the demand after 3 s |
+| The models | `ballots` is back, and [`forgetting` is new](commit-model.md#what-other-models-cover) | |
+| Six replicas on real processes | Kills of every kind, an old disk, a silent host and an old copy also run on six | Most of the daemon's and the SDK's tests, and the audit's default, keep four |
+
+The first form of the judge of cleaning failed seven seeds. In the three that were sampled the hosts were not yet idle, so it counts only pauses in which a host's logs got no entry.
+
+## The changes since `1b8ef2bc`
+Independent checks read these, and ran none.
+
+| tests | verdict |
+| --- | --- |
+| The core's, the log's and the daemon's, up to `f401f7f5` | None is laxer. The expected failure of a change on a silent host was replaced by three tests, which leave the bids that a real command leaves. One of them holds only with protocol 11 |
+| Java's | None asserts less. The test of an earlier run's receipt no longer covers one that no log knows, which is now refused |
+| `a_relay_that_is_killed_repeats_whole_events_with_the_same_ids` | As strict |
+| The store's overlaps | Three cases that had to commit now use a nested call, since parallel ones are vetoed there |
+| `conforms`, in the proxy's tests | **Less strict.** Its unjoined writes had moved to another process, which hid [a bug](bugs/one-abort-refuses-a-programs-other-writes.md). They are back in the same one, but wait 11 s |
+| Those of the [proved ids](proved-ids-and-rechecks.md) | One fault test was weakened, and four stories lost their point. All are back as they were |
+
+### The arguments that no fix is possible, read again
+| bug | verdict |
+| --- | --- |
+| `three-bad-disks-across-reboots`, `epoch-revived-without-a-census`, `old-disks-undo-a-move` | They hold for restored block images. **Restored files** have another ctime and mostly another inode, which a start could notice |
+| `cloned-machine-beside-a-bad-disk` | It holds beside an old disk. **An empty disk** could wait for all three others |
+| `set-back-with-an-odd-number-of-replicas` | It holds if both machines were frozen. A peer that was only cut off could see that the other's boot clock has lost time |
+| `stale-host-believes-removed-keys` | It holds for wrong answers. **The stop and the lost replicas** could wait for a signed decree |
+| `full-network-makes-a-host-count-as-down` | It holds for queued packets. The kernel of a starved daemon still acknowledges bytes |
+| `java-enlisted-resource-is-not-watched` | It holds for an unknown resource. **The two known drivers** could write a receipt |
+| `java-restored-table-is-served` | It holds for a refilled table. **A table that is made anew** can be noticed, as the adapter does |
+| `postgres-write-long-after-an-abort` | The proxy cannot tell the writes apart. But **refusing unjoined writes by default** would end it, so it is a choice |
+| `callee-without-middleware-keeps-its-work`, `postgres-refilled-table-goes-unnoticed`, `postgres-setting-that-nothing-spells` | They hold |
+
+### Sentences of the guarantees that were corrected
+They contradicted other parts of the same manual, and now promise less in words. The product did not change. More than three lost disks of six stall a log. An owner whose machine is rolled back may repeat a try of `transact`. A move of guardians gives `failure`. A full daemon may abort a waiter.

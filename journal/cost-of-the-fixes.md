@@ -129,3 +129,15 @@ Three alternating runs of `cargo bench --bench postgres -- update` on the same k
 | the proxy | 1,716, 1,834, 1,775 | 1,839, 1,854, 1,748 |
 
 The adapter's median is 5% lower, which is within the noise. Statements that name no key take up to three more round trips, and were not timed. Nor were the operator's commands. [Java's pool](java-pool.md) has its own figures.
+
+### With logged readers and ordered parallel calls
+Three alternating runs of the same kind, with seed 5302. Since `2ed61448` a reader's decision is logged, each force has an end mark, and stores order parallel calls. They were timed only together.
+
+| | `f5844a5e` | `44a89bf2` |
+| --- | --- | --- |
+| p50, ms | 8.03, 8.46, 9.56 | 9.80, 9.50, 9.15 |
+| p99, ms | 23.5, 24.2, 32.6 | 33.7, 32.1, 30.0 |
+| daemons' CPU, µs a transaction | 2,363, 2,383, 2,412 | 2,419, 2,424, 2,411 |
+| services' CPU, µs a transaction | 502, 515, 578 | 610, 622, 573 |
+
+By the medians p50 is 12% longer and p99 a third, but the ranges overlap. All processes together take 4% more CPU.

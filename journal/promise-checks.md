@@ -9,6 +9,16 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## The fixes after 1b8ef2bc
+RESULTS
+
+Leads that nobody followed:
+- Lowering `log_mib` under a running store may close it at each write. A service does not fail over from a full disk or a crash loop.
+- A config with its own `metrics` port may fail the pods' probes. A repeated `fleet add` once said, falsely, that the host had just started.
+- Through the proxy, an unset custom setting read `''` after another client had used it. An unlocked `UPDATE` passed another transaction's rolled-back `INSERT`. Before savepoints worked, Knex's `commit()` once returned with nothing committed.
+- A rollback of a gateway's machine, a `transact` within another, and clustered JetStream are untried.
+- The test of a backup beside an unstarted host with five guardians also passes without its fix.
+
 ## At 1b8ef2bc
 **Three independent checks of an hour each found 44 new bugs:** 25 in the clients and connectors, 15 in the operator's tools, and 4 in stores, checkpoints and failover. Each has its file.
 
@@ -41,9 +51,7 @@ A check of the core found nothing in 17,500 commits under faults, some beside da
 
 Nobody has attacked the fixes since c70f80fc, nor the last ones to Java's pool. The daemon's limits, `crates/tower`, the files in `deploy` and the log's unreadable mirror were only read. The audit was not run whole, and the test suite did not run on two cores.
 
-Leads that nobody followed:
-- Ids now start at a random number, but `has_yet_to_issue` looks only 2^32 ahead. After a restore in place, work under a lost id may keep its locks until the term ends.
-- A Rust handler's `LISTEN` may outlive its transaction.
+Of its two leads, [ids far ahead](bugs/far-id-stayed-undecided.md) were a bug. A Rust handler's `LISTEN` does not outlive its transaction.
 
 ## At f5844a5e
 Three independent checks ran on real processes, each on three cores of a crowded machine. They found 24 new bugs, which have [their files](bugs/README.md).
