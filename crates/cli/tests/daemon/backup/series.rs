@@ -119,7 +119,8 @@ fn a_host_that_never_started_holds_up_no_backup_while_one_of_its_five_guardians_
     let cluster = Fixture::start(6, |spec| amalgam_lab::cluster::Spec { hosts: six, ..spec });
     cluster.deposit(0, &[1]);
     add(cluster.directory());
-    let _dead = cluster.apply(Fault::Kill, &[2]).unwrap();
+    let map = amalgam_daemon::Cluster::load(&cluster.layout().cluster_file()).unwrap();
+    let _dead = cluster.apply(Fault::Kill, &map.placement().guardians(6)[..1]).unwrap();
     run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
     assert_eq!(super::restore(cluster.directory(), 1).balance(1), 1);
 }
