@@ -453,3 +453,49 @@ Independent checks read these, and ran none.
 
 ### Sentences of the guarantees that were corrected
 They contradicted other parts of the same manual, and now promise less in words. The product did not change. More than three lost disks of six stall a log. An owner whose machine is rolled back may repeat a try of `transact`. A move of guardians gives `failure`. A full daemon may abort a waiter.
+
+## Changed tests, from `1b8ef2bc` to `bf3bc638`
+Somebody who wrote none of these changes read their diffs, and ran nothing.
+
+| check | as strict as before? | why |
+| --- | --- | --- |
+| The PostgreSQL drivers' `conforms` | **Weaker** | It now sleeps 11 s before its unjoined writes, because the proxy refuses those for 10 s after an abort. `an_aborted_request_stops_no_job_of_its_program` keeps that demand as an expected failure. The load under kills is unchanged |
+| The store's overlapping calls | Stricter about lost updates, **weaker** about vetoes | A parallel read and then `add` or `append` had to commit, and now must be vetoed. So `add-after-a-read-is-vetoed` is partly back, but is marked as fixed. A second read after another call's write must now commit only if that call is nested |
+| The proxy's `calls_that_overlap_lose_no_update` | The same | A call that reads the row again before its write had to succeed, and now must be refused |
+| The SDK's costs | **Weaker** by one record | Four exact counts at the root rose by one, since a reader's commit is now logged. That fix records its cost. No force was added. `most_commits_have_no_late_proof` is new, and lets 199 of 400 be late |
+| The proxy's seeded scripts | Wider, but **not the same** | Six new statements change what the same seed draws, so the former scripts no longer run |
+| The simulator: failures at a store with standbys | Stricter, but for **one new excuse** | A claim or a vacancy now needs a cause. But a new list of standbys now excuses failures for a second, even if nobody claims the store. A needless claim is only counted |
+| The simulator: a committed write is not undone | Stricter, but for one corner | Every later abort needs a call of the other life. A commit that the server had heard before the write used to rule out the excuse, and is now ignored |
+| The simulator: fences, the stall between two branches, the end of cleaning, a handler's view and the seeds | Stricter | Excuses are narrower, the one for old copies is gone, and a check and a seed were added. The stall still fails no seed, but has an expected failure |
+| The lab and the audit: faults on standbys | Stricter | Each excuse is a part of the former one, and both have a new test |
+| The models, and the daemon's fault tests | Stricter | Two models were added. Four tests keep their bodies and also run with six replicas |
+| A change that reached only a silent host | Sound replacement | The old test planted a decree with no bids. `a_dropped_change_has_no_effect_even_if_a_host_turns_up_with_it` keeps its assertion. With a silent arbiter the change must now come first. The moved test asserts the same |
+| Segments of format 4 | Stricter | The former case must now pass, and the expected failure has a harder one |
+| Two tests in which `replace` must not guess | As strict | They delete the guardians' copies, so that it still has to guess |
+| Copies that have yet to meet | As strict | The abort must come sooner, and a refusal must follow. Dropping relayed questions only keeps the hosts apart |
+| A hung process fails over | Stricter | The standby must attach within 22 s, and still serve at 60 s |
+| Two stories of a former host | As strict | Their calls now begin before the takeover. The former order runs no handler, which a former expected failure now demands |
+| A reader's outcome, by the commands and by the gateway | Stricter | They must say that it committed. No test of the crates or clients now names `aborted_or_read_only`, which a command can still say |
+| A response of another run, in the proxy and in Python | Sound replacements, but narrower | The old tests made a response up. The new ones only show that a failed confirmation stops the response. Neither rolls a machine back |
+| The proxy's tests of spoiled blocks and `ROLLBACK TO` | As strict | That statement now works. Other refusals take its place, and both `COMMIT` and `ROLLBACK` must still fail |
+| A cycle through what a voter has prepared | As strict | Its unlocked statement now reads the table, so that it still waits |
+| A store's prefix in a payload | Changed with the behaviour | It had to be refused, and now must arrive byte for byte |
+| The last resort, copies of different times, the full disk, roles and the SDK's doors | Stricter | They gained assertions or cases |
+| Wrong configs, upgrades, the SDK's limits, and the expected failures that became plain tests | As strict | Only line numbers, setups, names and attributes changed. Python's two converted tests keep their cases and add more |
+
+### More arguments that no fix is possible
+
+| bug | does it hold? | why |
+| --- | --- | --- |
+| `false-word-loses-commits` | Yes | The two histories look alike to all who can act. A lease from the rest of the fleet, which the file does not discuss, would bound the loss but not end it |
+| `old-copies-without-a-witness` | Yes | It holds for a commit that no other host has seen. If a witness is only down, waiting would help, so that part rests on the promise to serve without it |
+| `old-authority-outlasts-an-upgrade` | **Only in part** | It holds for a daemon of 0.2.0 that runs, and for a certificate that nobody knows. But the old key also stays good when every running daemon is new and knows the certificate, only because one might go back. Left to try: new daemons take only the certificates in `Trust.known`, with no decree that 0.2.0 would misread |
+| `segments-of-format-4-name-no-cluster` | **Only in part** | It holds for a host alone, which is all that its test plays. But the harm was that sound peers were overwritten. An old disk holds an earlier part of the same history, and a foreign log does not. Left to try: refuse a converted log that contradicts a majority at the same term and index. A plain upgrade would pass that. Cleaning may leave nothing to compare |
+| `shared-helper-writes-after-an-abort` | **No** | It weighs only freeing the locks and keeping them. Left to try, for a daemon thread that outlasts its 10 s: end the server and recover it, as after a crash. That costs availability and volatile data, and gives no wrong answer. The argument does hold for a worker that no handler has started |
+| `parallel-tasks-race-between-their-calls` | **No** | A daemon or a store cannot tell the tasks apart, but Python's SDK knows which task or thread calls. Left to try: send that as one more ancestor of the call, as for handlers. Futures that share one task would stay alike. For scans and rules across two keys, the file gives no argument and no attempt |
+
+### Not read
+- The test of admission's rate, which its author reports as still demanding 4 s in place of 3 s.
+- The changed tests of Java, the log, the guard, the fuzzer and the mock daemons, and all others that the first table does not name, including some former expected failures.
+- The second of the proxy's seeded scripts, and the script that matched seeds with tests. No reported count of runs was checked.
+- The product's code, except the rotation of certificates. So the fixes that are left to try are ideas, and none was built.

@@ -16,8 +16,9 @@ Leads that nobody followed:
 - Lowering `log_mib` under a running store may close it at each write. A service does not fail over from a full disk or a crash loop.
 - A config with its own `metrics` port may fail the pods' probes. A repeated `fleet add` once said, falsely, that the host had just started.
 - Through the proxy, an unset custom setting read `''` after another client had used it. An unlocked `UPDATE` passed another transaction's rolled-back `INSERT`. Before savepoints worked, Knex's `commit()` once returned with nothing committed.
+- Java's `Votes::checkpoint` may drop a counter of 1b8ef2bc if it runs before the first new step. `SET client_min_messages = debug5` once failed a Java commit beside a synchronous standby.
 - A rollback of a gateway's machine, a `transact` within another, and clustered JetStream are untried.
-- The test of a backup beside an unstarted host with five guardians also passes without its fix.
+- The test of a backup beside an unstarted host with five guardians passed without its fix. It now kills a true guardian, and was not run without the fix again.
 
 ## At 1b8ef2bc
 **Three independent checks of an hour each found 44 new bugs:** 25 in the clients and connectors, 15 in the operator's tools, and 4 in stores, checkpoints and failover. Each has its file.

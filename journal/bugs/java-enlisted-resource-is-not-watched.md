@@ -23,3 +23,5 @@ To refuse the first column too would refuse every resource after any lost answer
 **What was rejected.** A branch that stays prepared, with a counter in its Xid, would show a restore. But a resource need not keep an empty branch, and in PostgreSQL it would stop vacuum.
 
 **Test,** which is expected to fail: `expectedToFailBranchThatVanishesBeforeItsCommitIsReported`.
+
+A second reader has named [a fix that is left to try](../changed-tests.md#the-arguments-that-no-fix-is-possible-read-again).

@@ -13,3 +13,5 @@ Refusing both [locked sound hosts out](rotate-locks-out-a-host-that-is-down.md).
 
 ## Tests
 `a_rotation_ends_the_old_key_whatever_it_knows_of_a_silent_host` is expected to fail. `any_operator_ends_the_old_key_after_an_interrupted_rotation_while_a_host_is_down` and `replacing_a_silent_host_lets_any_operator_end_the_old_key` pass.
+
+A second reader has named [a fix that is left to try](../changed-tests.md#more-arguments-that-no-fix-is-possible).

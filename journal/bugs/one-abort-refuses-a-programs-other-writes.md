@@ -12,7 +12,7 @@ Found by an independent check. Open.
 
 **Control:** Without the abort all 8 commit.
 
-**Cause:** `Joins::suspects` in `proxy/unjoined.rs` counts each aborted join of the same process and login for 10 s, on any connection, and no longer drops one when its connection joins again. The drivers' test was changed to make its unjoined writes from a new process.
+**Cause:** `Joins::suspects` in `proxy/unjoined.rs` counts each aborted join of the same process and login for 10 s, on any connection, and no longer drops one when its connection joins again. The drivers' test was changed to wait 11 s before its unjoined writes.
 
 **Why it stays:** The job's write looks just like [the rest of that request on another pooled connection](postgres-second-commit-on-a-new-connection.md), which would commit by halves. That was worse. A job avoids it with `amalgam.unjoined_writes = allowed`, or an `application_name` of its own.
 

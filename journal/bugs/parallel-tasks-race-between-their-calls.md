@@ -7,3 +7,5 @@ Two tasks of one owner or handler send read, read, write, write. So does one tas
 Parallel handlers [are told apart](parallel-calls-lose-an-update-one-hop-away.md), but only for a key that one has read by its name and then overwrites. Their scans, and rules across two keys, are not checked between calls. No fix was built for those.
 
 `test_an_owners_parallel_tasks_lose_no_update_between_their_calls` is expected to fail.
+
+A second reader has named [a fix that is left to try](../changed-tests.md#more-arguments-that-no-fix-is-possible).

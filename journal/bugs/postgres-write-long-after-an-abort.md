@@ -12,3 +12,5 @@ Only the service can tell them apart. With `amalgam.unjoined_writes = refused`, 
 
 ## Tests
 `a_request_that_outlasts_its_abort_commits_nothing_by_itself` is expected to fail.
+
+A second reader has named [a fix that is left to try](../changed-tests.md#the-arguments-that-no-fix-is-possible-read-again).

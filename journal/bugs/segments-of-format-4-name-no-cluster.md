@@ -10,3 +10,5 @@ Two old clusters with the same map could each have written the very same segment
 
 ## Tests
 `another_clusters_segments_of_format_4_are_refused_by_a_host_that_has_run_no_later_format` is expected to fail. It now uses an old cluster, and its former case is `a_new_cluster_refuses_segments_of_format_4_whatever_the_file_beside_them_says`.
+
+A second reader has named [a fix that is left to try](../changed-tests.md#more-arguments-that-no-fix-is-possible).
