@@ -1,6 +1,6 @@
 # A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 2 of 2 runs. Builds before `Dumps` had no such check at all. **Control:** if the pool's own role loads it, the pool waits.
 
 **Cause:** `Dumps.POSTGRES_LOADER` needs `state` or `state_change`, and `pg_stat_activity` hides both for another role's session.
+
+**Fix:** where the state is hidden, the pool looks in `pg_locks`, which shows every role's open transactions. It looks each 10 ms for a second, so [a loader that is idle at each look is still missed](java-restored-table-is-served.md).
+
+**Cost:** after `amalgam_branches` is made anew, a transaction that another role's `psql` leaves open keeps the pool waiting.
+
+**Test:** `databaseIsRefusedWhileAnotherRoleLoadsItsRows`.

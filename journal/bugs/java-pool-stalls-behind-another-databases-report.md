@@ -1,6 +1,6 @@
 # A slow CREATE TABLE ... AS SELECT in another database of a MariaDB server makes all of a Java pool's transactions time out
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** hang or crash.
 
@@ -11,3 +11,9 @@ Found by an independent check. Open.
 **Repeated:** 2 of 2 runs, one each way. It is new: the build before `SearchGuard` commits. **Control:** they commit if the slow query makes no table, or the user has no right on that database.
 
 **Cause:** `FullText.DEFINITIONS` now reads `information_schema.VIEWS` and `TRIGGERS` of the whole server, which waits for any exclusive metadata lock. `MariaDbSession.start` runs it in the transaction's path, and recovery on its own session. It could be skipped while the server has no full-text table, or run with a short `lock_wait_timeout`, with all statements watched if that fails.
+
+**Fix:** that query waits for no lock. If a lock hides a definition, and the server has a full-text index, the pool checks after each statement that has no readable search, until it has read the whole catalog again.
+
+**Cost:** meanwhile, one more query for each such statement, which empties its `getWarnings`. One that is followed by `FOUND_ROWS()` or `ROW_COUNT()` aborts once as `conflict`, and from then on locks all tables with a full-text index.
+
+**Test:** `tableThatIsBeingMadeHoldsUpNoTransaction`.

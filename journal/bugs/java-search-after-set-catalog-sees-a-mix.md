@@ -1,6 +1,6 @@
 # After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 **Kind:** wrong answer.
 
@@ -11,3 +11,7 @@ Found by an independent check. Open.
 **Repeated:** 5 of 5 runs. The build before `SearchGuard` also commits it. **Control:** named as `two.greens`, the view is locked, and neither half is seen.
 
 **Cause:** `FullText.forecast` looks up bare names in the database of the session that read the catalog, not in the branch's current one.
+
+**Fix:** it also looks in the database that the driver reports as current. That follows `USE` too, and costs no query.
+
+**Test:** `searchAfterChangeOfDatabaseIsForeseen`.

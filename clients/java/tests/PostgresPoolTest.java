@@ -276,6 +276,72 @@ public class PostgresPoolTest extends PostgresFixture {
   }
 
   @Test
+  public void tableThatTheProxyMayWriteIndirectlyIsVetoed() throws Exception {
+    var function = "CREATE FUNCTION way.f() RETURNS void LANGUAGE sql ";
+    var definer = "CREATE FUNCTION way.g() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS ";
+    var parent = "CREATE TABLE way.t (n INT UNIQUE); GRANT DELETE ON way.t TO deputy;";
+    var reference = parent + "ALTER TABLE @ ADD FOREIGN KEY (n) REFERENCES way.t (n)";
+    var writing =
+        List.of(
+            "CREATE VIEW way.v AS TABLE @; CREATE VIEW way.w AS TABLE way.v;"
+                + " GRANT INSERT ON way.w TO deputy",
+            function + "SECURITY DEFINER AS 'DELETE FROM @'",
+            function + "SECURITY DEFINER BEGIN ATOMIC DELETE FROM @; END",
+            function + "AS 'DELETE FROM @';" + definer + "'BEGIN PERFORM way.f(); END'",
+            definer + "'BEGIN EXECUTE current_user; END'",
+            reference + " ON DELETE CASCADE",
+            parent + "ALTER TABLE @ INHERIT way.t",
+            parent + "CREATE RULE r AS ON DELETE TO way.t DO ALSO DELETE FROM @",
+            parent
+                + definer.replace("void", "trigger")
+                + "'BEGIN DELETE FROM @; END';"
+                + " CREATE TRIGGER g AFTER DELETE ON way.t EXECUTE FUNCTION way.g()");
+    var harmless =
+        List.of(
+            "CREATE VIEW way.v AS TABLE @; GRANT SELECT ON way.v TO deputy",
+            "CREATE VIEW way.v AS SELECT count(*) FROM @; GRANT ALL ON way.v TO deputy",
+            function + "AS 'DELETE FROM @'",
+            function + "SECURITY DEFINER AS 'SELECT FROM @'",
+            definer + "'BEGIN DELETE FROM @; END'; REVOKE ALL ON FUNCTION way.g FROM PUBLIC",
+            reference);
+    outside("CREATE USER deputy; CREATE TABLE amalgam_commits ()");
+    try {
+      outside("ALTER TABLE amalgam_commits OWNER TO deputy");
+      for (var ways : List.of(writing, harmless)) {
+        for (var way : ways) {
+          outside("CREATE SCHEMA way; CREATE TABLE way.sums (n INT)");
+          outside(way.replace("@", "way.sums"));
+          var ending = result(once(10, () -> Biller.sql(books, "TABLE way.sums")));
+          outside("DROP SCHEMA way CASCADE");
+          assertEquals(way, ways == writing ? "VETOED" : "committed", ending);
+        }
+      }
+    } finally {
+      outside("DROP TABLE amalgam_commits");
+    }
+  }
+
+  @Test
+  public void databaseIsRefusedWhileAnotherRoleLoadsItsRows() throws Exception {
+    outside("CREATE USER keeper");
+    outside("CREATE DATABASE ledger OWNER keeper");
+    var ledger = url.replace("/postgres?", "/ledger?");
+    var source = amalgam.dataSource(cell, postgres(ledger.replace("shop", "keeper")));
+    amalgam.transact(txn -> Biller.sql(source, "SELECT 1"));
+    try (var loader = postgres(ledger + "&ApplicationName=psql").getConnection()) {
+      var statement = loader.createStatement();
+      statement.execute(
+          "BEGIN; LOCK amalgam_branches; CREATE TABLE loaded AS TABLE amalgam_branches;"
+              + " ALTER TABLE loaded OWNER TO keeper, ADD PRIMARY KEY (resource_id, txn);"
+              + " DROP TABLE amalgam_branches;"
+              + " ALTER TABLE loaded RENAME TO amalgam_branches; COMMIT AND CHAIN");
+      assertSays("dump", assertThrows(SQLException.class, () -> Biller.sql(source, "SELECT 1")));
+      statement.execute("COMMIT");
+      Rig.eventually(() -> !Biller.sql(source, "SELECT 1").isEmpty());
+    }
+  }
+
+  @Test
   public void branchThatNoStandbyHasDoesNotCommit() throws Exception {
     count(books);
     outside("ALTER SYSTEM SET synchronous_standby_names = 'absent'");

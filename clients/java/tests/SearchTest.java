@@ -185,6 +185,37 @@ public class SearchTest extends Fixture {
     assertEquals("committed", result(once(10, () -> Biller.sql(own, twice))));
   }
 
+  @Test
+  public void searchAfterChangeOfDatabaseIsForeseen() throws Exception {
+    Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
+    Callable<?> search = () -> Biller.sql(pool, "SELECT n FROM found");
+    Callable<?> byMethod =
+        () -> {
+          pool.getConnection().setCatalog("hidden");
+          return search.call();
+        };
+    assertEquals("committed", result(once(10, byMethod)));
+    Callable<?> bySql = () -> List.of(Biller.sql(pool, "USE hidden"), search.call());
+    assertEquals("committed", result(once(10, bySql)));
+  }
+
+  @Test
+  public void tableThatIsBeingMadeHoldsUpNoTransaction() throws Exception {
+    Future<?> create;
+    try (var brake = Rig.mariadb().getConnection()) {
+      brake.createStatement().execute("DO GET_LOCK('report', 0)");
+      var report = "CREATE OR REPLACE TABLE hidden.report AS SELECT GET_LOCK('report', 100) n";
+      Rig.sql("CREATE TABLE hidden.report (n INT)");
+      create = Rig.inBackground(() -> Rig.sql(report));
+      var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state = 'User lock'";
+      Rig.eventually(() -> !Rig.sql(waits).isEmpty());
+      Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
+      assertEquals("committed", result(once(10, () -> addToBoth(cell))));
+      assertKeepsWritersOut(pool, "SELECT n FROM hidden.found");
+    }
+    result(create);
+  }
+
   /** Open: journal/bugs/java-unforeseen-search-is-caught-late.md. */
   @Test
   public void expectedToFailSearchThatCouldNotBeForeseenShowsNothing() throws Exception {
@@ -192,6 +223,8 @@ public class SearchTest extends Fixture {
     manager.begin();
     Biller.sql(own, "SELECT 1");
     Rig.sql("CREATE VIEW test.found AS " + SEARCH);
+    // The pool must miss the view even if it reads the catalog just now.
+    Biller.sql(own, "SET session_track_schema = OFF");
     Biller.sql(own, "USE test");
     assertEquals("it should abort here", List.of("0"), Biller.sql(own, "SELECT n FROM found"));
     assertEquals(Reason.CONFLICT, reason(assertThrows(RollbackException.class, manager::commit)));

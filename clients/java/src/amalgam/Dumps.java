@@ -14,10 +14,13 @@ final class Dumps {
       "SELECT indrelid FROM pg_index"
           + " WHERE indrelid = 'amalgam_branches'::regclass AND indisprimary";
 
+  /** Another role's state is hidden, but not the lock that each of its transactions holds. */
   private static final String POSTGRES_LOADER =
       "SELECT 1 FROM pg_stat_activity WHERE datname = current_database()"
           + " AND (application_name = 'pg_restore' OR ? AND application_name = 'psql'"
-          + " AND (state = 'active' OR state_change > now() - interval '1 s'))";
+          + " AND (state = 'active' OR state_change > now() - interval '1 s' OR state IS NULL"
+          + " AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'virtualxid')))";
+
   private static final String MYSQL_TABLE =
       "SELECT CONCAT_WS(' ', 'made', create_time) FROM information_schema.TABLES"
           + " WHERE table_schema = DATABASE() AND table_name = 'amalgam_branches'";

@@ -58,11 +58,16 @@ final class FullText {
 
   /**
    * Each definition is under a word of its name, or "on" and one of its table's if it is a trigger.
-   * The stamp changes when one is made.
+   * The stamp changes when one is made. It is partial if another session's lock has hidden some.
    */
   private record Catalog(
-      String stamp, String schema, boolean hasTables, Map<String, List<Code>> definitions) {}
+      String stamp,
+      String schema,
+      boolean hasTables,
+      boolean isPartial,
+      Map<String, List<Code>> definitions) {}
 
+  private static final int LOCK_WAIT_TIMEOUT = 1205;
   private static final int LEARNED_MAX = 10_000;
   private static final Set<String> WRITES = Set.of("insert", "update", "delete", "replace", "load");
   private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
@@ -70,7 +75,8 @@ final class FullText {
   private static final Pattern LITERAL =
       Pattern.compile("(?s)/\\*.*?\\*/|'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
   private static final String DEFINITIONS =
-      "SELECT table_schema, table_name, view_definition, ''"
+      "SET STATEMENT lock_wait_timeout = 0, max_error_count = 65535 FOR"
+          + " SELECT table_schema, table_name, view_definition, ''"
           + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
           + " UNION ALL SELECT routine_schema, routine_name, routine_definition, ''"
           + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
@@ -92,7 +98,7 @@ final class FullText {
   /** For statements that were caught, without their literals. */
   private final Map<String, Care> learned = new ConcurrentHashMap<>();
 
-  private volatile Catalog catalog = new Catalog("", "", false, Map.of());
+  private volatile Catalog catalog = new Catalog("", "", false, false, Map.of());
   private volatile long nextReading = System.nanoTime();
   private long lastReading = nextReading;
 
@@ -110,13 +116,24 @@ final class FullText {
     // A definition is counted before it is there.
     final boolean isSettled = session.value(DEFINING) == null;
     Map<String, List<Code>> definitions = new HashMap<>();
-    for (String[] row : session.rows(DEFINITIONS)) {
-      Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
-      definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
+    boolean isPartial = true;
+    try {
+      for (String[] row : session.rows(DEFINITIONS)) {
+        Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
+        definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
+      }
+      isPartial =
+          session.rows("SHOW WARNINGS").stream()
+              .anyMatch(warning -> Integer.parseInt(warning[1]) == LOCK_WAIT_TIMEOUT);
+    } catch (SQLException error) {
+      if (error.getErrorCode() != LOCK_WAIT_TIMEOUT) {
+        throw error;
+      }
+      definitions = catalog.definitions();
     }
     String schema = session.value("SELECT DATABASE()");
     boolean hasTables = !tables(session).isEmpty();
-    publish(new Catalog(isSettled ? stamp : "", schema, hasTables, definitions), began);
+    publish(new Catalog(isSettled ? stamp : "", schema, hasTables, isPartial, definitions), began);
   }
 
   private synchronized void publish(Catalog read, long began) {
@@ -129,7 +146,7 @@ final class FullText {
     nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
   }
 
-  Forecast forecast(String sql) {
+  Forecast forecast(String sql, Session session) throws SQLException {
     Catalog known = catalog;
     Care care = learned.isEmpty() ? Care.NONE : learned.getOrDefault(shapeOf(sql), Care.NONE);
     if (known.definitions().isEmpty() && !known.hasTables() && !SEARCH.matcher(sql).find()) {
@@ -139,7 +156,9 @@ final class FullText {
     boolean writes = false;
     Set<String> words = new HashSet<>();
     Set<Code> reached = Collections.newSetFromMap(new IdentityHashMap<>());
-    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(known.schema(), sql + ";")));
+    // The driver knows the current database without a query, which would overwrite FOUND_ROWS().
+    String schemas = known.schema() + " " + session.connection.getCatalog();
+    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(schemas, sql + ";")));
     while (!next.isEmpty()) {
       Code code = next.pop();
       words.addAll(code.words());
@@ -159,6 +178,9 @@ final class FullText {
           }
         }
       }
+    }
+    if (known.isPartial() && known.hasTables() && searches == 0 && care == Care.NONE) {
+      care = Care.WATCH;
     }
     return new Forecast(searches, words, care);
   }

@@ -202,7 +202,7 @@ final class MariaDbSession extends Session {
   @Override
   <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) throws SQLException {
     searches.refresh(this, false);
-    FullText.Forecast forecast = searches.forecast(sql);
+    FullText.Forecast forecast = searches.forecast(sql, this);
     if (!QUERY.matcher(sql).matches() || forecast.care() != FullText.Care.NONE) {
       return null;
     }

@@ -24,14 +24,68 @@ final class PostgresChecks {
       USED
           + " AND CASE WHEN relpersistence = 'u' THEN mode = 'RowExclusiveLock' OR relkind = 'r'"
           + " AND mode = 'AccessExclusiveLock' AND pg_relation_size(t.oid) > 0 END";
-  /** A superuser counts as a service only if it owns that table, or has a service's session. */
+  /** The functions that may run with more than their caller's rights. Mostly there are few. */
+  private static final String PRIVILEGED =
+      """
+      privileged (id) AS (SELECT oid FROM pg_proc WHERE oid >= 16384 AND prosecdef
+        UNION SELECT callee.oid FROM privileged,
+          unnest((SELECT regexp_split_to_array(lower(CASE WHEN prosrc <> '' THEN prosrc ELSE
+            (SELECT string_agg(refobjid::regproc::text, ' ') FROM pg_depend
+              WHERE classid = 'pg_proc'::regclass AND objid = id) END), '[^[:alnum:]_]+')
+            FROM pg_proc WHERE oid = id)) word,
+          (SELECT oid, substring(lower(proname), '[[:alnum:]_]+') AS first_word
+            FROM pg_proc WHERE oid >= 16384 OFFSET 0) callee WHERE word = first_word),
+      privileged_ids AS MATERIALIZED (SELECT array_agg(id) FROM privileged)
+      """;
+  /**
+   * The relations and functions that may write, or call, the one named `way`: by a view or rule, a
+   * cascading key, a parent table, a trigger, or a function's body. The columns are those of `way`.
+   */
+  private static final String WAYS_TO_IT =
+      """
+      SELECT ev_class, false, true, 'INSERT, UPDATE' FROM pg_depend JOIN pg_rewrite w
+        ON w.oid = objid AND classid = 'pg_rewrite'::regclass
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = way.id AND NOT is_function
+        AND CASE WHEN ev_class <> refobjid
+          THEN ev_type <> '1' OR pg_relation_is_updatable(ev_class, false) > 0 END
+      UNION ALL SELECT confrelid, false, true, 'UPDATE' FROM pg_constraint
+        WHERE conrelid = way.id AND NOT is_function
+        AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
+      UNION ALL SELECT inhparent, false, true, rights FROM pg_inherits
+        WHERE inhrelid = way.id AND NOT is_function
+      UNION ALL SELECT tgrelid, false, suffices, 'INSERT, UPDATE' FROM pg_trigger
+        WHERE tgfoid = way.id AND is_function AND NOT tgisinternal
+      UNION ALL SELECT p.oid, true, prosecdef AND (is_function
+          OR has_any_column_privilege(proowner, way.id, rights)
+          OR has_table_privilege(proowner, way.id, 'DELETE, TRUNCATE')), rights
+        FROM pg_proc p, lower(CASE WHEN is_function
+          THEN (SELECT proname FROM pg_proc WHERE oid = way.id)
+          ELSE (SELECT relname FROM pg_class WHERE oid = way.id) END) name
+        WHERE p.oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
+          WHEN prosrc = '' THEN provolatile = 'v' AND way.id IN (SELECT refobjid FROM pg_depend
+            WHERE classid = 'pg_proc'::regclass AND objid = p.oid)
+          WHEN NOT is_function AND prosrc ~* '[[:<:]]execute[[:>:]]' THEN true
+          WHEN strpos(lower(prosrc), split_part(name, '"', 1)) = 0 THEN false
+          WHEN is_function OR prosrc ~* '[[:<:]](insert|update|delete|merge|truncate|copy)[[:>:]]'
+          THEN regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+') || ''::text
+            @> regexp_split_to_array(name, '[^[:alnum:]_]+') END
+      """;
+  /**
+   * A way suffices if its user needs no right on what lies behind it. A superuser counts as a
+   * service only if it owns the service's table, or has a service's session.
+   */
   private static final String SHARED =
-      USED
-          + " AND relkind <> 'S' AND relname <> 'amalgam_branches' AND EXISTS ("
+      ("WITH RECURSIVE " + PRIVILEGED + ", way (target, id, is_function, suffices, rights) AS (")
+          + (" SELECT used.oid, used.oid::oid, false, true, 'INSERT, UPDATE' FROM (" + USED)
+          + " AND relkind <> 'S' AND relname <> 'amalgam_branches') used"
+          + (" UNION SELECT target, further.* FROM way, LATERAL (" + WAYS_TO_IT + ") further)")
+          + " SELECT target FROM way WHERE suffices AND EXISTS ("
           + ("SELECT FROM pg_roles r, (SELECT " + SERVICE_TABLE + " AS id) theirs")
           + " WHERE rolcanlogin AND has_table_privilege(r.oid, id, 'INSERT')"
-          + " AND (has_any_column_privilege(r.oid, t.oid, 'INSERT, UPDATE')"
-          + " OR has_table_privilege(r.oid, t.oid, 'DELETE, TRUNCATE'))"
+          + " AND CASE WHEN is_function THEN has_function_privilege(r.oid, way.id, 'EXECUTE')"
+          + " AND pg_get_function_result(way.id) NOT IN ('trigger', 'event_trigger') IS NOT FALSE"
+          + " ELSE has_any_column_privilege(r.oid, way.id, rights)"
+          + " OR has_table_privilege(r.oid, way.id, 'DELETE, TRUNCATE') END"
           + " AND (NOT rolsuper OR r.oid = ALL (SELECT relowner FROM pg_class WHERE oid = id)"
           + " OR r.oid IN (SELECT usesysid FROM pg_stat_activity"
           + " WHERE application_name LIKE 'amalgam:%')))";
@@ -48,7 +102,8 @@ final class PostgresChecks {
 
   static void vetoTablesOfService(Session branch) throws SQLException {
     String why =
-        "it uses %s, which this database's adapter or proxy may write without a turn. Use the"
+        "it uses %s, which this database's adapter or proxy may write without a turn, perhaps by a"
+            + " view, a parent table, a cascading key or a SECURITY DEFINER function. Use the"
             + " proxy here too, take that right from its role, or choose a weaker level";
     vetoAny(branch, SHARED, why);
   }

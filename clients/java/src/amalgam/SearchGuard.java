@@ -56,7 +56,7 @@ final class SearchGuard {
       searches.learn(last, Care.LOCK_ALL_UNWATCHED);
       throw conflict("the pool has overwritten its count of rows, to check for a full-text search");
     }
-    Forecast forecast = searches.forecast(sql);
+    Forecast forecast = searches.forecast(sql, session);
     boolean isFragile = streams || COUNTS_ROWS.matcher(sql).find();
     Care care =
         forecast.care() != Care.NONE && isFragile ? Care.LOCK_ALL_UNWATCHED : forecast.care();
@@ -90,7 +90,7 @@ final class SearchGuard {
 
   /** The server counts a search that it only prepares, too. */
   void admitPrepare(String sql) throws SQLException {
-    Forecast forecast = searches.forecast(sql);
+    Forecast forecast = searches.forecast(sql, session);
     if (forecast.searches() > 0 || forecast.care().compareTo(Care.WATCH) > 0) {
       check();
       covered = Long.MAX_VALUE;
