@@ -955,14 +955,15 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java program's plain full-text search is vetoed for good if another database on its MariaDB server has a full-text table](java-search-is-vetoed-for-a-strangers-table.md) | fixed |
 |  | [A statement through the PostgreSQL proxy could get 0A000, and not 40001, when its transaction aborted elsewhere](postgres-abort-elsewhere-passes-for-a-veto.md) | fixed |
 |  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
-|  | [A slow CREATE TABLE ... AS SELECT in another database of a MariaDB server makes all of a Java pool's transactions time out](java-pool-stalls-behind-another-databases-report.md) | **open** |
+|  | [A slow CREATE TABLE ... AS SELECT in another database of a MariaDB server makes all of a Java pool's transactions time out](java-pool-stalls-behind-another-databases-report.md) | fixed |
 |  | [With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner](recheck-holds-a-reply-behind-a-slow-call.md) | fixed |
 |  | [Parallel calls abort as `failure` while a link that none of them uses is cut](recheck-needs-a-link-that-no-call-uses.md) | fixed |
 |  | [Hand-overs that nobody took go on shrinking other users' shares of transactions after they have ended](ended-hand-overs-shrink-others-shares.md) | fixed |
-|  | [A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql](java-dump-that-another-role-loads-is-served.md) | **open** |
-|  | [A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function](java-pool-misses-the-proxys-indirect-write.md) | **open** |
-|  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | **open** |
+|  | [A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql](java-dump-that-another-role-loads-is-served.md) | fixed |
+|  | [A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function](java-pool-misses-the-proxys-indirect-write.md) | fixed |
+|  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | fixed |
 |  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
+|  | [In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`](recheck-through-an-old-host-hides-a-veto.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
