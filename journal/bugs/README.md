@@ -963,7 +963,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function](java-pool-misses-the-proxys-indirect-write.md) | fixed |
 |  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | fixed |
 |  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
-|  | [In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`](recheck-through-an-old-host-hides-a-veto.md) | **open** |
+|  | [In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`](recheck-through-an-old-host-hides-a-veto.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

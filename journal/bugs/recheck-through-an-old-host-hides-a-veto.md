@@ -1,6 +1,6 @@
 # In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
 Kind: other (minor: a wrong reason, and `transact` retries it).
 
@@ -13,3 +13,6 @@ Two runs gave 4 and 1 of "a server vetoed it, but its hosts did not all confirm 
 
 ## The cause
 Most likely cancelled-confirmation-hid-a-veto, which the old hosts still have. Rechecks now send them confirmations for programs that never ask for one.
+
+## The fix
+The recheck is [undone](../proved-ids-and-rechecks.md). The same script then had 8,204 vetoes, and no failure. No test plays it.
