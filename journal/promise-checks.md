@@ -10,7 +10,16 @@ All runs before e8edf107 had one busy machine of 32 cores, with builds of the pr
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
 ## The fixes after 1b8ef2bc
-RESULTS
+**Outside reproducers, at bf3bc638,** with a debug build beside the whole test suite: none of the 216 shows its bug, and all their controls pass. A few still get only a refusal or a better message. Of 14 older ones 13 pass, and the other needs a binary of 7223469.
+
+**26 scenarios of the audit** ran on that build with seed 22, at a load average of 40 to 65, and 23 passed. Both with rollbacks [gave an id out twice](bugs/rollback-repeats-an-id.md).
+`last_resort` now fails `outcomes_are_remembered`, since 4,403 aborts are later called unknown. `resolve` is [now meant to say that](bugs/sdks-call-a-lost-commit-aborted.md) of what the last resort may have lost. Nobody has checked that all of these are such, and the rule is unchanged.
+
+**Four independent checks attacked the fixes,** for 30 minutes each, and found 30 more bugs. The fixes had caused 22 of them, and [one change was undone](proved-ids-and-rechecks.md).
+A fifth had 20 minutes for the repairs to PostgreSQL, the SDKs and the operator's tools, and had reported nothing when this was written.
+Nobody has attacked Java's last seven repairs, Rust's doors, outcomes after `accept-loss` or `refound`, `rescue`, or the guardians' copies of configs. The whole audit, the planted bugs, `scripts/test-upgrades` and the suite on two cores were not run.
+
+At a load average of over 100, two tests of `replay/power_loss.rs` took 16 and 19 s where 5 are allowed. One of them then took 2.5 s alone, and both passed at a load of 35. The cause was not traced further.
 
 Leads that nobody followed:
 - Lowering `log_mib` under a running store may close it at each write. A service does not fail over from a full disk or a crash loop.
