@@ -16,8 +16,8 @@ From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` wit
 `last_resort` now fails `outcomes_are_remembered`, since 4,403 aborts are later called unknown. `resolve` is [now meant to say that](bugs/sdks-call-a-lost-commit-aborted.md) of what the last resort may have lost. Nobody has checked that all of these are such, and the rule is unchanged.
 
 **Four independent checks attacked the fixes,** for 30 minutes each, and found 30 more bugs. The fixes had caused 22 of them, and [one change was undone](proved-ids-and-rechecks.md).
-A fifth had 20 minutes for the repairs to PostgreSQL, the SDKs and the operator's tools, and had reported nothing when this was written.
-Nobody has attacked Java's last seven repairs, Rust's doors, outcomes after `accept-loss` or `refound`, `rescue`, or the guardians' copies of configs. The whole audit, the planted bugs, `scripts/test-upgrades` and the suite on two cores were not run.
+A fifth was interrupted, and ran nothing. So nobody has attacked the fixes to PostgreSQL, the SDKs and the operator's tools since f401f7f5.
+Nor has anybody attacked Java's last seven repairs, Rust's doors, outcomes after `accept-loss` or `refound`, `rescue`, or the guardians' copies of configs. The whole audit, the planted bugs, `scripts/test-upgrades` and the suite on two cores were not run.
 
 At a load average of over 100, two tests of `replay/power_loss.rs` took 16 and 19 s where 5 are allowed. One of them then took 2.5 s alone, and both passed at a load of 35. The cause was not traced further.
 
@@ -26,6 +26,8 @@ Leads that nobody followed:
 - A config with its own `metrics` port may fail the pods' probes. A repeated `fleet add` once said, falsely, that the host had just started.
 - Through the proxy, an unset custom setting read `''` after another client had used it. An unlocked `UPDATE` passed another transaction's rolled-back `INSERT`. Before savepoints worked, Knex's `commit()` once returned with nothing committed.
 - Java's `Votes::checkpoint` may drop a counter of 1b8ef2bc if it runs before the first new step. `SET client_min_messages = debug5` once failed a Java commit beside a synchronous standby.
+- From reading the adapter: `is_lost` assumes that an update by key misses rows which another call has inserted with generated keys, so **it may lose an update**. Parallel calls that scan and then insert may be vetoed needlessly.
+- Likewise: an unlocked read passes an unfinished commit after 200 ms, which may miss a trigger's writes. A pool's `ROLLBACK` can now fail. A large cursor `WITH HOLD` is read into the proxy's memory.
 - A rollback of a gateway's machine, a `transact` within another, and clustered JetStream are untried.
 - The test of a backup beside an unstarted host with five guardians passed without its fix. It now kills a true guardian, and was not run without the fix again.
 
