@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A row that is visible, and whose transaction is still running, is our own. `pg_xact_status` wants its epoch too.
-const IS_OWN: &str = "(
+pub const IS_OWN: &str = "(
     SELECT pg_xact_status((now + ((xmin::text::bigint - now + 2147483648) & 4294967295) - 2147483648)::text::xid8)
     FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS now) = 'in progress'";
 

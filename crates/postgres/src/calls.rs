@@ -9,12 +9,16 @@ use std::collections::{BTreeSet, HashMap};
 use amalgam::{Caller, Reason};
 
 use crate::{
+    absences::IS_OWN,
     code::names_in,
     connection::Trouble,
     keys::Keys,
     lexer::lex,
+    lock,
+    locking::Locking,
     query::{Done, Query},
     reach::Reach,
+    values::Arguments,
 };
 
 /// The rows that one statement may have touched.
@@ -30,9 +34,15 @@ pub struct Touched {
     pub written: Reach,
 }
 
-/// A part's calls that have run a statement, by their numbers.
+/// A part's calls that have run a statement. A new row is *unnamed* if it has no exact key, as when PostgreSQL draws it.
 #[derive(Default)]
-pub struct Calls(HashMap<u64, Call>);
+pub struct Calls {
+    by_number: HashMap<u64, Call>,
+    /// The tables that have such rows.
+    unnamed: Reach,
+    /// Rows that the part has written, and that are none of those.
+    named: Reach,
+}
 
 struct Call {
     caller: Caller,
@@ -47,7 +57,7 @@ struct Read {
     rows: Reach,
     /// Those that it has inserted, or found by their keys, which no insert can outdate.
     own: Reach,
-    /// The tables of its new rows that have no exact key, as when PostgreSQL draws it. No other call names those.
+    /// The tables of its unnamed rows.
     unnamed: Reach,
     /// What other calls have written there since.
     overtaken: Vec<Write>,
@@ -58,8 +68,18 @@ struct Write {
     /// Neither that call nor the reader was made from within the other.
     is_parallel: bool,
     rows: Reach,
-    /// They are new rows whose keys are not known. A plain update by a key is taken to miss them.
-    are_unnamed: bool,
+    kind: Kind,
+    /// What the reader has since read by key.
+    read_again: Reach,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Plain,
+    /// It has made unnamed rows.
+    Unnamed,
+    /// Its keys may be those of the reader's unnamed rows. That counts only once the reader names them too.
+    OfUnnamed,
 }
 
 impl Touched {
@@ -103,70 +123,101 @@ fn columns_in(list: &str) -> Columns {
 
 impl Calls {
     pub fn enter(&mut self, number: u64, caller: &Caller) {
-        let running = self.0.iter().filter(|it| !it.1.caller.is_over()).map(|it| *it.0);
+        let running = self.by_number.iter().filter(|it| !it.1.caller.is_over()).map(|it| *it.0);
         let needed = self.all_after(running.collect());
-        self.0.retain(|number, call| needed.contains(number) || !call.caller.is_over());
+        self.by_number.retain(|number, call| needed.contains(number) || !call.caller.is_over());
         let new = || Call { caller: caller.clone(), reads: HashMap::new() };
-        self.0.entry(number).or_insert_with(new);
+        self.by_number.entry(number).or_insert_with(new);
     }
 
     /// The parallel calls that have outdated a read of these, and those that have outdated one of theirs, and so on.
     fn all_after(&self, mut readers: Vec<u64>) -> BTreeSet<u64> {
         let mut found = BTreeSet::new();
         while let Some(reader) = readers.pop() {
-            let reads = self.0.get(&reader).into_iter().flat_map(|it| it.reads.values());
+            let reads = self.by_number.get(&reader).into_iter().flat_map(|it| it.reads.values());
             // Unlocked reads need not fit together.
             let reads = reads.filter(|it| !it.rows.is_anywhere);
-            let writers =
-                reads.flat_map(|it| &it.overtaken).filter(|it| it.is_parallel).map(|it| it.call);
+            let writes = reads.flat_map(|it| &it.overtaken).filter(|it| it.kind != Kind::OfUnnamed);
+            let writers = writes.filter(|it| it.is_parallel).map(|it| it.call);
             readers.extend(writers.filter(|&it| found.insert(it)));
         }
         found
     }
 
     fn is_within(&self, inner: u64, outer: u64) -> bool {
-        let parent = |call: &u64| self.0.get(call)?.caller.parent_call();
+        let parent = |call: &u64| self.by_number.get(call)?.caller.parent_call();
         std::iter::successors(Some(inner), parent).any(|it| it == outer)
     }
 
     /// Whether any other is under way.
     pub fn overlap(&self) -> bool {
-        self.0.values().filter(|it| !it.caller.is_over()).count() > 1
+        self.by_number.values().filter(|it| !it.caller.is_over()).count() > 1
     }
 
     /// Whether a write may matter to another call, or undo what one has written that has ended since.
     pub fn may_conflict(&self) -> bool {
         self.overlap()
-            || self.0.values().flat_map(|it| it.reads.values()).any(|it| !it.overtaken.is_empty())
+            || self
+                .by_number
+                .values()
+                .flat_map(|it| it.reads.values())
+                .any(|it| !it.overtaken.is_empty())
     }
 
-    /// A statement that returns rows has read all that it touched.
-    pub fn note(&mut self, number: u64, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
+    /// Whether the statement is sure to have changed no unnamed row.
+    fn note_names(&mut self, query: Query<'_>, touched: &Touched, older: &Reach) -> bool {
+        let Touched { changed, inserted, .. } = touched;
+        let is_named = changed.size().is_some()
+            && !query.begins_with(&["insert"])
+            && (!self.unnamed.overlaps(changed)
+                || older.names_all_of(changed)
+                || self.named.names_all_of(changed));
+        match is_named && query.begins_with(&["update"]) {
+            true => self.named.merge(changed),
+            false => changed.ids().into_iter().for_each(|it| self.named.remove(it)),
+        }
+        if inserted.size().is_some() { &mut self.named } else { &mut self.unnamed }.merge(inserted);
+        is_named
+    }
+
+    /// A statement that returns rows has read all that it touched. See [`Locking::older_rows`] for `older`.
+    pub fn note(
+        &mut self,
+        number: u64,
+        query: Query<'_>,
+        done: &Done,
+        older: &Reach,
+    ) -> Result<(), Trouble> {
         let Touched { read, changed, inserted, .. } = &done.touched;
+        let is_named = self.note_names(query, &done.touched, older);
         // Beside hosts of an earlier release, any call may be a nested one.
-        let has_lineage = self.0.values().all(|it| it.caller.has_lineage());
+        let has_lineage = self.by_number.values().all(|it| it.caller.has_lineage());
         let is_parallel =
             |&it: &u64| has_lineage && !self.is_within(it, number) && !self.is_within(number, it);
-        let parallel = BTreeSet::from_iter(self.0.keys().copied().filter(is_parallel));
-        let others = self.0.iter_mut().filter(|it| *it.0 != number);
+        let parallel = BTreeSet::from_iter(self.by_number.keys().copied().filter(is_parallel));
+        let others = self.by_number.iter_mut().filter(|it| *it.0 != number);
         for (reader, earlier) in
             others.flat_map(|(reader, it)| it.reads.values_mut().map(move |it| (reader, it)))
         {
             let is_parallel = parallel.contains(reader);
-            let write = |rows: &Reach, are_unnamed| Write {
+            let write = |rows: &Reach, kind| Write {
                 call: number,
                 is_parallel,
                 rows: rows.clone(),
-                are_unnamed,
+                kind,
+                read_again: Reach::default(),
             };
             if changed.overlaps(&earlier.rows)
                 || changed.overlaps(&earlier.own)
                 || changed.size().is_none() && changed.overlaps(&earlier.unnamed)
             {
-                earlier.overtaken.push(write(changed, false));
+                earlier.overtaken.push(write(changed, Kind::Plain));
+            } else if !is_named && changed.overlaps(&earlier.unnamed) {
+                earlier.overtaken.push(write(changed, Kind::OfUnnamed));
             }
             if inserted.overlaps(&earlier.rows) {
-                earlier.overtaken.push(write(inserted, inserted.size().is_none()));
+                let kind = if inserted.size().is_some() { Kind::Plain } else { Kind::Unnamed };
+                earlier.overtaken.push(write(inserted, kind));
             }
         }
         if !done.touched.written.is_empty() && self.all_after(vec![number]).contains(&number) {
@@ -174,10 +225,10 @@ impl Calls {
                        calls one after the other";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
-        let Some(Call { reads, .. }) = self.0.get_mut(&number) else { return Ok(()) };
+        let Some(Call { reads, .. }) = self.by_number.get_mut(&number) else { return Ok(()) };
         let is_lost = |it: &Write| {
             it.rows.overlaps(changed)
-                && !(it.are_unnamed && changed.size().is_some() && !query.begins_with(&["insert"]))
+                && !(it.kind == Kind::Unnamed && (is_named || it.read_again.names_all_of(changed)))
         };
         if reads.values().flat_map(|it| &it.overtaken).any(is_lost) {
             let why = "a call wrote a row that another call of its transaction may have changed since it was \
@@ -196,6 +247,8 @@ impl Calls {
             // change may keep the first value, as an ORM does.
             if is_as_wide && read.size() == Some(done.count) {
                 earlier.overtaken.retain(|it| it.is_parallel || !read.names_all_of(&it.rows));
+                let nested = earlier.overtaken.iter_mut().filter(|it| !it.is_parallel);
+                nested.for_each(|it| it.read_again.merge(read));
             }
         }
         let Read { rows, own, unnamed, .. } = reads.entry(columns).or_default();
@@ -208,5 +261,43 @@ impl Calls {
         }
         if inserted.size().is_some() { own } else { unnamed }.merge(inserted);
         Ok(())
+    }
+}
+
+impl Locking<'_> {
+    /// The rows that this `UPDATE` or `DELETE` is about to name, without those that its transaction has written.
+    /// It asks only if they could be taken for another call's unnamed rows.
+    pub async fn older_rows(&self, query: Query<'_>) -> Result<Reach, Trouble> {
+        let matters = {
+            let calls = lock(&self.part.calls);
+            !calls.unnamed.is_empty() && calls.may_conflict()
+        };
+        if !matters || !query.begins_with(&["update", "delete"]) {
+            return Ok(Reach::default());
+        }
+        self.command("SAVEPOINT amalgam").await?;
+        // The statement itself will meet any error again.
+        let rows = Box::pin(self.find_older_rows(query)).await.unwrap_or_default();
+        Box::pin(self.undo_and_lock(query, &Default::default())).await.map(|()| rows)
+    }
+
+    async fn find_older_rows(&self, query: Query<'_>) -> Result<Reach, Trouble> {
+        let (parsed, mut rows) = (self.adapter.texts.parse(query.text), Reach::default());
+        let Some(shape) = parsed.shape.as_ref().or(parsed.old_values.as_ref()) else {
+            return Ok(rows);
+        };
+        let Some(keyed) = self.describe(shape).await? else { return Ok(rows) };
+        let statement = query.parse(self.connection).await?;
+        let arguments = Arguments { values: query.parameters, types: Some(statement.params()) };
+        if let Some(mut keys) = keyed.naming(arguments).sought().filter(Keys::are_exact) {
+            let text = keys.query(&keyed.table, &format!(", {IS_OWN}"));
+            for row in self.connection.texts(&text).await? {
+                if row.last().is_some_and(|it| it == "t") {
+                    keys.values.remove(&keys.found(&row));
+                }
+            }
+            rows.add(keyed.table.root_id, Some(keys));
+        }
+        Ok(rows)
     }
 }

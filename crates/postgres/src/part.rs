@@ -240,6 +240,7 @@ impl Part {
             if !is_caught_up {
                 Box::pin(locking.catch_up_for(query)).await?;
             }
+            let older = locking.older_rows(query).await?;
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
                 Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
@@ -267,7 +268,7 @@ impl Part {
                     "cannot write in a read-only transaction",
                 )));
             }
-            lock(&self.calls).note(number, query, &done)?;
+            lock(&self.calls).note(number, query, &done, &older)?;
             if done.may_have_written {
                 locking.note_written(&done.touched.written).await?;
             }

@@ -385,3 +385,26 @@ async fn the_check_of_a_foreign_key_is_no_read_that_a_parallel_call_could_outdat
     let texts = [order, &format!("{order}; {set} WHERE id = 2"), &format!("{set} WHERE id = 1")];
     assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, "");
 }
+
+#[tokio::test]
+async fn calls_that_overlap_lose_no_update_of_a_row_whose_key_was_generated() {
+    let (fleet, proxy) = Proxy::start().await;
+    let clients = [proxy.connect().await, proxy.connect().await];
+    fleet.alter("ALTER TABLE cells ALTER id SET DEFAULT 99").await;
+    let (new, scan) = ("INSERT INTO cells (n) VALUES (5) RETURNING n", "SELECT sum(n) FROM cells");
+    let set = |cell| format!("UPDATE cells SET n = 1 WHERE id = {cell}");
+    let mut wrong = Vec::new();
+    for (texts, answer) in [
+        ([&*get(99), new, &set(99)], REFUSED),
+        ([scan, new, &set(99)], REFUSED),
+        ([scan, new, "DELETE FROM cells WHERE id IN (0, 99)"], REFUSED),
+        ([new, &bump(99), &set(99)], REFUSED),
+        ([scan, new, &format!("{}; {}", set(0), set(0))], ""),
+        ([&format!("{scan}; {}", set(0)), new, &set(0)], ""),
+        ([new, &bump(0), &format!("{}; {}", bump(0), set(99))], ""),
+    ] {
+        let given = overlap(&*fleet.begin().await, &clients, texts).await;
+        wrong.extend((given != answer).then(|| format!("{texts:?} gave {given:?}")));
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
