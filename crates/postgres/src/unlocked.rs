@@ -23,6 +23,13 @@ const TIED: &str = "
     SELECT coalesce(pg_partition_root(id)::oid, id) FROM pg_constraint, LATERAL (VALUES (conrelid), (confrelid)) AS it (id)
     WHERE contype = 'f' AND (conrelid = ANY($1) OR confrelid = ANY($1))";
 
+/// The tables that inherit from these, and their partitions. Only planning locks those.
+const HEIRS: &str = "
+    WITH RECURSIVE heirs (id) AS (
+        SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY($1)
+        UNION SELECT inhrelid FROM pg_inherits JOIN heirs ON inhparent = id)
+    SELECT id, relhastriggers FROM heirs JOIN pg_class ON oid = id";
+
 impl Locking<'_> {
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
         // Before any write, even `SET CONSTRAINTS` has no trigger to fire.
@@ -76,7 +83,10 @@ impl Locking<'_> {
         {
             return Ok(keyed.naming(arguments).reach());
         }
+        let heirs = connection.query(HEIRS, &[&reach.ids()]).await?;
+        heirs.iter().for_each(|it| reach.add(it.get(0), None));
         if code.has_functions
+            || query.has_write() && heirs.iter().any(|it| it.get(1))
             || code.is_dynamic()
             || code.names.iter().any(|it| it.starts_with("lo_") || it.contains("_to_xml"))
         {

@@ -112,3 +112,42 @@ async fn a_transaction_in_doubt_holds_up_only_the_unlocked_statements_that_could
         fleet.settle().await;
     }
 }
+
+/// Whether this statement waits for a transaction in doubt. Nothing if that has run out of time, as on a slow machine.
+async fn waits_for(fleet: &Fleet, in_doubt: &str, lines: &str) -> Option<bool> {
+    let (late, commit) = fleet.leave_in_doubt(in_doubt).await;
+    let ended =
+        sql(&*fleet.begin().await, 1, &format!("SET LOCAL lock_timeout = 1\n{lines}")).await;
+    late.deliver();
+    let has_committed = commit.await.unwrap().is_ok();
+    fleet.settle().await;
+    let ended = ended.inspect_err(|it| assert!(it.to_string().contains("55P03"), "{lines}: {it}"));
+    has_committed.then_some(ended.is_err())
+}
+
+#[tokio::test]
+async fn an_unlocked_statement_waits_for_a_write_in_doubt_that_no_text_shows() {
+    let fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE base (n int); CREATE TABLE heir () INHERITS (base);
+        CREATE TABLE posts (n int PRIMARY KEY); CREATE TABLE late (n int PRIMARY KEY);
+        CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO heir VALUES (1); RETURN NULL; END';
+        CREATE TRIGGER post AFTER INSERT ON posts FOR EACH ROW EXECUTE FUNCTION post();
+        CREATE CONSTRAINT TRIGGER post AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post();
+        CREATE TABLE parts (n int) PARTITION BY LIST (n); CREATE TABLE rest PARTITION OF parts DEFAULT;
+        CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = count(*) FROM heir; RETURN NEW; END';
+        CREATE TRIGGER fill BEFORE INSERT ON rest FOR EACH ROW EXECUTE FUNCTION fill()";
+    fleet.alter(schema).await;
+    let mut passed = Vec::new();
+    for (write, read) in [
+        ("INSERT INTO posts VALUES (1)", "TABLE heir"),
+        ("unlocked INSERT INTO posts VALUES (2)", "TABLE heir"),
+        ("INSERT INTO late VALUES (1)", "TABLE heir"),
+        ("unlocked INSERT INTO late VALUES (2)", "TABLE heir"),
+        ("INSERT INTO heir VALUES (1)", "TABLE base"),
+        ("INSERT INTO heir VALUES (1)", "INSERT INTO parts VALUES (0)"),
+    ] {
+        let waits = waits_for(&fleet, write, &format!("unlocked {read}")).await;
+        passed.extend((waits == Some(false)).then_some((write, read)));
+    }
+    assert!(passed.is_empty(), "{passed:#?}");
+}
