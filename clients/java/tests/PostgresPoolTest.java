@@ -364,6 +364,27 @@ public class PostgresPoolTest extends PostgresFixture {
   }
 
   @Test
+  public void linesForDebuggingFailNoCommitBesideStandby() throws Exception {
+    amalgam.close();
+    // The pool looks for warnings once a standby is named, even if no commit waits for that.
+    outside("ALTER SYSTEM SET synchronous_commit = local");
+    outside("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    outside("SELECT pg_reload_conf()");
+    try (var owner = Rig.connect(0)) {
+      Rig.eventually(() -> outside("SHOW synchronous_standby_names").contains("absent"));
+      var own = owner.dataSource(cell, postgres(url));
+      owner.transactionManager().begin();
+      Biller.sql(own, "SET client_min_messages = debug5");
+      insert(own);
+      owner.transactionManager().commit();
+      assertEquals("1", count(own));
+    } finally {
+      outside("ALTER SYSTEM RESET ALL");
+      outside("SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
   public void databaseIsRefusedWhileItsDumpIsLoaded() throws Exception {
     amalgam.transact(txn -> order(books));
     try (var loader = postgres(url + "&ApplicationName=pg_restore").getConnection()) {

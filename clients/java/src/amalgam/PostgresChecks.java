@@ -116,8 +116,11 @@ final class PostgresChecks {
     prepared.connection.setAutoCommit(true);
     try (Statement statement = prepared.connection.createStatement()) {
       statement.execute(LATER_COMMIT.formatted(prepared.receipts, prepared.label.globalId()));
-      if (statement.getWarnings() != null) {
-        throw new SQLException("no standby is known to have it", "08007", statement.getWarnings());
+      for (var said = statement.getWarnings(); said != null; said = said.getNextWarning()) {
+        // The driver calls even a line for debugging a warning.
+        if (!"00000".equals(said.getSQLState())) {
+          throw new SQLException("no standby is known to have it", "08007", said);
+        }
       }
     }
   }
