@@ -1,10 +1,10 @@
-# An XA resource that a Java program enlists itself can lose a commit without being refused
+# An XA resource that a Java program enlists itself can lose a commit without being refused, if no receipt can be written there
 
 Known from reading the code, and reproduced by its test. Open.
 
 **How it shows.** The resource breaks XA's rule that it keeps what it has prepared or committed: an operator rolls a branch back, or restores it. The owner is told "committed", and the resource is used on. Nor are its waits seen, and a transaction that aborts may be shown a mix on its connection.
 
-**Why no fix exists.** All that Amalgam has is an `XAResource`. It can start, end, prepare and finish branches, and list the prepared ones. It carries no data and no statement. In each pair of histories, every one of those calls gets the same answer:
+**Why no fix exists.** [MariaDB's and PostgreSQL's own drivers now get receipts](java-enlisted-database-is-not-watched.md), where the user may write them. Of any other, all that Amalgam has is an `XAResource`. It can start, end, prepare and finish branches, and list the prepared ones. It carries no data and no statement. In each pair of histories, every one of those calls gets the same answer:
 
 | all is well | it is not |
 | --- | --- |
@@ -23,5 +23,3 @@ To refuse the first column too would refuse every resource after any lost answer
 **What was rejected.** A branch that stays prepared, with a counter in its Xid, would show a restore. But a resource need not keep an empty branch, and in PostgreSQL it would stop vacuum.
 
 **Test,** which is expected to fail: `expectedToFailBranchThatVanishesBeforeItsCommitIsReported`.
-
-A second reader has named [a fix that is left to try](../changed-tests.md#the-arguments-that-no-fix-is-possible-read-again).

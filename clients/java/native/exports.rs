@@ -96,14 +96,18 @@ fn text(env: &mut JNIEnv, string: &JString) -> jni::errors::Result<String> {
 
 /// `AmalgamTransaction.prepare` gives the vote of the resource. It keeps what it throws, for its caller.
 fn prepare(env: &mut JNIEnv, transaction: &JObject, index: usize) -> Result<Prepared, Abort> {
-    let answer = env.call_method(transaction, "prepare", "(I)I", &[(index as jint).into()]);
+    let vote = env.with_local_frame(8, |env| -> jni::errors::Result<_> {
+        let index = [(index as jint).into()];
+        let names =
+            env.call_method(transaction, "prepare", "(I)Ljava/lang/String;", &index)?.l()?;
+        if names.is_null() {
+            return Ok(Prepared::Nothing);
+        }
+        let receipts = text(env, &names.into())?.split_whitespace().map(String::from).collect();
+        Ok(Prepared::Branches { receipts })
+    });
     _ = env.exception_clear();
-    match answer.and_then(|it| it.i()) {
-        Ok(0) => Ok(Prepared::Nothing),
-        Ok(1) => Ok(Prepared::Branches { has_receipt: false }),
-        Ok(2) => Ok(Prepared::Branches { has_receipt: true }),
-        _ => Err(failure("an XA resource could not prepare")),
-    }
+    vote.map_err(|_| failure("an XA resource could not prepare"))
 }
 
 /// Defines native methods whose errors become exceptions.

@@ -25,7 +25,7 @@ pub async fn run(resource: &Resource, votes: &Votes) {
     }
 }
 
-/// Drops the votes of a pool's commits once their receipts show that the database has them.
+/// Drops the votes of commits once their receipts show that the database has them.
 pub async fn settle(resource: &Resource, votes: &Votes) {
     loop {
         _ = settle_once(resource, votes).await;

@@ -58,7 +58,7 @@ pub enum Prepared {
     Nothing,
     /// A receipt is a row that shows whether its branch has committed.
     Branches {
-        has_receipt: bool,
+        receipts: Vec<String>,
     },
 }
 
@@ -183,10 +183,10 @@ impl Server for Session {
             let part = self.resource.part(txn.id()).ok_or_else(given_up)?;
             let (vote, voted) = oneshot::channel();
             _ = part.prepares.send(Prepare { index: part.index, vote });
-            let Prepared::Branches { has_receipt } = voted.await.map_err(|_| given_up())?? else {
+            let Prepared::Branches { receipts } = voted.await.map_err(|_| given_up())?? else {
                 return Ok(Vote::ReadOnly);
             };
-            self.votes.cast(txn.id(), has_receipt).map_err(|error| failure(error.to_string()))?;
+            self.votes.cast(txn.id(), receipts).map_err(|error| failure(error.to_string()))?;
             Ok(Vote::Recoverable)
         };
         asked.await.unwrap_or_else(|abort| {

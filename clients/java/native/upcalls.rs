@@ -65,7 +65,7 @@ impl Manager {
         self.tell("finishForgotten", global_id).await
     }
 
-    /// The counter in a pool's database, and the commits whose receipts its next step can stand for.
+    /// The counter in the database, and the receipts that its next step can stand for.
     pub async fn count_receipts(&self) -> Result<Option<Step>> {
         Ok(Step::parse(self.list("countReceipts").await?.iter().map(String::as_str)))
     }

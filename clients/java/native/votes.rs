@@ -3,7 +3,7 @@
 //! A vote stays in the log until its branches are committed. So a commit is finished however long the
 //! resource manager was away, even after the birth host has forgotten the outcome.
 //!
-//! A pool's branch leaves a receipt in its database. Its vote stays until a step of a counter stands for that
+//! A branch of a database leaves a receipt there. Its vote stays until a step of a counter stands for each
 //! receipt. The log takes each step before the database does. `Receipts.java` compares the two sides.
 
 use std::collections::HashMap;
@@ -14,8 +14,11 @@ use parking_lot::Mutex;
 /// The identity follows.
 const HEADER: &str = "xa/1 ";
 const VOTE: &str = "vote";
+/// Its one receipt has the name of the transaction.
 const VOTE_WITH_RECEIPT: &str = "vote with receipt";
-/// The counter follows, and then the commits that its last step stands for.
+/// Their names follow.
+const VOTE_WITH_RECEIPTS: &str = "vote with receipts ";
+/// The counter follows, and then the receipts that its last step stands for.
 const STEP: &str = "step ";
 /// The same from an earlier release, whose database took each step first.
 const COUNT: &str = "count ";
@@ -34,16 +37,19 @@ pub struct Votes {
     server: Mutex<Option<String>>,
 }
 
-/// A value of the counter, and the commits whose receipts were exchanged for it.
+/// A value of the counter, and the receipts that were exchanged for it.
 pub struct Step {
     pub counter: u64,
-    pub txns: Vec<TxnId>,
+    pub receipts: Vec<String>,
 }
 
 impl Step {
     pub fn parse<'w>(mut words: impl Iterator<Item = &'w str>) -> Option<Self> {
         let counter = words.next()?.parse().ok()?;
-        Some(Self { counter, txns: words.filter_map(|txn| txn.parse().ok()).collect() })
+        Some(Self {
+            counter,
+            receipts: words.filter(|it| !it.is_empty()).map(String::from).collect(),
+        })
     }
 
     fn read(record: &[u8], kind: &str) -> Option<Self> {
@@ -51,14 +57,29 @@ impl Step {
     }
 
     fn write(&self, log: &Log) -> Result<Lsn> {
-        log.write(None, format!("{STEP}{} {}", self.counter, words(&self.txns)))
+        log.write(None, format!("{STEP}{} {}", self.counter, words(&self.receipts)))
+    }
+
+    /// Drops the votes that it leaves without a receipt. A receipt's name begins with its transaction.
+    fn settle(&self, open: &mut HashMap<TxnId, Cast>) {
+        for receipt in &self.receipts {
+            if let Some(Ok(txn)) = receipt.split('/').next().map(str::parse)
+                && let Some(cast) = open.get_mut(&txn)
+            {
+                cast.receipts.retain(|it| it != receipt);
+                if cast.receipts.is_empty() {
+                    open.remove(&txn);
+                }
+            }
+        }
     }
 }
 
 struct Cast {
     lsn: Lsn,
     stage: Stage,
-    has_receipt: bool,
+    /// Those for which no step stands yet.
+    receipts: Vec<String>,
 }
 
 /// A commit without a receipt is forgotten after two events, which come in either order.
@@ -79,13 +100,13 @@ impl Votes {
         while let Some(record) = records.next().await? {
             if let Some(txn) = record.txn.filter(|_| !record.aborted) {
                 let stage = if in_doubt.contains(&txn) { Stage::InDoubt } else { Stage::Committed };
-                let has_receipt = record.data == VOTE_WITH_RECEIPT;
-                open.insert(txn, Cast { lsn: record.lsn, stage, has_receipt });
+                let receipts = receipts_in(&String::from_utf8_lossy(&record.data), txn);
+                open.insert(txn, Cast { lsn: record.lsn, stage, receipts });
             } else if let Some(next) = Step::read(&record.data, STEP) {
-                next.txns.iter().for_each(|txn| _ = open.remove(txn));
+                next.settle(&mut open);
                 step = Some(next);
             } else if let Some(taken) = Step::read(&record.data, COUNT) {
-                taken.txns.iter().for_each(|txn| _ = open.remove(txn));
+                taken.settle(&mut open);
                 (step, earlier_counter) = (None, taken.counter);
             } else if let Some(name) = record.data.strip_prefix(SERVER.as_bytes()) {
                 server = Some(String::from_utf8_lossy(name).into_owned());
@@ -125,10 +146,15 @@ impl Votes {
         global_id.strip_prefix(&self.identity)?.strip_prefix(':')?.parse().ok()
     }
 
-    pub fn cast(&self, txn: TxnId, has_receipt: bool) -> Result<()> {
+    pub fn cast(&self, txn: TxnId, receipts: Vec<String>) -> Result<()> {
+        let vote = match &receipts[..] {
+            [] => VOTE.into(),
+            [only] if *only == txn.to_string() => VOTE_WITH_RECEIPT.into(),
+            _ => format!("{VOTE_WITH_RECEIPTS}{}", words(&receipts)),
+        };
         let mut open = self.open.lock();
-        let lsn = self.log.write(Some(txn), if has_receipt { VOTE_WITH_RECEIPT } else { VOTE })?;
-        open.insert(txn, Cast { lsn, stage: Stage::InDoubt, has_receipt });
+        let lsn = self.log.write(Some(txn), vote)?;
+        open.insert(txn, Cast { lsn, stage: Stage::InDoubt, receipts });
         Ok(())
     }
 
@@ -136,28 +162,29 @@ impl Votes {
     pub fn claim(&self) -> String {
         let (open, step) = (self.open.lock(), self.step.lock());
         let (least, most, last) = match &*step {
-            Some(Step { counter, txns }) => {
-                (counter - u64::from(!txns.is_empty()), *counter, words(txns))
+            Some(Step { counter, receipts }) => {
+                (counter - u64::from(!receipts.is_empty()), *counter, words(receipts))
             }
             None => (self.earlier_counter, i64::MAX.cast_unsigned(), String::new()),
         };
         let [committed, in_doubt] = [Stage::Committed, Stage::InDoubt].map(|stage| {
-            words(open.iter().filter(|it| it.1.has_receipt && it.1.stage == stage).map(|it| it.0))
+            words(open.values().filter(|it| it.stage == stage).flat_map(|it| &it.receipts))
         });
         format!("{}\n{least}\n{most}\n{last}\n{committed}\n{in_doubt}", self.identity)
     }
 
     /// Takes the database's counter and committed receipts. Returns the step that it may now take, if any.
-    pub async fn plan_step(&self, Step { counter, txns }: Step) -> Result<Option<u64>> {
+    pub async fn plan_step(&self, Step { counter, receipts }: Step) -> Result<Option<u64>> {
         let planned = {
             let (mut open, mut step) = (self.open.lock(), self.step.lock());
             match step.as_ref().map(|last| last.counter) {
                 Some(last) if last == counter + 1 => last,
-                Some(last) if last != counter || txns.is_empty() => return Ok(None),
+                Some(last) if last != counter || receipts.is_empty() => return Ok(None),
                 _ => {
-                    let next = Step { counter: counter + u64::from(!txns.is_empty()), txns };
+                    let next =
+                        Step { counter: counter + u64::from(!receipts.is_empty()), receipts };
                     next.write(&self.log)?;
-                    next.txns.iter().for_each(|txn| _ = open.remove(txn));
+                    next.settle(&mut open);
                     step.insert(next).counter
                 }
             }
@@ -197,7 +224,7 @@ impl Votes {
     fn advance(&self, txn: TxnId, stage: Stage) {
         let mut open = self.open.lock();
         match open.get_mut(&txn) {
-            Some(cast) if cast.has_receipt && stage == Stage::Finished => {}
+            Some(cast) if !cast.receipts.is_empty() && stage == Stage::Finished => {}
             Some(cast) if cast.stage == Stage::InDoubt => cast.stage = stage,
             Some(cast) if cast.stage != stage => _ = open.remove(&txn),
             _ => {}
@@ -215,7 +242,8 @@ impl Votes {
     /// The commits without a receipt whose branches may still be prepared.
     pub fn unfinished_commits(&self) -> Vec<TxnId> {
         let open = self.open.lock();
-        let commits = open.iter().filter(|it| !it.1.has_receipt && it.1.stage == Stage::Committed);
+        let commits =
+            open.iter().filter(|it| it.1.receipts.is_empty() && it.1.stage == Stage::Committed);
         commits.map(|it| *it.0).collect()
     }
 
@@ -234,6 +262,14 @@ impl Votes {
     }
 }
 
-fn words<'t>(txns: impl IntoIterator<Item = &'t TxnId>) -> String {
-    txns.into_iter().map(TxnId::to_string).collect::<Vec<_>>().join(" ")
+fn receipts_in(vote: &str, txn: TxnId) -> Vec<String> {
+    match vote.strip_prefix(VOTE_WITH_RECEIPTS) {
+        Some(names) => names.split(' ').map(String::from).collect(),
+        None if vote == VOTE_WITH_RECEIPT => vec![txn.to_string()],
+        None => Vec::new(),
+    }
+}
+
+fn words<'r>(receipts: impl IntoIterator<Item = &'r String>) -> String {
+    receipts.into_iter().map(String::as_str).collect::<Vec<_>>().join(" ")
 }

@@ -251,8 +251,9 @@ public final class AmalgamTransaction implements Transaction {
       known.rejoin();
       return;
     }
+    String schema = resource.enlistedDatabase.admit(xa, this);
     BranchId branchId = BranchId.enlisted(join(resource), enlisted.size(), manager.cluster);
-    enlisted.add(new EnlistedBranch(resource, xa, branchId));
+    enlisted.add(new EnlistedBranch(resource, xa, branchId, schema));
   }
 
   synchronized BranchLease leaseAt(Pool pool) {
@@ -314,12 +315,14 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   /**
-   * Called by Rust, inside {@link Native#commit}. Returns the resource's vote.
+   * Called by Rust, inside {@link Native#commit}. Returns the names of the resource's receipts,
+   * or null if it has nothing to commit.
    */
-  int prepare(int index) {
+  String prepare(int index) {
     try {
       var own = branches().filter(branch -> branch.resource == resources.get(index));
-      return own.mapToInt(Branch::prepare).max().orElse(Native.READ_ONLY);
+      List<String> receipts = own.filter(Branch::prepare).map(Branch::receipt).toList();
+      return receipts.isEmpty() ? null : String.join(" ", receipts);
     } catch (AbortedException abort) {
       // After an interrupt of the daemon's, the commit is about to bring its reason.
       throw isInterrupted && !Workers.hasCome(deadline) ? abort : doom(abort);

@@ -31,10 +31,13 @@ abstract class Branch {
   /** Ends its work before the commit, or throws the abort. */
   abstract void seal();
 
-  /**
-   * Returns one of {@link Native}'s votes, or throws the abort.
-   */
-  abstract int prepare();
+  /** False if it has nothing to commit. Otherwise it is prepared, or this throws the abort. */
+  abstract boolean prepare();
+
+  /** The name of its receipt, or an empty string if it has written none. */
+  String receipt() {
+    return id.receipt();
+  }
 
   /** Begins to commit it or roll it back. */
   abstract CompletableFuture<?> finish(boolean committed);
@@ -52,7 +55,7 @@ abstract class Branch {
     return isDamaged;
   }
 
-  final void end(int flag) throws XAException {
+  void end(int flag) throws XAException {
     if (stage == Stage.STARTED || stage == Stage.SUSPENDED) {
       xa().end(id, flag);
       stage = flag == XAResource.TMSUSPEND ? Stage.SUSPENDED : Stage.ENDED;

@@ -30,6 +30,11 @@ record BranchId(String global, String qualifier) implements Xid {
     return qualifier.startsWith(POOLED);
   }
 
+  /** What its receipt is called: its transaction, and its number unless it is pooled. */
+  String receipt() {
+    return global.split(":", 2)[1] + (isPooled() ? "" : qualifier.split("@")[0]);
+  }
+
   /** A cluster that was restored from a backup has a new name, but its resources' identities. */
   String cluster() {
     int sign = qualifier.indexOf('@');

@@ -1,8 +1,6 @@
 package amalgam;
 
-import java.sql.Connection;
 import java.sql.SQLException;
-import javax.sql.XADataSource;
 
 /**
  * A session from which the pool watches its others. It is kept open, since a database that is full
@@ -14,12 +12,17 @@ final class Chores implements AutoCloseable {
     T run(Session session) throws SQLException;
   }
 
-  private final XADataSource database;
+  /** Makes the session, and another after any failure. */
+  interface Opener {
+    Session open() throws SQLException;
+  }
+
+  private final Opener opener;
   private Session session;
   private boolean isClosed;
 
-  Chores(XADataSource database) {
-    this.database = database;
+  Chores(Opener opener) {
+    this.opener = opener;
   }
 
   /** An old session may have died, so a chore that fails there gets a new one. */
@@ -29,7 +32,7 @@ final class Chores implements AutoCloseable {
     }
     boolean isNew = session == null;
     if (isNew) {
-      session = Session.openForChores(database, Connection.TRANSACTION_READ_UNCOMMITTED);
+      session = opener.open();
     }
     try {
       return chore.run(session);

@@ -1,5 +1,6 @@
 package amalgam;
 
+import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -7,10 +8,16 @@ import javax.transaction.xa.XAResource;
 /** A branch on a connection of the program's own, of which we have only the XAResource. */
 final class EnlistedBranch extends Branch {
   private final XAResource xa;
+  /** Where its receipt belongs. Null if it gets none. */
+  private final String schema;
 
-  EnlistedBranch(Resource resource, XAResource xa, BranchId id) throws XAException {
+  private volatile boolean hasReceipt;
+  private volatile SQLException receiptError;
+
+  EnlistedBranch(Resource resource, XAResource xa, BranchId id, String schema) throws XAException {
     super(resource, id);
     this.xa = xa;
+    this.schema = schema;
     xa.start(id, XAResource.TMNOFLAGS);
   }
 
@@ -26,6 +33,24 @@ final class EnlistedBranch extends Branch {
     }
   }
 
+  /** The receipt comes last, since the program may begin by choosing a level, or to only read. */
+  @Override
+  void end(int flag) throws XAException {
+    if (schema != null && stage == Stage.STARTED && flag != XAResource.TMFAIL) {
+      try {
+        hasReceipt |= resource.enlistedDatabase.writeReceipt(xa, id, schema);
+      } catch (SQLException error) {
+        receiptError = error;
+      }
+    }
+    super.end(flag);
+  }
+
+  @Override
+  String receipt() {
+    return hasReceipt ? super.receipt() : "";
+  }
+
   @Override
   void seal() {
     try {
@@ -33,21 +58,24 @@ final class EnlistedBranch extends Branch {
     } catch (XAException | RuntimeException error) {
       throw abortFor(error);
     }
+    if (receiptError != null) {
+      throw abortFor(receiptError);
+    }
   }
 
   @Override
-  int prepare() {
+  boolean prepare() {
     stage = Stage.PREPARED;
     try {
       if (xa.prepare(id) == XAResource.XA_RDONLY) {
         stage = Stage.FINISHED;
-        return Native.READ_ONLY;
+        return false;
       }
       // After a failed statement, PostgreSQL takes a prepare for a rollback and reports success.
       if (!BranchId.preparedAt(xa).contains(id)) {
         throw new XAException(XAException.XA_RBROLLBACK);
       }
-      return Native.PREPARED;
+      return true;
     } catch (XAException | RuntimeException error) {
       throw abortFor(error);
     }
@@ -57,7 +85,13 @@ final class EnlistedBranch extends Branch {
   @Override
   CompletableFuture<?> finish(boolean committed) {
     if (stage == Stage.PREPARED) {
-      return Workers.run(() -> apply(committed));
+      return Workers.run(
+          () -> {
+            apply(committed);
+            if (committed && hasReceipt) {
+              resource.enlistedDatabase.receipts.noteCommit(receipt());
+            }
+          });
     }
     apply(committed);
     return CompletableFuture.completedFuture(null);

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
-import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 
 /**
@@ -55,7 +54,7 @@ final class MariaDbSession extends Session {
   /** Null in a branch with weaker reads. */
   private volatile SearchGuard guard;
 
-  MariaDbSession(XAConnection physical, Connection connection) throws SQLException {
+  MariaDbSession(Resource.Handle physical, Connection connection) throws SQLException {
     super(physical, connection);
   }
 

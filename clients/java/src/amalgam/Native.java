@@ -8,11 +8,6 @@ import java.util.Locale;
 
 /** The Rust half, in native/exports.rs. Hosts, owners and resources are known by numbers. */
 final class Native {
-  // A resource's votes. That of several branches is the greatest of theirs.
-  static final int READ_ONLY = 0;
-  static final int PREPARED = 1;
-  static final int PREPARED_WITH_RECEIPT = 2;
-
   private static boolean isLoaded;
 
   private Native() {}

@@ -23,7 +23,7 @@ final class Pool implements DataSource {
   final AmalgamTransactionManager manager;
   final int isolation;
   final boolean seesSessions;
-  final Receipts receipts = new Receipts(this);
+  final Receipts receipts;
   /** The leases that are in a transaction, by its id. */
   final Map<String, BranchLease> leases = new ConcurrentHashMap<>();
 
@@ -51,9 +51,10 @@ final class Pool implements DataSource {
       first.connection.setTransactionIsolation(this.isolation);
       seesSessions = first.seesOthers();
     }
-    observer = new Chores(database);
-    lookout = new Chores(database);
+    observer = new Chores(this::openForWatching);
+    lookout = new Chores(this::openForWatching);
     resource = new Resource(manager, name, this::connectForRecovery, this);
+    receipts = new Receipts(resource, leases.keySet(), this::dropSessions);
     try {
       keepChoresOpen();
       resource.open();
@@ -192,6 +193,10 @@ final class Pool implements DataSource {
 
   Session openForRecovery() throws SQLException {
     return Session.openForChores(database, Connection.TRANSACTION_READ_COMMITTED);
+  }
+
+  private Session openForWatching() throws SQLException {
+    return Session.openForChores(database, Connection.TRANSACTION_READ_UNCOMMITTED);
   }
 
   private Session checked(Session session, boolean isNew) throws SQLException {

@@ -66,7 +66,7 @@ final class PooledBranch extends Branch {
   }
 
   @Override
-  int prepare() {
+  boolean prepare() {
     if (stage != Stage.FINISHED) {
       stage = Stage.PREPARED;
       perform(
@@ -76,7 +76,7 @@ final class PooledBranch extends Branch {
           });
     }
     isInterruptible = false;
-    return stage == Stage.FINISHED ? Native.READ_ONLY : Native.PREPARED_WITH_RECEIPT;
+    return stage != Stage.FINISHED;
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import javax.sql.XAConnection;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
@@ -80,7 +79,7 @@ final class PostgresSession extends Session {
   /** At the default level, no snapshot from before the turn will do. */
   private volatile String imported;
 
-  PostgresSession(XAConnection physical, Connection connection) throws SQLException {
+  PostgresSession(Resource.Handle physical, Connection connection) throws SQLException {
     super(physical, connection);
   }
 

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Proves that a pool's database has all its commits.
+ * Proves that a database has all its commits.
  *
  * <p>Each branch inserts a row, its receipt, and the log keeps its vote until that row is seen to
  * have committed. The receipts that were seen are then exchanged for one step of a counter, first
@@ -69,7 +69,11 @@ final class Receipts {
   private static final long UNBOUNDED = Long.MAX_VALUE;
   private static final int EXCHANGED_MAX = 20_000;
 
-  private final Pool pool;
+  private final Resource resource;
+  /** The transactions whose branches are in the hands of their owners. */
+  private final Set<String> owned;
+
+  private final Runnable onRefusal;
   private final Dumps dumps = new Dumps();
   /** The last commit that still has its receipt. */
   private final AtomicReference<String> latest = new AtomicReference<>();
@@ -78,8 +82,10 @@ final class Receipts {
   private volatile boolean isRefused;
   private volatile boolean hasPassed;
 
-  Receipts(Pool pool) {
-    this.pool = pool;
+  Receipts(Resource resource, Set<String> owned, Runnable onRefusal) {
+    this.resource = resource;
+    this.owned = owned;
+    this.onRefusal = onRefusal;
   }
 
   static void write(Label label, Session branch) throws SQLException {
@@ -116,7 +122,7 @@ final class Receipts {
 
   /**
    * Throws unless the session's database has every commit of the log, and the log all of its.
-   * Returns its counter, and then the transactions whose receipts the next step can stand for.
+   * Returns its counter, and then the receipts that the next step can stand for.
    */
   List<String> check(Session session) throws SQLException {
     requireFit(session);
@@ -124,13 +130,13 @@ final class Receipts {
     // A commit moves from each of these to the next, so in this order none is missed.
     Claim before = claim();
     Set<String> finished = new HashSet<>(before.committed());
-    finished.removeAll(prepared(session));
+    removeThoseOf(prepared(session), finished);
     Map<String, Row> rows;
     if (session.isFamiliar || !hasPassed || before.most() == UNBOUNDED) {
       rows = session.peek(reader -> read(reader, LIST, before.resource()));
     } else {
       // Beside running branches, its scan may wait for them, or fail if it reads what they write.
-      finished.removeAll(pool.leases.keySet());
+      removeThoseOf(owned, finished);
       rows = findAll(session, before.resource(), finished);
       Row early = find(session, before.resource(), COUNTER);
       if (early == null || early.number() < before.most()) {
@@ -139,7 +145,7 @@ final class Receipts {
     }
     Row counterRow = find(session, before.resource(), COUNTER);
     long counter = counterRow == null ? 0 : counterRow.number();
-    Set<String> leased = new HashSet<>(pool.leases.keySet());
+    Set<String> leased = new HashSet<>(owned);
     Claim after = claim();
 
     List<String> unknown = unknownCommits(rows, leased, after, session);
@@ -163,14 +169,14 @@ final class Receipts {
     }
     hasPassed = true;
     finished.addAll(unknown);
-    finished.removeAll(leased);
+    removeThoseOf(leased, finished);
     return Stream.concat(Stream.of("" + counter), finished.stream().limit(EXCHANGED_MAX)).toList();
   }
 
   private void requireFit(Session session) throws SQLException {
     session.requirePrimary();
     if (dumps.isLoading(session)) {
-      String remedy = "The pool goes on once that is done, and amalgam_branches has its key";
+      String remedy = "It is used again once that is done, and amalgam_branches has its key";
       throw refuse("is being loaded from a dump", remedy);
     }
   }
@@ -179,17 +185,18 @@ final class Receipts {
   private List<String> unknownCommits(
       Map<String, Row> rows, Set<String> leased, Claim later, Session session) throws SQLException {
     Map<String, Row> suspects = new HashMap<>(rows);
-    for (var known : List.of(Set.of(COUNTER), leased, later.committed(), later.lastStep())) {
+    removeThoseOf(leased, suspects.keySet());
+    for (var known : List.of(Set.of(COUNTER), later.committed(), later.lastStep())) {
       suspects.keySet().removeAll(known);
     }
     // What is in doubt in a backup is aborted by its restore.
     for (String txn : later.inDoubt()) {
       Row row = suspects.get(txn);
-      if (row != null && !Label.areOtherClusters(row.cluster(), pool.manager.cluster)) {
+      if (row != null && !Label.areOtherClusters(row.cluster(), resource.manager.cluster)) {
         suspects.remove(txn);
       }
     }
-    suspects.keySet().removeAll(suspects.isEmpty() ? Set.of() : prepared(session));
+    removeThoseOf(suspects.isEmpty() ? Set.of() : prepared(session), suspects.keySet());
     List<String> unknown = new ArrayList<>();
     for (String txn : suspects.keySet()) {
       if (find(session, later.resource(), txn) != null) {
@@ -199,10 +206,14 @@ final class Receipts {
     return unknown;
   }
 
+  private static void removeThoseOf(Set<String> txns, Set<String> receipts) {
+    receipts.removeIf(receipt -> txns.contains(receipt.split("/")[0]));
+  }
+
   private Set<String> prepared(Session session) throws SQLException {
     return session.prepared().stream()
-        .filter(id -> id.isPooled() && id.global().startsWith(lastClaim.resource()))
-        .map(id -> pool.labelOf(id).txn())
+        .filter(id -> id.global().startsWith(lastClaim.resource()))
+        .map(id -> Label.of(id.cluster(), id.global()).txn())
         .collect(Collectors.toSet());
   }
 
@@ -227,8 +238,8 @@ final class Receipts {
 
   /** What tells this log from its restored copies, which have the same identity. */
   private String owner() {
-    String cluster = pool.manager.cluster;
-    String place = cluster + " " + pool.manager.hostId + " " + pool.resource.name;
+    String cluster = resource.manager.cluster;
+    String place = cluster + " " + resource.manager.hostId + " " + resource.name;
     long digest = UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).getLeastSignificantBits();
     return cluster.equals(Label.UNKNOWN_CLUSTER) ? cluster : Long.toHexString(digest);
   }
@@ -302,7 +313,13 @@ final class Receipts {
     }
   }
 
-  /** The identity of the pool's log. */
+  /** Whether the log has ever counted on receipts. */
+  boolean areKept() throws SQLException {
+    Claim claim = claim();
+    return claim.most() != UNBOUNDED || claim.least() > 0 || !claim.committed().isEmpty();
+  }
+
+  /** The identity of the resource's log. */
   String resource() throws SQLException {
     return claim().resource();
   }
@@ -310,7 +327,7 @@ final class Receipts {
   /** While the daemon is away, its last word will do, though commits may have followed that. */
   private synchronized Claim claim() throws SQLException {
     try {
-      lastClaim = Claim.parse(Native.claim(pool.resource.number));
+      lastClaim = Claim.parse(Native.claim(resource.number));
     } catch (AmalgamException away) {
       if (lastClaim == null) {
         throw new SQLException(away.getMessage(), "08004", away);
@@ -325,14 +342,14 @@ final class Receipts {
     String remedy =
         "Bring back the right one. Or accept it as it is: stop the program, and run"
             + " `amalgam retire %s --delete-its-data` on its host";
-    return refuse(fault, remedy.formatted(pool.resource.name));
+    return refuse(fault, remedy.formatted(resource.name));
   }
 
   private SQLException refuse(String fault, String remedy) {
-    String message = "the database of " + pool.resource.name + " " + fault + ". " + remedy;
+    String message = "the database of " + resource.name + " " + fault + ". " + remedy;
     if (!isRefused) {
       Resource.LOG.log(Level.ERROR, message);
-      pool.dropSessions();
+      onRefusal.run();
     }
     isRefused = true;
     return new SQLException(message, "08004");

@@ -28,8 +28,9 @@ public final class Resource {
   final Map<String, AmalgamTransaction> transactions = new ConcurrentHashMap<>();
 
   final String name;
+  final AmalgamTransactionManager manager;
+  final EnlistedDatabase enlistedDatabase;
   volatile long number;
-  private final AmalgamTransactionManager manager;
   private final Callable<Handle> connector;
   /** Null if the program has registered it itself. */
   private final Pool pool;
@@ -50,6 +51,7 @@ public final class Resource {
     this.name = name;
     this.connector = connector;
     this.pool = pool;
+    enlistedDatabase = new EnlistedDatabase(this, pool == null ? connector : null);
   }
 
   /** Recovery's first call waits until this has returned. */
@@ -221,8 +223,10 @@ public final class Resource {
    * Called by Rust, once a second. See {@link Receipts#count}.
    */
   synchronized String[] countReceipts() throws Exception {
-    if (pool == null || isClosed) {
+    if (isClosed) {
       return new String[0];
+    } else if (pool == null) {
+      return enlistedDatabase.count();
     }
     try {
       pool.tend(session());
@@ -244,7 +248,11 @@ public final class Resource {
   /** Called by Rust. */
   synchronized void takeStep(String counter) throws Exception {
     try {
-      pool.receipts.takeStep(Long.parseLong(counter), session());
+      if (pool == null) {
+        enlistedDatabase.takeStep(Long.parseLong(counter));
+      } else {
+        pool.receipts.takeStep(Long.parseLong(counter), session());
+      }
     } catch (SQLException error) {
       warn("old rows of amalgam_branches cannot be deleted: " + error);
       disconnect();
@@ -278,7 +286,8 @@ public final class Resource {
     isClosed = true;
     Native.close(number);
     transactions.values().forEach(AmalgamTransaction::interrupt);
-    return Workers.run(this::disconnect);
+    return CompletableFuture.allOf(
+        Workers.run(this::disconnect), Workers.run(enlistedDatabase::close));
   }
 
   private boolean hasReceipt(BranchId id) {

@@ -46,14 +46,14 @@ class Session implements AutoCloseable {
   /** What tells its server from the primaries before and after it, once it was identified. */
   volatile String server = "unknown";
 
-  private final XAConnection physical;
+  private final Resource.Handle physical;
   private volatile Integer ownSilence;
   private volatile boolean isIdentified;
 
-  Session(XAConnection physical, Connection connection) throws SQLException {
+  Session(Resource.Handle physical, Connection connection) throws SQLException {
     this.physical = physical;
     this.connection = connection;
-    this.xa = physical.getXAResource();
+    this.xa = physical.xa();
     String product = connection.getMetaData().getDatabaseProductName();
     this.isFamiliar = product.matches("MariaDB|MySQL|PostgreSQL");
   }
@@ -62,19 +62,25 @@ class Session implements AutoCloseable {
     XAConnection physical = database.getXAConnection();
     try {
       Connection connection = physical.getConnection();
-      connection.setAutoCommit(true);
-      connection.setTransactionIsolation(isolation);
-      var server = connection.getMetaData();
-      if (server.getDatabaseProductVersion().contains("MariaDB")) {
-        return new MariaDbSession(physical, connection);
-      }
-      return server.getDatabaseProductName().equals("PostgreSQL")
-          ? new PostgresSession(physical, connection)
-          : new Session(physical, connection);
+      var handle = new Resource.Handle(physical.getXAResource(), physical::close);
+      return of(handle, connection, isolation);
     } catch (SQLException | RuntimeException error) {
       Resource.closeQuietly(physical::close);
       throw error;
     }
+  }
+
+  static Session of(Resource.Handle physical, Connection connection, int isolation)
+      throws SQLException {
+    connection.setAutoCommit(true);
+    connection.setTransactionIsolation(isolation);
+    var server = connection.getMetaData();
+    if (server.getDatabaseProductVersion().contains("MariaDB")) {
+      return new MariaDbSession(physical, connection);
+    }
+    return server.getDatabaseProductName().equals("PostgreSQL")
+        ? new PostgresSession(physical, connection)
+        : new Session(physical, connection);
   }
 
   /** For background work, which must not wait for ever on a link that was cut. */
@@ -384,6 +390,6 @@ class Session implements AutoCloseable {
 
   @Override
   public void close() {
-    Resource.closeQuietly(physical::close);
+    Resource.closeQuietly(physical.connection());
   }
 }

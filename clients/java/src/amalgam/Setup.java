@@ -35,11 +35,9 @@ final class Setup {
               + " is not known to lock what it reads, so a transaction could see half of a commit."
               + " To accept that, give dataSource an isolation level");
     }
-    String type = session.isFamiliar ? "BIGINT" : "NUMERIC(19)";
-    String table = TABLE.formatted(session.numberColumn(), type, isMySql ? " ENGINE = InnoDB" : "");
     boolean isMariaDb = session instanceof MariaDbSession;
     try {
-      makeTable(session, table);
+      makeTable(session);
       if (isMariaDb) {
         session.run("SELECT COUNT(*) FROM information_schema.INNODB_TRX");
       }
@@ -47,20 +45,27 @@ final class Setup {
       String needs =
           ". Amalgam needs "
               + (isMariaDb ? "the PROCESS privilege, and " : "")
-              + "SELECT, INSERT, UPDATE and DELETE on this table: ";
-      throw new SQLException(error.getMessage() + needs + table, error.getSQLState(), error);
+              + "SELECT, INSERT, UPDATE and DELETE on this table: "
+              + tableFor(session);
+      throw new SQLException(error.getMessage() + needs, error.getSQLState(), error);
     }
   }
 
+  private static String tableFor(Session session) {
+    boolean isMySql = session.isFamiliar && !(session instanceof PostgresSession);
+    String type = session.isFamiliar ? "BIGINT" : "NUMERIC(19)";
+    return TABLE.formatted(session.numberColumn(), type, isMySql ? " ENGINE = InnoDB" : "");
+  }
+
   /** A user may lack the right to make it, and another process may be making it just now. */
-  private static void makeTable(Session session, String table) throws SQLException {
+  static void makeTable(Session session) throws SQLException {
     String none = " WHERE resource_id = '' AND txn = ''";
     SQLException refusal = null;
     try {
       session.run("SELECT * FROM amalgam_branches" + none);
     } catch (SQLException missing) {
       try {
-        session.run(table);
+        session.run(tableFor(session));
       } catch (SQLException error) {
         refusal = error;
       }

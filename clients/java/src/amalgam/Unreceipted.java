@@ -1,6 +1,5 @@
 package amalgam;
 
-import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -12,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 
-/** What recovery can do to protect a resource's branches that have no receipt. */
+/** What recovery can do to protect the branches whose sessions no receipt names. */
 final class Unreceipted {
   /** Where InnoDB's report is denied, a session has this long to close. */
   private static final int CLOSE_MILLIS = 1000;
@@ -58,7 +57,7 @@ final class Unreceipted {
    * session, so this waits for all that had a prepared branch when it was first asked.
    */
   boolean isLetGo(BranchId id, XAResource xa) {
-    Connection connection = connectionToMariaDb(xa);
+    Connection connection = Drivers.isPostgres(xa) ? null : Drivers.connectionOf(xa);
     if (connection == null) {
       return true;
     }
@@ -81,23 +80,5 @@ final class Unreceipted {
       resource.warn(id.global() + " stays prepared while a session may have it. Close that");
     }
     return first.trxIds().isEmpty();
-  }
-
-  /** XAResource has no way to its connection, but MariaDB's driver keeps that in a field. */
-  private static Connection connectionToMariaDb(Object driver) {
-    if (driver == null || !driver.getClass().getName().startsWith("org.mariadb.")) {
-      return null;
-    }
-    for (Field field : driver.getClass().getDeclaredFields()) {
-      try {
-        if (field.getName().matches("connection|this\\$0") && field.trySetAccessible()) {
-          Object inner = field.get(driver);
-          return inner instanceof Connection found ? found : connectionToMariaDb(inner);
-        }
-      } catch (IllegalAccessException closed) {
-        return null;
-      }
-    }
-    return null;
   }
 }

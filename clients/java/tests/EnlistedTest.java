@@ -1,0 +1,169 @@
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
+
+import amalgam.AbortedException;
+import amalgam.Resource;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import javax.sql.XAConnection;
+import javax.sql.XADataSource;
+import javax.transaction.xa.XAResource;
+import org.junit.After;
+import org.junit.Test;
+import org.mariadb.jdbc.MariaDbDataSource;
+
+/** Receipts for the connections to MariaDB and PostgreSQL that a program enlists itself. */
+public class EnlistedTest extends PostgresFixture {
+  private static final String BILL = "INSERT INTO bills VALUES (1)";
+  private final List<XAConnection> opened = new ArrayList<>();
+  private Resource resource;
+
+  /** They are the program's own. */
+  @After
+  public void closeConnections() throws SQLException {
+    for (var connection : opened) {
+      connection.close();
+    }
+  }
+
+  private <T extends XADataSource> T register(T database) {
+    resource = amalgam.register(cell, () -> Rig.handle(database));
+    return database;
+  }
+
+  private XADataSource newPostgres() throws SQLException {
+    outside("CREATE DATABASE " + cell);
+    var database = postgres(url.replace("/postgres?", "/" + cell + "?"));
+    run(connect(database), "CREATE TABLE bills (n INT)");
+    return database;
+  }
+
+  private XAConnection connect(XADataSource database) throws SQLException {
+    opened.add(0, database.getXAConnection());
+    return opened.get(0);
+  }
+
+  private static void run(XAConnection own, String... statements) throws SQLException {
+    var statement = own.getConnection().createStatement();
+    for (var sql : statements) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Runs the statements on a new connection, in the thread's transaction. */
+  private XAResource branch(XADataSource database, String... statements) throws Exception {
+    var own = connect(database);
+    var statement = own.getConnection().createStatement();
+    var xa = own.getXAResource();
+    resource.enlist(xa);
+    for (var sql : statements) {
+      statement.execute(sql);
+    }
+    return xa;
+  }
+
+  private String ending(XADataSource database, String... statements) throws Exception {
+    return result(once(20, () -> branch(database, statements)));
+  }
+
+  private void assertRestoreIsRefused(XADataSource database) throws Exception {
+    assertEquals("committed", ending(database, BILL));
+    run(connect(database), "CREATE TABLE backup AS SELECT * FROM amalgam_branches");
+    assertEquals("committed", ending(database, BILL));
+    var load = "INSERT INTO amalgam_branches SELECT * FROM backup";
+    Rig.eventually(
+        () -> {
+          run(connect(database), "BEGIN", "DELETE FROM amalgam_branches", load, "COMMIT");
+          return true;
+        });
+    manager.begin();
+    assertSays("lacks", assertThrows(AbortedException.class, () -> branch(database)));
+    manager.rollback();
+  }
+
+  @Test
+  public void restoredMariaDbIsRefused() throws Exception {
+    assertRestoreIsRefused(register(ReceiptTest.newDatabase(cell)));
+  }
+
+  @Test
+  public void restoredPostgresIsRefused() throws Exception {
+    assertRestoreIsRefused(register(newPostgres()));
+  }
+
+  @Test
+  public void secondBranchThatVanishesBehindBrokenLinkIsNoticedAfterRestart() throws Exception {
+    var database = register(newPostgres());
+    try (var relay = new Relay(url.replace("/postgres?", "/" + cell + "?"))) {
+      var link = relay.silenceAt("COMMIT PREPARED");
+      var far = postgres(relay.url);
+      final var both = once(20, () -> List.of(branch(database, BILL), branch(far, BILL)));
+      final var cut = result(link);
+      var gid = outside("SELECT gid FROM pg_prepared_xacts ORDER BY prepared DESC").get(0);
+      run(connect(database), "ROLLBACK PREPARED '" + gid + "'");
+      cut.client.close();
+      assertEquals("committed", result(both));
+    }
+    amalgam.close();
+    try (var next = Rig.connect(0)) {
+      Rig.eventually(() -> (resource = next.register(cell, () -> Rig.handle(database))) != null);
+      next.transactionManager().begin();
+      assertSays("lacks the commit", assertThrows(AbortedException.class, () -> branch(database)));
+    }
+  }
+
+  @Test
+  public void receiptsOfSeveralBranchesAreExchanged() throws Exception {
+    var database = register(ReceiptTest.newDatabase(cell));
+    Callable<?> two = () -> List.of(branch(database, BILL), branch(database, BILL));
+    assertEquals("committed", result(once(20, two)));
+    ReceiptTest.awaitFirstStep(database);
+    assertEquals("committed", result(once(20, two)));
+  }
+
+  @Test
+  public void branchOfPostgresMayChooseItsLevelRoleOrToRead() throws Exception {
+    var database = register(newPostgres());
+    run(connect(database), "CREATE ROLE " + cell, "GRANT ALL ON bills TO " + cell);
+    var level = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE";
+    assertEquals("committed", ending(database, level, BILL));
+    assertEquals("committed", ending(database, "SET TRANSACTION READ ONLY", "TABLE bills"));
+    assertEquals("committed", ending(database, "SET LOCAL search_path = ''", "SELECT 1"));
+    assertEquals("committed", ending(database, "SET LOCAL ROLE " + cell, BILL));
+    Callable<?> rejoin =
+        () -> {
+          var xa = branch(database, BILL);
+          amalgam.current().delistResource(xa, XAResource.TMSUCCESS);
+          return amalgam.current().enlistResource(xa);
+        };
+    assertEquals("committed", result(once(20, rejoin)));
+    Callable<?> fail = () -> assertThrows(SQLException.class, () -> branch(database, BILL, "?"));
+    assertEquals("VETOED", result(once(20, fail)));
+    assertEquals("committed", ending(database, BILL));
+  }
+
+  @Test
+  public void userThatMayWriteNoReceiptStillCommits() throws Exception {
+    final var database = register(ReceiptTest.newDatabase(cell));
+    Rig.sql("GRANT INSERT ON " + cell + ".bills TO clerk@localhost IDENTIFIED BY 'x'");
+    var login = "/" + cell + "?user=clerk&password=x";
+    var clerk = new MariaDbDataSource(Rig.url().replace("/test?user=root", login));
+    assertEquals("committed", ending(clerk, BILL));
+    var reader = new MariaDbDataSource(Rig.url() + "&sessionVariables=tx_read_only=1");
+    assertEquals("committed", ending(reader, "SELECT * FROM cells"));
+    assertEquals("committed", ending(database, BILL));
+    resource = amalgam.register(Rig.newCell(), () -> Rig.handle(clerk));
+    assertEquals("committed", ending(clerk, BILL));
+  }
+
+  @Test
+  public void connectionThatAlsoServesRecoveryGetsNoStatementOfOurs() throws Exception {
+    var database = ReceiptTest.newDatabase(cell);
+    var only = connect(database);
+    resource = amalgam.register(cell, () -> new Resource.Handle(only.getXAResource(), () -> {}));
+    assertEquals("committed", ending(database, BILL));
+    assertEquals(List.of("bills"), Biller.sql(database, "SHOW TABLES"));
+  }
+}
