@@ -2,8 +2,9 @@ package amalgam;
 
 import java.lang.reflect.Field;
 import java.sql.Connection;
+import java.sql.SQLException;
 
-/** XAResource has no way to its connection, but two drivers are known to keep that in a field. */
+/** What JDBC and XA do not tell, but MariaDB's and PostgreSQL's drivers know. */
 final class Drivers {
   private Drivers() {}
 
@@ -11,7 +12,7 @@ final class Drivers {
     return xa.getClass().getName().startsWith("org.postgresql.");
   }
 
-  /** Null unless it is MariaDB's or PostgreSQL's. */
+  /** The connection of an XAResource. Null for another driver's. */
   static Connection connectionOf(Object xa) {
     if (xa == null || !isPostgres(xa) && !xa.getClass().getName().startsWith("org.mariadb.")) {
       return null;
@@ -27,5 +28,15 @@ final class Drivers {
       }
     }
     return null;
+  }
+
+  /** Whether a connection to PostgreSQL is known to be in a transaction. */
+  static boolean isInTransaction(Connection connection) throws SQLException {
+    try {
+      Object driver = connection.unwrap(Connection.class);
+      return !"IDLE".equals("" + driver.getClass().getMethod("getTransactionState").invoke(driver));
+    } catch (ReflectiveOperationException wrapped) {
+      return false;
+    }
   }
 }

@@ -16,6 +16,9 @@ final class PlainLease extends Lease {
 
   private static final int PATIENCE_MILLIS = 10_000;
 
+  /** The SQL by which it may have replaced tables, until that is sure to have ended. */
+  private final StringBuffer migration = new StringBuffer();
+
   PlainLease(Pool pool) throws SQLException {
     super(pool, null);
     adopt(pool.servers.borrowMarked());
@@ -33,10 +36,26 @@ final class PlainLease extends Lease {
               && !sql.text().isEmpty()
               && session().mayReadUnlocked(sql.text());
       pool.manager.activity().statement = this;
+      if (session() instanceof PostgresSession && Tables.mayBeReplacedBy(sql.text())) {
+        migration.append(sql.text()).append(';');
+      }
       return gate.execute(mustWait ? fresh(sql.text(), call) : call);
     } finally {
       pool.manager.activity().statement = null;
       gate.lock.unlock();
+      acceptMigration();
+    }
+  }
+
+  private void acceptMigration() {
+    try {
+      if (!migration.isEmpty() && !Drivers.isInTransaction(session().connection)) {
+        String sql = migration.toString();
+        migration.delete(0, sql.length());
+        pool.observer.run(other -> Tables.forget(sql, other));
+      }
+    } catch (SQLException error) {
+      pool.resource.warn("a table that the program has just replaced may be refused: " + error);
     }
   }
 

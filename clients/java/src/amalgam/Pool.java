@@ -35,6 +35,7 @@ final class Pool implements DataSource {
   volatile List<BranchId> stuck = List.of();
 
   private final XADataSource database;
+  private final Tables tables;
   private final Chores lookout;
   private final Deque<Session> idle = new ConcurrentLinkedDeque<>();
   private volatile boolean isClosed;
@@ -44,6 +45,7 @@ final class Pool implements DataSource {
       throws SQLException {
     this.manager = manager;
     this.database = database;
+    tables = new Tables(name);
     this.isolation = isolation == null ? Connection.TRANSACTION_SERIALIZABLE : isolation;
     try (Session first = openForRecovery()) {
       Setup.accept(first, isolation == null);
@@ -218,7 +220,15 @@ final class Pool implements DataSource {
   /** At SERIALIZABLE, these reads could count as conflicts with every branch, or wait for it. */
   private void checkReceipts(Session session, boolean isNew) throws SQLException {
     Chores.Chore<?> check =
-        reader -> receipts.isAsBefore(reader, isNew) ? null : receipts.check(reader);
+        reader -> {
+          if (!receipts.isAsBefore(reader, isNew)) {
+            receipts.check(reader);
+          }
+          if (reader instanceof PostgresSession postgres) {
+            postgres.notes = tables.check(reader);
+          }
+          return null;
+        };
     int committed = Connection.TRANSACTION_READ_COMMITTED;
     if (isolation == committed || isolation > committed && session instanceof MariaDbSession) {
       check.run(session);

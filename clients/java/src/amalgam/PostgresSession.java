@@ -70,6 +70,7 @@ final class PostgresSession extends Session {
   String receipts;
 
   volatile Label label;
+  volatile Tables.Notes notes;
   private long pid;
   private String restore;
   private volatile String xid;
@@ -244,6 +245,7 @@ final class PostgresSession extends Session {
       checkLocks(false);
       PostgresChecks.vetoUnloggedWrites(this);
       turns.seal(kin, observer);
+      Tables.note(this, notes);
     } catch (SQLException error) {
       checkNotOvertaken(error);
       throw error;

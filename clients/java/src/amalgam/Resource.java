@@ -237,6 +237,9 @@ public final class Resource {
       Session session = session();
       String[] found = pool.receipts.count(session);
       pool.servers.mark(session);
+      if (session instanceof PostgresSession) {
+        Tables.tidy(session);
+      }
       return found;
     } catch (SQLException error) {
       warn("its commits cannot be checked: " + error);

@@ -1,0 +1,121 @@
+import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertThrows;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import javax.sql.DataSource;
+import org.junit.Before;
+import org.junit.Test;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** One table of PostgreSQL is replaced, while the receipts stay whole. */
+public class TableTest extends PostgresFixture {
+  private static final String BILL = "INSERT INTO bills VALUES (1)";
+  private static final String REMAKE = "DROP TABLE bills; CREATE TABLE bills (n INT)";
+  private static final String NOTES = "SELECT number FROM amalgam_branches WHERE txn = 'bills'";
+  private final PGSimpleDataSource operator = new PGSimpleDataSource();
+  private String address;
+  private DataSource own;
+
+  /** A database of its own, whose table has a commit. */
+  @Before
+  public void bill() throws Exception {
+    outside("CREATE DATABASE " + cell);
+    address = url.replace("/postgres?", "/" + cell + "?");
+    operator.setUrl(address);
+    Biller.sql(operator, "CREATE TABLE bills (n INT)");
+    own = amalgam.dataSource(cell, postgres(address));
+    assertEquals("committed", ending(BILL));
+  }
+
+  private String ending(String sql) throws Exception {
+    return result(once(20, () -> Biller.sql(own, sql)));
+  }
+
+  private void tool(String command) throws Exception {
+    var line = "PATH=$(ls -d /usr/lib/postgresql/*/bin | tail -1):$PATH; " + command + " -d \"$0\"";
+    assertEquals(0, Rig.spawn("tool", "bash", "-c", line, address.substring(5)).waitFor());
+  }
+
+  private void awaitOneNote() throws Exception {
+    var oid = "SELECT 'bills'::regclass::oid";
+    Rig.eventually(() -> Biller.sql(operator, NOTES).equals(Biller.sql(operator, oid)));
+  }
+
+  @Test
+  public void tableThatIsRestoredAloneIsRefusedUntilThatIsAccepted() throws Exception {
+    tool("pg_dump -Fc -f bills.dump");
+    assertEquals("committed", ending(BILL));
+    tool("pg_restore --clean -t bills bills.dump");
+    assertEquals("FAILURE", ending("TABLE bills"));
+    amalgam.close();
+    try (var next = Rig.connect(0)) {
+      var again = reopen(next, postgres(address));
+      var refusal = assertThrows(SQLException.class, again::getConnection);
+      assertSays("has replaced bills", refusal);
+      Biller.sql(operator, refusal.getMessage().split("run there: ")[1]);
+      assertEquals(List.of("1"), next.transact(txn -> Biller.sql(again, "TABLE bills")));
+    }
+  }
+
+  @Test
+  public void branchThatRanDuringTheRestoreDoesNotHideIt() throws Exception {
+    Callable<?> work =
+        () -> {
+          Biller.sql(own, "SELECT 1");
+          Biller.sql(operator, REMAKE);
+          return Biller.sql(own, BILL);
+        };
+    assertEquals("FAILURE", result(once(20, work)));
+    assertEquals("FAILURE", ending("SELECT 1"));
+  }
+
+  @Test
+  public void wholeDumpIsAcceptedAndItsTablesAreWatched() throws Exception {
+    Rig.eventually(() -> Biller.sql(operator, "TABLE amalgam_branches").size() == 2);
+    tool("pg_dump -Fc -f whole.dump");
+    tool("pg_restore --clean whole.dump");
+    amalgam.transact(txn -> Biller.sql(own, "TABLE bills"));
+    awaitOneNote();
+    Biller.sql(operator, "ALTER TABLE bills RENAME TO kept; CREATE TABLE bills (n INT)");
+    assertEquals("FAILURE", ending("TABLE bills"));
+    Biller.sql(operator, "DROP TABLE bills; ALTER TABLE kept RENAME TO bills");
+    assertEquals("committed", ending(BILL));
+  }
+
+  @Test
+  public void tableMayBeReplacedThroughThePool() throws Exception {
+    assertEquals("committed", ending(REMAKE));
+    assertEquals("committed", ending(BILL));
+    awaitOneNote();
+    Biller.sql(own, REMAKE);
+    assertEquals("committed", ending(BILL));
+    Biller.sql(own, "DROP TABLE bills");
+    Biller.sql(operator, "CREATE TABLE bills (n INT)");
+    assertEquals("committed", ending(BILL));
+    try (var migration = own.getConnection()) {
+      migration.setAutoCommit(false);
+      migration.createStatement().execute(REMAKE);
+      migration.commit();
+      assertEquals("committed", ending(BILL));
+      Biller.sql(operator, REMAKE);
+      migration.commit();
+    }
+    assertEquals("FAILURE", ending(BILL));
+  }
+
+  @Test
+  public void otherSessionsMayChangeTablesAndReplaceThoseWithoutCommits() throws Exception {
+    for (var change :
+        List.of(
+            "ALTER TABLE bills ALTER n TYPE BIGINT",
+            "VACUUM FULL",
+            "TRUNCATE bills",
+            "CREATE SCHEMA other; CREATE TABLE other.bills (); CREATE TABLE prices ()",
+            "DROP TABLE prices; CREATE TABLE prices ()")) {
+      Biller.sql(operator, change);
+      assertEquals(change, "committed", ending(change.contains("prices") ? "TABLE prices" : BILL));
+    }
+  }
+}
