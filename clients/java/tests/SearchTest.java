@@ -19,6 +19,8 @@ import org.mariadb.jdbc.MariaDbDataSource;
 public class SearchTest extends Fixture {
   private static final String SEARCH =
       "SELECT COUNT(*) n FROM hidden.memos WHERE MATCH (memo) AGAINST ('oolong')";
+  private static final String WRITE =
+      "SET STATEMENT innodb_lock_wait_timeout = 0 FOR INSERT hidden.memos SET memo = ''";
 
   private DataSource own;
 
@@ -35,20 +37,22 @@ public class SearchTest extends Fixture {
     own = amalgam.dataSource(cell, new MariaDbDataSource(login));
   }
 
+  /** The next test's user starts with no rights. */
   @After
   public void dropHidden() throws Exception {
     amalgam.close();
     Rig.sql("DROP DATABASE hidden");
+    Rig.sql("DROP DATABASE IF EXISTS cellar");
+    Rig.sql("DROP USER reader@localhost");
   }
 
   private void assertKeepsWritersOut(DataSource source, String search) throws SQLException {
-    var write = "SET STATEMENT innodb_lock_wait_timeout = 0 FOR INSERT hidden.memos SET memo = ''";
     Amalgam.Work<String, SQLException> work =
         txn -> {
           Biller.sql(source, "SELECT 1");
           Biller.sql(source, search);
           try {
-            return "it wrote " + Rig.sql(write);
+            return "it wrote " + Rig.sql(WRITE);
           } catch (SQLException error) {
             return error.getMessage();
           }
@@ -216,19 +220,96 @@ public class SearchTest extends Fixture {
     result(create);
   }
 
-  /** Open: journal/bugs/java-unforeseen-search-is-caught-late.md. */
+  /** Ends the thread's transaction. Its pool may have read the catalog by chance just before. */
+  private void assertLocksOrAborts(DataSource source, String search) {
+    try {
+      Biller.sql(source, search);
+      assertSays("Lock wait timeout", assertThrows(SQLException.class, () -> Rig.sql(WRITE)));
+    } catch (SQLException error) {
+      assertEquals(Reason.CONFLICT, reason(error));
+    } finally {
+      manager.rollback();
+    }
+  }
+
   @Test
-  public void expectedToFailSearchThatCouldNotBeForeseenShowsNothing() throws Exception {
-    manager.setTransactionTimeout(60);
-    manager.begin();
-    Biller.sql(own, "SELECT 1");
-    Rig.sql("CREATE VIEW test.found AS " + SEARCH);
-    // The pool must miss the view even if it reads the catalog just now.
-    Biller.sql(own, "SET session_track_schema = OFF");
-    Biller.sql(own, "USE test");
-    assertEquals("it should abort here", List.of("0"), Biller.sql(own, "SELECT n FROM found"));
-    assertEquals(Reason.CONFLICT, reason(assertThrows(RollbackException.class, manager::commit)));
-    Rig.sql("DROP VIEW test.found");
+  public void searchInNewViewAfterUntrackedChangeOfDatabaseShowsNothing() throws Exception {
+    for (var use : List.of("USE test", "EXECUTE IMMEDIATE CONCAT('US', 'E te', 'st')")) {
+      manager.setTransactionTimeout(60);
+      manager.begin();
+      Biller.sql(own, "SELECT 1");
+      var view = Rig.newCell();
+      Rig.sql("CREATE VIEW test." + view + " AS " + SEARCH);
+      // The pool must miss the view even if it reads the catalog just now.
+      Biller.sql(own, "SET session_track_schema = OFF");
+      Biller.sql(own, use);
+      assertLocksOrAborts(own, "SELECT n FROM " + view);
+      Rig.sql("DROP VIEW test." + view);
+    }
+  }
+
+  @Test
+  public void searchInViewThatIsYoungerThanTheBranchShowsNothingUnlocked() throws Exception {
+    Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
+    for (var beside : List.of("1", SEARCH.replace("memos", "letters"))) {
+      manager.begin();
+      Biller.sql(pool, "SELECT 1");
+      var view = "hidden." + Rig.newCell();
+      Rig.sql("CREATE VIEW " + view + " AS " + SEARCH);
+      assertLocksOrAborts(pool, "SELECT n, (" + beside + ") FROM " + view);
+    }
+  }
+
+  @Test
+  public void searchInTriggerThatLockHasHiddenShowsNothingUnlocked() throws Exception {
+    Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
+    Rig.sql("CREATE TABLE hidden.zoo (n INT)");
+    var trigger = "CREATE TRIGGER hidden.tally BEFORE INSERT ON hidden.tallies FOR EACH ROW";
+    Rig.sql(trigger + " SET NEW.n = (" + SEARCH + ")");
+    try (var brake = Rig.mariadb().getConnection()) {
+      brake.createStatement().execute("LOCK TABLES hidden.zoo READ");
+      // It has the first table's lock while it waits for the second's.
+      final var drop = Rig.inBackground(() -> Rig.sql("DROP TABLE hidden.tallies, hidden.zoo"));
+      var waits = "SELECT id FROM information_schema.PROCESSLIST WHERE state LIKE '%metadata lock'";
+      Rig.eventually(() -> !Rig.sql(waits).isEmpty());
+      Rig.sql("CREATE VIEW hidden.one AS SELECT 1");
+      manager.begin();
+      Biller.sql(pool, "SELECT 1");
+      Rig.sql("KILL QUERY " + Rig.sql(waits + " AND info LIKE 'DROP%'").get(0));
+      Rig.eventually(drop::isDone);
+    }
+    assertLocksOrAborts(pool, "INSERT hidden.tallies " + SEARCH.replace("memos", "letters"));
+  }
+
+  /** A view that the user can read, over one that it cannot even see. */
+  private void hideSearchBehindView(String search) throws SQLException {
+    Rig.sql("GRANT SHOW VIEW ON hidden.* TO reader@localhost");
+    Rig.sql("CREATE DATABASE cellar");
+    Rig.sql("CREATE VIEW cellar.found AS " + search);
+    Rig.sql("CREATE VIEW hidden.front AS SELECT n FROM cellar.found");
+    var login = Rig.url().replace("/test?user=root", "/hidden?user=reader&password=x");
+    own = amalgam.dataSource(Rig.newCell(), new MariaDbDataSource(login));
+  }
+
+  @Test
+  public void searchThatOnlyAnotherDefinitionMayReachShowsNothingUnlocked() throws Exception {
+    Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
+    hideSearchBehindView(SEARCH);
+    for (var beside : List.of("1", SEARCH.replace("memos", "letters"))) {
+      var search = "SELECT n, (" + beside + ") FROM front";
+      manager.begin();
+      assertLocksOrAborts(own, search);
+      assertKeepsWritersOut(own, search);
+    }
+  }
+
+  /** Open: journal/bugs/java-hidden-search-takes-anothers-place.md. */
+  @Test
+  public void expectedToFailHiddenSearchBesideOneThatNeverRunsKeepsWritersOut() throws Exception {
+    hideSearchBehindView(SEARCH);
+    var search = "SELECT n FROM front /* MATCH (x) AGAINST ('y') */";
+    var failure = assertThrows(AssertionError.class, () -> assertKeepsWritersOut(own, search));
+    assertEquals(search, failure.getMessage());
   }
 
   @Test

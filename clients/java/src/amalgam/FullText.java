@@ -36,8 +36,11 @@ final class FullText {
     LOCK_ALL_UNWATCHED
   }
 
-  /** The words are those of the statement, and of the readable definitions that it reaches. */
-  record Forecast(long searches, Set<String> words, Care care) {}
+  /**
+   * The words are those of the statement, and of the readable definitions that it reaches. It is
+   * unsure if those may lead to others that the catalog lacks.
+   */
+  record Forecast(long searches, Set<String> words, Care care, boolean isUnsure) {}
 
   /** A table with a full-text index. */
   record Table(String schema, String name) {
@@ -47,12 +50,17 @@ final class FullText {
     }
   }
 
-  /** A statement, view, routine or trigger. It is opaque if some of its SQL cannot be read. */
-  private record Code(String schema, Set<String> words, long searches, boolean isOpaque) {
-    static Code of(String schema, String sql) {
+  /**
+   * A statement, view, routine or trigger. It is opaque if some of its SQL cannot be read, and
+   * foreign if it has another user's rights, with which it may reach what ours cannot see.
+   */
+  private record Code(
+      String schema, Set<String> words, long searches, boolean isOpaque, boolean isForeign) {
+    static Code of(String schema, String sql, boolean isForeign) {
       Set<String> words = wordsOf(schema + " " + sql);
       long searches = SEARCH.matcher(sql).results().count();
-      return new Code(schema, words, searches, sql.isEmpty() || words.contains("execute"));
+      boolean isOpaque = sql.isEmpty() || words.contains("execute");
+      return new Code(schema, words, searches, isOpaque, isForeign);
     }
   }
 
@@ -71,22 +79,26 @@ final class FullText {
   private static final int LEARNED_MAX = 10_000;
   private static final Set<String> WRITES = Set.of("insert", "update", "delete", "replace", "load");
   private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
+  private static final Pattern DEFINES =
+      Pattern.compile("Com_(create_(view|procedure|function|package_body|trigger)|rename_table)");
   private static final Pattern SEPARATOR = Pattern.compile("(?U)\\W++");
   private static final Pattern LITERAL =
       Pattern.compile("(?s)/\\*.*?\\*/|'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
   private static final String DEFINITIONS =
       "SET STATEMENT lock_wait_timeout = 0, max_error_count = 65535 FOR"
-          + " SELECT table_schema, table_name, view_definition, ''"
+          + " SELECT table_schema, table_name, view_definition, '', definer <> CURRENT_USER()"
           + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
-          + " UNION ALL SELECT routine_schema, routine_name, routine_definition, ''"
+          + " UNION ALL SELECT routine_schema, routine_name, routine_definition, '',"
+          + " definer <> CURRENT_USER()"
           + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
-          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 'on '"
+          + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 'on ',"
+          + " definer <> CURRENT_USER()"
           + " FROM information_schema.TRIGGERS WHERE event_object_schema NOT IN ('sys', 'mysql')";
   private static final String DEFINING =
       "SELECT 1 FROM information_schema.PROCESSLIST WHERE id <> CONNECTION_ID()"
           + " AND LEFT(info, 2000)"
           + " RLIKE '(?s)[[:<:]](create|alter)[[:>:]]"
-          + ".*[[:<:]](view|procedure|function|package|trigger)[[:>:]]'";
+          + ".*[[:<:]](view|procedure|function|package|trigger)[[:>:]]|rename[[:space:]]+table'";
   /** Unlike the other views, these also show the tables that the user has no right to. */
   private static final String TABLES =
       "SELECT CONVERT(CONVERT(BINARY SUBSTRING_INDEX(name, '/', 1) USING filename) USING utf8mb4),"
@@ -101,25 +113,49 @@ final class FullText {
   private volatile Catalog catalog = new Catalog("", "", false, false, Map.of());
   private volatile long nextReading = System.nanoTime();
   private long lastReading = nextReading;
+  /** The searches of all sessions, at the last look. */
+  private volatile String total;
 
   /** Reads the catalog again if a view, routine or trigger has been made, or if that is due. */
   void refresh(Session session, boolean mayBeDue) throws SQLException {
+    read(session, mayBeDue && Workers.hasCome(nextReading));
+  }
+
+  String total() {
+    return total;
+  }
+
+  /**
+   * Whether any session has searched since there was this total. If so, the catalog then has all
+   * that open branches have reached, since their locks let nobody change or hide that.
+   */
+  boolean catchUp(String earlier, Session observer) throws SQLException {
+    String now = observer.rows("SHOW GLOBAL STATUS LIKE 'Feature_fulltext'").get(0)[1];
+    total = now;
+    if (now.equals(earlier)) {
+      return false;
+    }
+    read(observer, catalog.isPartial() || !catalog.hasTables() && !tables(observer).isEmpty());
+    return true;
+  }
+
+  private void read(Session session, boolean isDue) throws SQLException {
     String stamp =
-        session.rows("SHOW GLOBAL STATUS LIKE 'Com_create%'").stream()
-            .filter(count -> count[0].matches(".*_(view|procedure|function|package_body|trigger)"))
+        session.rows("SHOW GLOBAL STATUS LIKE 'Com_%re%'").stream()
+            .filter(count -> DEFINES.matcher(count[0]).matches())
             .map(count -> count[1])
             .collect(Collectors.joining(" "));
-    if (stamp.equals(catalog.stamp()) && !(mayBeDue && Workers.hasCome(nextReading))) {
+    if (stamp.equals(catalog.stamp()) && !isDue) {
       return;
     }
     final long began = System.nanoTime();
     // A definition is counted before it is there.
-    final boolean isSettled = session.value(DEFINING) == null;
+    boolean isSettled = session.value(DEFINING) == null;
     Map<String, List<Code>> definitions = new HashMap<>();
     boolean isPartial = true;
     try {
       for (String[] row : session.rows(DEFINITIONS)) {
-        Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""));
+        Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""), !"0".equals(row[4]));
         definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
       }
       isPartial =
@@ -130,6 +166,7 @@ final class FullText {
         throw error;
       }
       definitions = catalog.definitions();
+      isSettled = false;
     }
     String schema = session.value("SELECT DATABASE()");
     boolean hasTables = !tables(session).isEmpty();
@@ -146,23 +183,26 @@ final class FullText {
     nextReading = began + Math.min(50 * (System.nanoTime() - began), MINUTES.toNanos(1));
   }
 
-  Forecast forecast(String sql, Session session) throws SQLException {
+  /** The session's database is the one that its driver knows, or one that the second text names. */
+  Forecast forecast(String sql, String used, Session session) throws SQLException {
     Catalog known = catalog;
     Care care = learned.isEmpty() ? Care.NONE : learned.getOrDefault(shapeOf(sql), Care.NONE);
     if (known.definitions().isEmpty() && !known.hasTables() && !SEARCH.matcher(sql).find()) {
-      return new Forecast(0, Set.of(), care);
+      return new Forecast(0, Set.of(), care, false);
     }
     long searches = 0;
     boolean writes = false;
+    boolean isUnsure = known.stamp().isEmpty();
     Set<String> words = new HashSet<>();
     Set<Code> reached = Collections.newSetFromMap(new IdentityHashMap<>());
     // The driver knows the current database without a query, which would overwrite FOUND_ROWS().
-    String schemas = known.schema() + " " + session.connection.getCatalog();
-    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(schemas, sql + ";")));
+    String schemas = known.schema() + " " + session.connection.getCatalog() + " " + used;
+    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(schemas, sql + ";", false)));
     while (!next.isEmpty()) {
       Code code = next.pop();
       words.addAll(code.words());
       searches += code.searches();
+      isUnsure |= code.isForeign();
       if (code.isOpaque() && known.hasTables() && care == Care.NONE) {
         care = Care.WATCH;
       }
@@ -182,7 +222,7 @@ final class FullText {
     if (known.isPartial() && known.hasTables() && searches == 0 && care == Care.NONE) {
       care = Care.WATCH;
     }
-    return new Forecast(searches, words, care);
+    return new Forecast(searches, words, care, isUnsure && known.hasTables());
   }
 
   void learn(String sql, Care care) {

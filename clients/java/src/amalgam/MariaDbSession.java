@@ -121,7 +121,7 @@ final class MariaDbSession extends Session {
   @Override
   void start(BranchLease lease, String first, List<Session> kin) throws SQLException, XAException {
     label = lease.label;
-    guard = lease.locksReads() ? new SearchGuard(this, lease.pool.searches) : null;
+    guard = lease.locksReads() ? new SearchGuard(this, lease.pool) : null;
     if (guard != null) {
       lease.pool.searches.refresh(this, false);
     }
@@ -199,9 +199,9 @@ final class MariaDbSession extends Session {
 
   /** At SERIALIZABLE, InnoDB locks what it reads unless the statement commits by itself. */
   @Override
-  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) throws SQLException {
-    searches.refresh(this, false);
-    FullText.Forecast forecast = searches.forecast(sql, this);
+  <T> Callable<T> withLocks(String sql, Pool pool, Callable<T> query) throws SQLException {
+    pool.searches.refresh(this, false);
+    FullText.Forecast forecast = pool.searches.forecast(sql, "", this);
     if (!QUERY.matcher(sql).matches() || forecast.care() != FullText.Care.NONE) {
       return null;
     }
@@ -211,7 +211,7 @@ final class MariaDbSession extends Session {
         run("START TRANSACTION");
       }
       try {
-        SearchGuard locker = new SearchGuard(this, searches);
+        SearchGuard locker = new SearchGuard(this, pool);
         if (forecast.searches() > 0 && !locker.lock(forecast.words()).isEmpty()) {
           String why = "a branch is still prepared, and this user cannot lock what it searches";
           throw new SQLException(why, "42000");

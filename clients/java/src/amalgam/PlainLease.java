@@ -80,7 +80,7 @@ final class PlainLease extends Lease {
     for (long millis = 1; !prepared.isEmpty(); millis = Math.min(2 * millis, 50)) {
       if (Workers.hasCome(late) || pool.stuck.containsAll(prepared)) {
         pool.stuck = List.copyOf(prepared);
-        Callable<Object> locking = session().withLocks(sql, pool.searches, read);
+        Callable<Object> locking = session().withLocks(sql, pool, read);
         if (locking != null) {
           return locking;
         }

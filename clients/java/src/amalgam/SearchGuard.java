@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  *
  * <p>MariaDB counts a session's searches, wherever their SQL is. But reading that count overwrites
  * FOUND_ROWS() and ROW_COUNT(), and fetches the rest of a streamed result. So it is read only
- * around the statements that may search, and at the end.
+ * around the statements that may search, and at the end. Another session reads the count of the
+ * whole server after each statement, and the forecast is made again if that has risen.
  */
 final class SearchGuard {
   private static final Pattern ABOUT_LAST_STATEMENT =
@@ -23,12 +24,18 @@ final class SearchGuard {
   private static final Pattern WARNINGS =
       Pattern.compile("(?i)^\\s*+(show|get)\\b.*\\b(warnings|diagnostics)\\b|warning_count");
   private static final Pattern COUNTS_ROWS = Pattern.compile("(?i)\\bsql_calc_found_rows\\b");
+  private static final Pattern USE =
+      Pattern.compile("(?im)(?:^|[;/\\d])\\s*+use\\b(?!\\s++(?:index|key)\\b)[^;']{0,200}+");
+  private static final Pattern EXECUTE = Pattern.compile("(?i)\\bexecute\\b");
   private static final Set<Integer> DENIED = Set.of(1044, 1142, 1143);
   private static final int NO_SUCH_TABLE = 1146;
   private static final int UNCHECKED_MAX = 1000;
 
   private final Session session;
   private final FullText searches;
+  private final Chores observer;
+  /** What may name the session's database, since the server need not tell the driver. */
+  private final Set<String> used = new HashSet<>();
   /** The statements since the count was last read. */
   private final Set<String> unchecked = new HashSet<>();
 
@@ -44,9 +51,15 @@ final class SearchGuard {
   /** All its searches could be read, so a higher count only means that they ran more than once. */
   private boolean isReadable;
 
-  SearchGuard(Session session, FullText searches) {
+  /** The last statement's forecast, until it has been reviewed. */
+  private Forecast unreviewed;
+  /** The server's count from before that statement. Null if its searches may be yet to come. */
+  private String total;
+
+  SearchGuard(Session session, Pool pool) {
     this.session = session;
-    this.searches = searches;
+    this.searches = pool.searches;
+    this.observer = pool.observer;
   }
 
   /** Comes before each statement. */
@@ -56,7 +69,10 @@ final class SearchGuard {
       searches.learn(last, Care.LOCK_ALL_UNWATCHED);
       throw conflict("the pool has overwritten its count of rows, to check for a full-text search");
     }
-    Forecast forecast = searches.forecast(sql, session);
+    USE.matcher(sql).results().forEach(use -> used.add(use.group()));
+    Forecast forecast = forecast(sql);
+    unreviewed = forecast;
+    total = streams ? null : searches.total();
     boolean isFragile = streams || COUNTS_ROWS.matcher(sql).find();
     Care care =
         forecast.care() != Care.NONE && isFragile ? Care.LOCK_ALL_UNWATCHED : forecast.care();
@@ -79,9 +95,15 @@ final class SearchGuard {
     if (!locksAll) {
       refuseIfDenied();
     }
+    if (locksAll) {
+      unreviewed = null;
+    } else if (isFragile && forecast.isUnsure() && !isAboutLast) {
+      lock(null);
+      unreviewed = null;
+    }
     last = sql;
     covered = locksAll ? Long.MAX_VALUE : forecast.searches();
-    isReadable = locks && !locksAll;
+    isReadable = locks && !locksAll && !forecast.isUnsure();
     isWatched = locks ? !denied.isEmpty() && care != Care.LOCK_ALL_UNWATCHED : care == Care.WATCH;
     if (unchecked.size() < UNCHECKED_MAX) {
       unchecked.add(sql);
@@ -90,7 +112,7 @@ final class SearchGuard {
 
   /** The server counts a search that it only prepares, too. */
   void admitPrepare(String sql) throws SQLException {
-    Forecast forecast = searches.forecast(sql, session);
+    Forecast forecast = forecast(sql);
     if (forecast.searches() > 0 || forecast.care().compareTo(Care.WATCH) > 0) {
       check();
       covered = Long.MAX_VALUE;
@@ -100,8 +122,35 @@ final class SearchGuard {
   }
 
   /** Whether the program may see the last statement's result only after a check. */
-  boolean isCheckDue() {
+  boolean isCheckDue() throws SQLException {
+    Forecast before = unreviewed;
+    unreviewed = null;
+    if (before != null && mayHaveMissedSearch(before)) {
+      isWatched = true;
+      isReadable = false;
+    }
     return isWatched && !unchecked.isEmpty();
+  }
+
+  private boolean mayHaveMissedSearch(Forecast before) throws SQLException {
+    try {
+      if (!observer.run(other -> searches.catchUp(total, other))) {
+        return false;
+      }
+    } catch (SQLException error) {
+      String why = "its pool cannot look for full-text searches: " + error.getMessage();
+      throw AbortedException.of(Reason.FAILURE, why, error);
+    }
+    Forecast now = forecast(last);
+    boolean isSame = now.searches() == before.searches() && before.words().containsAll(now.words());
+    if (now.searches() > 0 && !isSame) {
+      throw conflict("it has reached a full-text search whose definition the pool had not read");
+    }
+    return now.care() != Care.NONE || now.isUnsure();
+  }
+
+  private Forecast forecast(String sql) throws SQLException {
+    return searches.forecast(sql, String.join(" ", used), session);
   }
 
   /** Throws the abort if the session has searched without its locks. */
@@ -119,6 +168,9 @@ final class SearchGuard {
         searches.learn(last, isWatched ? Care.LOCK_ALL : care);
         throw conflict("it has made a full-text search that the pool had not foreseen");
       }
+    }
+    if (EXECUTE.matcher(last).find()) {
+      used.add(String.valueOf(session.value("SELECT DATABASE()")));
     }
     count = now;
     covered = 0;

@@ -343,7 +343,7 @@ class Session implements AutoCloseable {
   }
 
   /** Makes a query outside a transaction lock what it reads. Null if there is no way. */
-  <T> Callable<T> withLocks(String sql, FullText searches, Callable<T> query) throws SQLException {
+  <T> Callable<T> withLocks(String sql, Pool pool, Callable<T> query) throws SQLException {
     return null;
   }
 
