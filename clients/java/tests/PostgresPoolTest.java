@@ -281,8 +281,15 @@ public class PostgresPoolTest extends PostgresFixture {
     var definer = "CREATE FUNCTION way.g() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS ";
     var parent = "CREATE TABLE way.t (n INT UNIQUE); GRANT DELETE ON way.t TO deputy;";
     var reference = parent + "ALTER TABLE @ ADD FOREIGN KEY (n) REFERENCES way.t (n)";
+    var trigger =
+        "CREATE TABLE way.u (); CREATE FUNCTION way.h() RETURNS trigger LANGUAGE plpgsql"
+            + " AS 'BEGIN DELETE FROM @; END';"
+            + " CREATE TRIGGER h AFTER DELETE ON way.u EXECUTE FUNCTION way.h();";
+    var compiled = function.replace("sql", "c") + "AS 'refint', 'check_foreign_key'";
     var writing =
         List.of(
+            compiled + " SECURITY DEFINER",
+            trigger + definer + "'BEGIN DELETE FROM way.u; END'",
             "CREATE VIEW way.v AS TABLE @; CREATE VIEW way.w AS TABLE way.v;"
                 + " GRANT INSERT ON way.w TO deputy",
             function + "SECURITY DEFINER AS 'DELETE FROM @'",
@@ -298,6 +305,8 @@ public class PostgresPoolTest extends PostgresFixture {
                 + " CREATE TRIGGER g AFTER DELETE ON way.t EXECUTE FUNCTION way.g()");
     var harmless =
         List.of(
+            compiled,
+            trigger + "GRANT DELETE ON way.u TO deputy",
             "CREATE VIEW way.v AS TABLE @; GRANT SELECT ON way.v TO deputy",
             "CREATE VIEW way.v AS SELECT count(*) FROM @; GRANT ALL ON way.v TO deputy",
             function + "AS 'DELETE FROM @'",
@@ -316,6 +325,26 @@ public class PostgresPoolTest extends PostgresFixture {
           assertEquals(way, ways == writing ? "VETOED" : "committed", ending);
         }
       }
+    } finally {
+      outside("DROP TABLE amalgam_commits");
+    }
+  }
+
+  /** Open: journal/bugs/java-pool-cannot-read-functions-in-c.md. */
+  @Test
+  public void expectedToFailTableThatCompiledCodeWritesForTheProxyIsVetoed() throws Exception {
+    var way =
+        "CREATE USER agent; CREATE TABLE amalgam_commits ();"
+            + " ALTER TABLE amalgam_commits OWNER TO agent;"
+            + " CREATE EXTENSION refint; CREATE TABLE heads AS SELECT 1 n; INSERT INTO @ SELECT 1;"
+            + " CREATE TRIGGER c AFTER DELETE ON heads FOR EACH ROW"
+            + " EXECUTE FUNCTION check_foreign_key(1, 'cascade', 'n', '@', 'n');"
+            + " CREATE PROCEDURE clear() SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM heads'";
+    outside(way.replace("@", cell));
+    try {
+      assertEquals("it should be VETOED", "committed", result(once(10, () -> count(books))));
+      outside("SET ROLE agent; CALL clear()");
+      assertEquals("0", count(books));
     } finally {
       outside("DROP TABLE amalgam_commits");
     }

@@ -24,10 +24,11 @@ final class PostgresChecks {
       USED
           + " AND CASE WHEN relpersistence = 'u' THEN mode = 'RowExclusiveLock' OR relkind = 'r'"
           + " AND mode = 'AccessExclusiveLock' AND pg_relation_size(t.oid) > 0 END";
-  /** The functions that may run with more than their caller's rights. Mostly there are few. */
+  /** The functions that may run with more than their session's rights. Mostly there are few. */
   private static final String PRIVILEGED =
       """
-      privileged (id) AS (SELECT oid FROM pg_proc WHERE oid >= 16384 AND prosecdef
+      privileged (id) AS (SELECT oid FROM pg_proc WHERE oid >= 16384
+          AND (prosecdef OR prorettype = 'trigger'::regtype)
         UNION SELECT callee.oid FROM privileged,
           unnest((SELECT regexp_split_to_array(lower(CASE WHEN prosrc <> '' THEN prosrc ELSE
             (SELECT string_agg(refobjid::regproc::text, ' ') FROM pg_depend
@@ -64,7 +65,9 @@ final class PostgresChecks {
         WHERE p.oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
           WHEN prosrc = '' THEN provolatile = 'v' AND way.id IN (SELECT refobjid FROM pg_depend
             WHERE classid = 'pg_proc'::regclass AND objid = p.oid)
-          WHEN NOT is_function AND prosrc ~* '[[:<:]]execute[[:>:]]' THEN true
+          WHEN probin IS NOT NULL THEN prosecdef AND provolatile = 'v' AND NOT is_function
+          WHEN NOT is_function AND (prosecdef OR prorettype <> 'trigger'::regtype)
+            AND prosrc ~* '[[:<:]]execute[[:>:]]' THEN true
           WHEN strpos(lower(prosrc), split_part(name, '"', 1)) = 0 THEN false
           WHEN is_function OR prosrc ~* '[[:<:]](insert|update|delete|merge|truncate|copy)[[:>:]]'
           THEN regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+') || ''::text
