@@ -252,7 +252,11 @@ impl Votes {
         let tail = {
             let open = self.open.lock();
             let next = self.log.next();
-            self.step.lock().as_ref().map(|step| step.write(&self.log)).transpose()?;
+            match &*self.step.lock() {
+                Some(step) => step.write(&self.log)?,
+                None if self.earlier_counter == 0 => next,
+                None => self.log.write(None, format!("{COUNT}{}", self.earlier_counter))?,
+            };
             self.server.lock().as_ref().map(|server| self.write_server(server)).transpose()?;
             open.values().map(|cast| cast.lsn).fold(next, Lsn::min)
         };

@@ -10,6 +10,7 @@ mod example;
 mod fleet;
 mod guides;
 mod handlers;
+mod java_votes;
 mod large;
 mod limits;
 mod long_work;

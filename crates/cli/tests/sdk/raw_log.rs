@@ -28,7 +28,7 @@ impl Server for Scribe {
 }
 
 /// Gives the log of each of its connections.
-async fn start_scribe(fleet: &Fleet, name: &'static str) -> mpsc::Receiver<Log> {
+pub async fn start_scribe(fleet: &Fleet, name: &'static str) -> mpsc::Receiver<Log> {
     let (sender, logs) = mpsc::channel(8);
     let recover = move |Start { log, .. }| {
         sender.try_send(log.clone()).unwrap();
