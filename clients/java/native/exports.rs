@@ -26,6 +26,7 @@ use crate::{
     Task,
     owner::Owner,
     resource::{Prepared, Resource, failure},
+    suspensions::Suspensions,
     upcalls::Manager,
 };
 
@@ -36,7 +37,7 @@ pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("the process can start a thread")
 });
 
-static HOSTS: Table<(Host, PathBuf)> = Table::new();
+static HOSTS: Table<(Host, PathBuf, Suspensions)> = Table::new();
 static OWNERS: Table<Owner> = Table::new();
 static RESOURCES: Table<(Arc<Resource>, Task)> = Table::new();
 
@@ -133,7 +134,7 @@ macro_rules! export {
 export! {
     fn connect(env, socket: JString) -> jlong {
         let socket = PathBuf::from(text(env, &socket)?);
-        Ok(HOSTS.add((wait(Host::connect(&socket))?, socket)))
+        Ok(HOSTS.add((wait(Host::connect(&socket))?, socket.clone(), Suspensions::new(socket))))
     }
 
     fn disconnect(_env, host: jlong) -> () {
@@ -198,6 +199,16 @@ export! {
         Ok(env.new_string(global_id)?.into_raw())
     }
 
+    fn report(env, host: jlong, owner: jlong, inner: JString, is_guess: jboolean) -> jboolean {
+        let (_runtime, inner) = (RUNTIME.enter(), text(env, &inner)?.parse()?);
+        Ok(OWNERS.get(owner)?.wait_for(inner, is_guess != 0, &HOSTS.get(host)?.2).into())
+    }
+
+    fn withdraw(_env, owner: jlong) -> () {
+        _ = OWNERS.get(owner).inspect(|owner| owner.stop_waiting());
+        Ok(())
+    }
+
     fn commit(env, owner: jlong, transaction: JObject) -> () {
         Ok(wait(OWNERS.get(owner)?.commit(|index| prepare(env, &transaction, index)))?)
     }
@@ -213,9 +224,9 @@ export! {
     }
 
     fn open(env, host: jlong, name: JString, resource: JObject) -> jlong {
-        let (host, socket) = HOSTS.get(host)?.as_ref().clone();
+        let (host, socket, _) = &*HOSTS.get(host)?;
         let (name, manager) = (text(env, &name)?, Manager::new(env, &resource)?);
-        Ok(RESOURCES.add(wait(Resource::open(host, socket, name, manager))?))
+        Ok(RESOURCES.add(wait(Resource::open(host.clone(), socket.clone(), name, manager))?))
     }
 
     fn claim(env, resource: jlong) -> jstring {

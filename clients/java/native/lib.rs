@@ -5,13 +5,14 @@
 //! - [`owner`] is a transaction whose owner's thread prepares its XA branches when the daemon asks.
 //! - [`resource`] is the two-phase server that stands for one XA resource manager.
 //! - [`votes`] keeps that server's log, and [`recovery`] finishes the branches that no owner will.
-//! - [`waits`] shows the resource manager's lock waits to the deadlock detector.
+//! - [`waits`] shows the resource manager's lock waits to the deadlock detector, and [`suspensions`] those for a thread.
 //! - [`exports`] and [`upcalls`] are the two directions of JNI.
 
 mod exports;
 mod owner;
 mod recovery;
 mod resource;
+mod suspensions;
 mod upcalls;
 mod votes;
 mod waits;

@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use amalgam::{Abort, Caller, Error, Host, Result, Transaction};
+use amalgam::{Abort, Caller, Error, Host, Result, Transaction, TxnId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
@@ -10,7 +10,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::resource::{Part, Prepare, Prepared, Resource, failure};
+use crate::{
+    resource::{Part, Prepare, Prepared, Resource, failure},
+    suspensions::{Report, Suspensions},
+};
 
 pub struct Owner {
     pub caller: Caller,
@@ -26,6 +29,7 @@ struct Active {
     txn: Transaction,
     prepares: mpsc::UnboundedReceiver<Prepare>,
     joins: Vec<JoinHandle<Result<()>>>,
+    suspension: Option<Arc<Report>>,
 }
 
 impl Owner {
@@ -37,7 +41,7 @@ impl Owner {
             is_ending: watch::Sender::new(false),
             prepares: sender,
             resources: Mutex::default(),
-            active: Mutex::new(Some(Active { txn, prepares, joins: Vec::new() })),
+            active: Mutex::new(Some(Active { txn, prepares, joins: Vec::new(), suspension: None })),
         }
     }
 
@@ -61,12 +65,29 @@ impl Owner {
         Ok(global_id)
     }
 
+    /// Reports that it waits for its thread, unless it does so already. See [`Report::is_in_cycle`].
+    pub fn wait_for(&self, inner: TxnId, is_guess: bool, suspensions: &Suspensions) -> bool {
+        let Some(active) = &mut *self.active.lock() else { return false };
+        if active.suspension.is_none()
+            && let Some((report, call)) = suspensions.report(self.caller.clone(), inner, is_guess)
+        {
+            active.suspension = Some(report);
+            active.joins.push(call);
+        }
+        active.suspension.as_ref().is_some_and(|report| report.is_in_cycle())
+    }
+
+    pub fn stop_waiting(&self) {
+        self.active.lock().as_mut().and_then(|active| active.suspension.take());
+    }
+
     /// `prepare` gets the index of a resource, and may block. An unknown outcome is resolved if it can be.
     pub async fn commit(
         &self,
         mut prepare: impl FnMut(usize) -> Result<Prepared, Abort>,
     ) -> Result<()> {
-        let Active { txn, mut prepares, joins } = self.end().ok_or_else(has_ended)?;
+        let Active { txn, mut prepares, joins, suspension } = self.end().ok_or_else(has_ended)?;
+        drop(suspension);
         for join in joins {
             match join.await.map_err(|error| failure(error.to_string()))? {
                 Err(Error::Refused(why) | Error::Rejected(why)) => return Err(failure(why).into()),

@@ -19,6 +19,9 @@ import javax.sql.DataSource;
 import org.junit.Test;
 import org.mariadb.jdbc.MariaDbConnection;
 import org.postgresql.PGConnection;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionCallback;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Cycles whose waits are not those of a plain statement for another branch's row. */
 public class HiddenCycleTest extends PostgresFixture {
@@ -172,19 +175,52 @@ public class HiddenCycleTest extends PostgresFixture {
     assertEquals(Reason.CONFLICT, reason(error));
   }
 
-  /** Open: journal/bugs/java-suspension-is-not-reported.md. */
   @Test
-  public void expectedToFailWaitForKeyOfSuspendedTransactionIsBroken() throws Exception {
+  public void waitForKeyOfSuspendedTransactionEndsAsConflict() throws Exception {
     manager.setTransactionTimeout(600);
     manager.begin();
     store("add");
     final var outer = manager.suspend();
-    manager.setTransactionTimeout(4);
+    manager.setTransactionTimeout(20);
     manager.begin();
     var abort = assertThrows(AbortedException.class, () -> store("add"));
     manager.rollback();
     outer.commit();
-    assertEquals("it should end before its deadline", Reason.TIMEOUT, abort.reason());
+    assertEquals(Reason.CONFLICT, abort.reason());
+  }
+
+  @Test
+  public void longWaitBesideSuspendedTransactionAbortsNeither() throws Exception {
+    try (var other = Rig.connect(2)) {
+      other.transactionManager().setTransactionTimeout(4);
+      other.transactionManager().begin();
+      other.current().call(1, "inventory", "add " + cell + " 1");
+      manager.setTransactionTimeout(60);
+      manager.begin();
+      addToBoth(Rig.newCell());
+      final var outer = manager.suspend();
+      manager.begin();
+      store("add");
+      outer.call(1, "inventory", "add " + Rig.newCell() + " 1");
+      outer.confirm();
+      outer.commit();
+      manager.commit();
+    }
+  }
+
+  @Test
+  public void cycleThroughSuspensionIsBrokenInProgramWithoutResources() throws Exception {
+    try (var bare = Rig.connect(0)) {
+      var jta = bare.transactionManager();
+      var apart = new TransactionTemplate(new JtaTransactionManager(jta, jta));
+      apart.setPropagationBehavior(TransactionTemplate.PROPAGATION_REQUIRES_NEW);
+      TransactionCallback<?> add = it -> bare.current().call(1, "inventory", "add " + cell + " 1");
+      jta.begin();
+      add.doInTransaction(null);
+      var error = assertThrows(RuntimeException.class, () -> apart.execute(add));
+      assertEquals(Reason.DEADLOCK, reason(error));
+      jta.commit();
+    }
   }
 
   private static ResultSet firstRow(DataSource source, String query) throws SQLException {

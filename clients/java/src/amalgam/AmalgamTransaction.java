@@ -38,7 +38,7 @@ public final class AmalgamTransaction implements Transaction {
   /** Its branches start one at a time, so that each can share the turn of an earlier one. */
   final Object starting = new Object();
   /** Null while it is not suspended. */
-  volatile Suspension suspension;
+  private volatile Suspension suspension;
 
   private final AmalgamTransactionManager manager;
   private final long owner;
@@ -271,14 +271,25 @@ public final class AmalgamTransaction implements Transaction {
     return branch.lease;
   }
 
-  void suspend(Suspension begun) {
+  void resume() {
+    Suspension last = suspension;
+    suspension = null;
+    if (last != null) {
+      last.end();
+    }
+  }
+
+  void suspend(Activity thread) {
+    resume();
+    Suspension begun = new Suspension(thread, manager.host, owner);
     suspension = begun;
-    if (begun.isNested() && resources.isEmpty() && !manager.resources.isEmpty()) {
+    begun.watch(this);
+    if (begun.isNested && resources.isEmpty() && !manager.resources.isEmpty()) {
       Workers.runAt(Workers.inMillis(BRIEF_MILLIS), () -> joinAnyResource(begun));
     }
   }
 
-  /** Only a server can tell the detector that it waits for its thread. */
+  /** Only a pool that it has joined reports what its thread waits for outside a transaction. */
   private synchronized void joinAnyResource(Suspension begun) {
     if (suspension == begun && getStatus() == Status.STATUS_ACTIVE) {
       join(manager.resources.get(0));
@@ -288,21 +299,13 @@ public final class AmalgamTransaction implements Transaction {
   /** The thread that has suspended it, or null. */
   Activity suspender() {
     Suspension now = suspension;
-    return now == null ? null : now.thread();
+    return now == null ? null : now.thread;
   }
 
   /** The thread without which it cannot go on, or null. */
   Activity awaitedThread() {
     Suspension now = suspension;
-    return now != null && now.isNested() && !hasEnded() ? now.thread() : null;
-  }
-
-  /** The transaction that this thread runs meanwhile, if that resource is to report it, or null. */
-  AmalgamTransaction awaitedAt(Resource resource) {
-    Activity thread = awaitedThread();
-    AmalgamTransaction inner = thread == null ? null : thread.transaction;
-    boolean stands = inner != this && awaitedThread() == thread;
-    return stands && resources.indexOf(resource) == 0 ? inner : null;
+    return now != null && now.isNested && !hasEnded() ? now.thread : null;
   }
 
   /** The other sessions whose branches cannot end while this thread waits for that lease. */
@@ -353,6 +356,14 @@ public final class AmalgamTransaction implements Transaction {
   void abort(Reason reason, String detail) {
     doom(AbortedException.of(reason, detail, null));
     interrupt();
+  }
+
+  /** Aborts it as a conflict and ends its calls, unless it has asked to commit. */
+  synchronized void giveWay(String detail) {
+    if (status == Status.STATUS_ACTIVE) {
+      abort(Reason.CONFLICT, detail);
+      Native.abort(owner);
+    }
   }
 
   /** Asks the daemon why one of its connections was interrupted. */

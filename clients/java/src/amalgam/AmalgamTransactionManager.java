@@ -76,7 +76,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
 
   @Override
   public AmalgamTransaction getTransaction() {
-    return activity().transaction;
+    return activity().transaction();
   }
 
   /** For the transactions that this thread begins from now on. Zero stands for 10 s. */
@@ -92,11 +92,11 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   @Override
   public AmalgamTransaction suspend() {
     AmalgamTransaction transaction = getTransaction();
-    activity().transaction = null;
+    activity().turnTo(null);
     suspended.get().removeIf(earlier -> earlier.refersTo(transaction) || hasEnded(earlier.get()));
     suspended.get().add(new WeakReference<>(transaction));
     if (transaction != null) {
-      transaction.suspend(Suspension.by(activity()));
+      transaction.suspend(activity());
     }
     return transaction;
   }
@@ -111,9 +111,9 @@ public final class AmalgamTransactionManager implements TransactionManager, User
       throw new InvalidTransactionException(transaction + " has ended");
     }
     if (transaction instanceof AmalgamTransaction own) {
-      own.suspension = null;
+      own.resume();
     }
-    activity().transaction = (AmalgamTransaction) transaction;
+    activity().turnTo((AmalgamTransaction) transaction);
   }
 
   /** Gives this thread's next transaction a label and a W3C traceparent. Either may be null. */
@@ -132,7 +132,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     long millis = timeoutSeconds.get() * 1000L;
     long deadline = Workers.inMillis(millis);
     long owner = Native.begin(host, millis, age, canYield, shown.label(), shown.traceparent());
-    activity().transaction = new AmalgamTransaction(this, owner, deadline);
+    activity().turnTo(new AmalgamTransaction(this, owner, deadline));
     return getTransaction();
   }
 
@@ -168,12 +168,12 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   /** Runs work in this transaction, even if the thread has another or none. */
   void runIn(AmalgamTransaction transaction, Runnable work) {
     AmalgamTransaction own = getTransaction();
-    activity().transaction = transaction;
+    activity().turnTo(transaction);
     try {
       work.run();
     } finally {
       if (own != transaction) {
-        activity().transaction = own;
+        activity().turnTo(own);
       }
     }
   }
@@ -181,7 +181,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
   /** Another thread keeps it, or that thread's next statements would commit one by one. */
   void forget(AmalgamTransaction transaction) {
     if (getTransaction() == transaction) {
-      activity().transaction = null;
+      activity().turnTo(null);
     }
   }
 

@@ -79,6 +79,14 @@ final class Native {
    */
   static native void commit(long owner, AmalgamTransaction transaction);
 
+  /**
+   * Tells the detector that it waits for the inner transaction, until that is withdrawn. A guess
+   * makes no victim, and gives true once it was found in a cycle.
+   */
+  static native boolean report(long host, long owner, String inner, boolean isGuess);
+
+  static native void withdraw(long owner);
+
   static native void abort(long owner);
 
   /** Unless all its branches are finished, recovery takes them over. */

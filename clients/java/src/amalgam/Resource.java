@@ -2,7 +2,6 @@ package amalgam;
 
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -177,19 +176,12 @@ public final class Resource {
    * Called by Rust. See {@link Waits#list}.
    */
   String[] listWaits() {
-    List<String> waits = new ArrayList<>();
     try {
-      waits.addAll(pool == null ? List.of() : pool.listWaits());
+      return pool == null ? new String[0] : pool.listWaits().toArray(String[]::new);
     } catch (SQLException error) {
       warn("its lock waits cannot be seen: " + error);
+      return new String[0];
     }
-    for (AmalgamTransaction outer : transactions.values()) {
-      AmalgamTransaction inner = outer.awaitedAt(this);
-      if (inner != null) {
-        waits.addAll(List.of(outer.id(), inner.id(), "its thread", inner.id()));
-      }
-    }
-    return waits.toArray(String[]::new);
   }
 
   /**

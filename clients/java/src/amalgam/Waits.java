@@ -16,9 +16,6 @@ import java.util.stream.Collectors;
 
 /** One look at which of this cluster's transactions wait for which in a database. */
 final class Waits {
-  /** How long another thread has to resume a transaction, while its former one waits for it. */
-  private static final int HANDOVER_MILLIS = 2000;
-
   /** A call that a transaction waits for. The database names one that passes no gate. */
   private record Call(AmalgamTransaction transaction, Lease lease, String name) {}
 
@@ -71,10 +68,10 @@ final class Waits {
       if (blocker.txn().equals(waiter.id())) {
         waiter.abortWaitForItself(edge.lock());
       } else if (suspender != null
-          && suspender.transaction == waiter
+          && suspender.transaction() == waiter
           && holder.awaitedThread() == null
           && !holder.hasEnded()
-          && call.lease().gate.hasRunFor(HANDOVER_MILLIS)) {
+          && call.lease().gate.hasRunFor(Suspension.HANDOVER_MILLIS)) {
         // No deadlock is proved, since another thread could still resume the holder.
         String why = "it waits for %s, which %s holds. Its own thread has suspended that one";
         waiter.abort(Reason.CONFLICT, why.formatted(edge.lock(), holder));

@@ -70,6 +70,7 @@ struct OwnWait {
     holders: BTreeMap<TxnId, u64>,
     /// The detector has asked about it, as it does before it aborts a victim.
     is_suspect: bool,
+    is_guess: bool,
 }
 
 impl Default for OwnWaits {
@@ -146,7 +147,7 @@ impl OwnWaits {
             is_over_cap: None,
         };
         let holders = BTreeMap::new();
-        let wait = OwnWait { key, pool: false, claim, holders, is_suspect: false };
+        let wait = OwnWait { key, pool: false, claim, holders, is_suspect: false, is_guess: false };
         self.waits.insert(id, wait);
         self.claims.insert(claim.id, id);
         self.young.insert(id, now + REPORT_AFTER);
@@ -196,6 +197,15 @@ impl OwnWaits {
         }
     }
 
+    /// The wait may not be real, so it ends as soon as the detector finds it in a cycle, and makes no victim.
+    pub(crate) fn mark_as_guess(&mut self, id: WaitId) {
+        self.waits.entry(id).and_modify(|wait| wait.is_guess = true);
+    }
+
+    pub(crate) fn has(&self, id: WaitId) -> bool {
+        self.waits.contains_key(&id)
+    }
+
     /// Whether nobody waits.
     pub(crate) fn is_empty(&self) -> bool {
         self.waits.is_empty()
@@ -231,12 +241,18 @@ impl OwnWait {
 
 impl Reporter for OwnWaits {
     fn handle_detector(&mut self, notice: &FromDetector) {
-        let answer = self.reports.check(notice, |edge| self.stands(edge));
-        if let (Some(_), Some(Kind::Check(check))) = (&answer, &notice.kind) {
-            for id in check.edges.iter().filter_map(|edge| self.claims.get(&edge.wait)) {
-                self.waits.entry(*id).and_modify(|wait| wait.is_suspect = true);
+        if let Some(Kind::Check(check)) = &notice.kind
+            && check.table == TABLE
+        {
+            for edge in &check.edges {
+                let Some(&id) = self.claims.get(&edge.wait) else { continue };
+                match self.waits.get_mut(&id) {
+                    Some(wait) if !wait.is_guess => wait.is_suspect = true,
+                    _ => self.end(id),
+                }
             }
         }
+        let answer = self.reports.check(notice, |edge| self.stands(edge));
         self.reports.answer(answer);
     }
 

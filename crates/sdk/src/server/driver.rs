@@ -4,7 +4,7 @@ use std::{convert::Infallible, path::Path, sync::Arc, task::Poll};
 
 use amalgam_wire::{
     Style, TxnId,
-    local::{Attach, Bequeath, CutMarked, MarkCut, Notice, Ready, Welcome},
+    local::{Attach, Attached, Bequeath, CutMarked, MarkCut, Notice, Ready, Welcome},
 };
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
@@ -62,6 +62,23 @@ impl<S: Server> Door<Visit<S>> {
             run(&server, is_stateless, self.open(&link), log, socket, waits, timer).await
         };
         keep_connected(socket.as_ref(), name, session).await
+    }
+
+    /// Serves as a stateless server that has no name, and so needs no right but a client's.
+    #[doc(hidden)]
+    pub async fn serve_as_guest(
+        &self,
+        socket: impl AsRef<Path>,
+        start: impl Fn(Waits) -> S,
+    ) -> Result<Infallible> {
+        let start = &start;
+        let session = |link: Link, socket: Socket, _| async move {
+            let (timer, log) = (Timer::new(), Log::new(link.clone(), &Attached::default(), None));
+            let waits = Waits::new(link.clone(), timer.clock());
+            let server = Arc::new(start(waits.clone()));
+            run(&server, true, self.open(&link), log, socket, waits, timer).await
+        };
+        keep_connected(socket.as_ref(), "", session).await
     }
 }
 

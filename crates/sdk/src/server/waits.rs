@@ -321,6 +321,18 @@ impl Drop for Queued {
 }
 
 impl Waiting {
+    /// The server is not sure of this wait. So it ends when the detector finds it in a cycle, and makes no victim.
+    #[doc(hidden)]
+    pub fn mark_as_guess(&self) {
+        self.id.inspect(|&id| lock(&self.waits.tables).own.mark_as_guess(id));
+    }
+
+    /// Whether the detector has ended it as a guess, or its call is over.
+    #[doc(hidden)]
+    pub fn has_ended(&self) -> bool {
+        self.id.is_none_or(|id| !lock(&self.waits.tables).own.has(id))
+    }
+
     /// The wait is now for these.
     pub fn update(&self, blockers: Blockers) {
         let Some(id) = self.id else { return };
