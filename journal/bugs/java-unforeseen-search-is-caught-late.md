@@ -11,7 +11,7 @@ Known from reading the code, and reproduced by its tests. Fixed.
 **Fix.** After each statement, another session reads the count of the whole server, which spoils nothing. If that has risen, the catalog is brought up to date, and the forecast made again. The statement's own metadata locks keep what it has reached from being changed or hidden. A search that is new in the second forecast aborts as `conflict` before it shows a row.
 If the statement reaches another user's definition, its session's count is read too. A `USE` is now seen in the SQL.
 
-**Cost.** One more query for each statement at the default level, on a session that a pool's branches share, and two while anybody searches. A statement that reaches another user's definition may then lose its warnings. If it streams, or has `SQL_CALC_FOUND_ROWS`, it first locks all tables with a full-text index.
+**Cost.** One more query for each statement at the default level, on a session that a pool's branches share, and two while anybody searches. If a statement that reaches another user's definition streams, or has `SQL_CALC_FOUND_ROWS`, it first locks all tables with a full-text index.
 
 **What is left.** [A hidden search that takes the place of a foreseen one](java-hidden-search-takes-anothers-place.md).
 

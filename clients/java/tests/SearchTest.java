@@ -135,6 +135,34 @@ public class SearchTest extends Fixture {
   }
 
   @Test
+  public void checksLeaveTheWarningsRight() throws Exception {
+    Rig.sql("CREATE VIEW hidden.plain AS SELECT * FROM hidden.tallies");
+    var insert = "INSERT IGNORE plain VALUES ('many')";
+    manager.begin();
+    try (var statement = own.getConnection().createStatement()) {
+      statement.execute(insert);
+      assertSays("many", statement.getWarnings());
+    } finally {
+      manager.rollback();
+    }
+    var count = "SELECT @@warning_count";
+    var both = amalgam.transact(txn -> List.of(Biller.sql(own, insert), Biller.sql(own, count)));
+    assertEquals(List.of("1"), both.get(1));
+  }
+
+  @Test
+  public void commentsAndColumnsAreNotMistakenInQuestionsForCounts() throws Exception {
+    Rig.sql("ALTER TABLE hidden.memos ADD row_count INT");
+    Rig.sql("INSERT hidden.memos (memo) VALUES ('oolong'), ('oolong'), ('oolong')");
+    var search = SEARCH.replace("COUNT(*) n", "SQL_CALC_FOUND_ROWS *") + " LIMIT 1";
+    var count = "/* app=shop; route=list */ SELECT FOUND_ROWS()";
+    var both = amalgam.transact(txn -> List.of(Biller.sql(own, search), Biller.sql(own, count)));
+    assertEquals(List.of("3"), both.get(1));
+    var update = SEARCH.replaceFirst(".* WHERE", "UPDATE memos SET row_count = row_count WHERE");
+    assertEquals("committed", result(once(10, () -> Biller.sql(own, update))));
+  }
+
+  @Test
   public void hiddenSearchBesideAnOpenOneKeepsWritersOut() throws Exception {
     Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
     var trigger = "CREATE TRIGGER hidden.tally BEFORE INSERT ON hidden.tallies FOR EACH ROW";
@@ -216,6 +244,8 @@ public class SearchTest extends Fixture {
       Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
       assertEquals("committed", result(once(10, () -> addToBoth(cell))));
       assertKeepsWritersOut(pool, "SELECT n FROM hidden.found");
+      Callable<?> count = () -> addToBoth(cell) + Biller.sql(pool, "SELECT ROW_COUNT()");
+      assertEquals("committed", result(once(10, count)));
     }
     result(create);
   }

@@ -84,6 +84,13 @@ class Facade implements InvocationHandler {
         handle().checkTransaction();
         lease.expose();
         return lease.call(Effect.SETUP, Sql.NONE, () -> send(method, arguments));
+      case "getWarnings":
+        Object kept = forward(method, arguments);
+        return kept == null ? lease.session().erasedWarnings : kept;
+      case "clearWarnings":
+        forward(method, arguments);
+        lease.session().erasedWarnings = null;
+        return null;
       default:
         return forward(method, arguments);
     }

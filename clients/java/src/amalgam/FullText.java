@@ -219,9 +219,6 @@ final class FullText {
         }
       }
     }
-    if (known.isPartial() && known.hasTables() && searches == 0 && care == Care.NONE) {
-      care = Care.WATCH;
-    }
     return new Forecast(searches, words, care, isUnsure && known.hasTables());
   }
 

@@ -116,6 +116,7 @@ final class Pool implements DataSource {
       session.statements.clear();
       if (session.reset()) {
         session.connection.clearWarnings();
+        session.erasedWarnings = null;
         idle.push(session);
       } else {
         session.abort();

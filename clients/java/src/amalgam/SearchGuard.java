@@ -19,8 +19,13 @@ import java.util.regex.Pattern;
  * whole server after each statement, and the forecast is made again if that has risen.
  */
 final class SearchGuard {
+  private static final Pattern COMMENT_OR_TEXT =
+      Pattern.compile(
+          "(?s)/\\*(?!M?!).*?\\*/|(?:#|--(?=\\s))[^\n]*+|`[^`]*+`"
+              + "|'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"");
   private static final Pattern ABOUT_LAST_STATEMENT =
-      Pattern.compile("(?i)^[^;]*?(\\b(found_rows|row_count)\\s*+\\(|=\\s*+row_count\\b)");
+      Pattern.compile(
+          "(?i)^[\\s;]*+[^;]*?\\b((found_rows|row_count)\\s*+\\(|diagnostics\\b[^;]*row_count\\b)");
   private static final Pattern WARNINGS =
       Pattern.compile("(?i)^\\s*+(show|get)\\b.*\\b(warnings|diagnostics)\\b|warning_count");
   private static final Pattern COUNTS_ROWS = Pattern.compile("(?i)\\bsql_calc_found_rows\\b");
@@ -64,11 +69,14 @@ final class SearchGuard {
 
   /** Comes before each statement. */
   void admit(String sql, boolean streams) throws SQLException {
-    boolean isAboutLast = ABOUT_LAST_STATEMENT.matcher(sql).find();
-    if (isAboutLast && isWatched) {
+    String bare = COMMENT_OR_TEXT.matcher(sql).replaceAll(" ");
+    boolean isAboutLast = ABOUT_LAST_STATEMENT.matcher(bare).find();
+    boolean wantsWarnings = WARNINGS.matcher(bare).find();
+    if (isAboutLast && isWatched || wantsWarnings && session.erasedWarnings != null) {
       searches.learn(last, Care.LOCK_ALL_UNWATCHED);
-      throw conflict("the pool has overwritten its count of rows, to check for a full-text search");
+      throw conflict("the pool has overwritten its count of rows or its warnings");
     }
+    session.erasedWarnings = null;
     USE.matcher(sql).results().forEach(use -> used.add(use.group()));
     Forecast forecast = forecast(sql);
     unreviewed = forecast;
@@ -82,7 +90,7 @@ final class SearchGuard {
     if (isAboutLast && locks) {
       String why = "its search would overwrite the last count of rows. Read that first";
       throw AbortedException.of(Reason.VETOED, why, null);
-    } else if (covered > 0 && !locks && (isAboutLast || WARNINGS.matcher(sql).find())) {
+    } else if (covered > 0 && !locks && (isAboutLast || wantsWarnings)) {
       // One check then stands for both statements.
       last = sql;
       isWatched = care == Care.WATCH;
@@ -129,7 +137,11 @@ final class SearchGuard {
       isWatched = true;
       isReadable = false;
     }
-    return isWatched && !unchecked.isEmpty();
+    boolean isDue = isWatched && !unchecked.isEmpty();
+    if (isDue) {
+      session.erasedWarnings = session.connection.getWarnings();
+    }
+    return isDue;
   }
 
   private boolean mayHaveMissedSearch(Forecast before) throws SQLException {

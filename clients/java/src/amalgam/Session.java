@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLTimeoutException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,8 @@ class Session implements AutoCloseable {
 
   /** What tells its server from the primaries before and after it, once it was identified. */
   volatile String server = "unknown";
+  /** Those of the program's last statement, if one of ours has followed it. */
+  volatile SQLWarning erasedWarnings;
 
   private final Resource.Handle physical;
   private volatile Integer ownSilence;
