@@ -239,6 +239,17 @@ export! {
         Ok(env.new_string(votes.last_server(server, has_committed != 0)?)?.into_raw())
     }
 
+    fn table(env, resource: jlong) -> jstring {
+        let Some(table) = RESOURCES.get(resource)?.0.votes()?.table() else {
+            return Ok(JObject::null().into_raw());
+        };
+        Ok(env.new_string(table)?.into_raw())
+    }
+
+    fn accept(env, resource: jlong, table: JString) -> () {
+        Ok(RESOURCES.get(resource)?.0.votes()?.accept_table(text(env, &table)?).map(drop)?)
+    }
+
     fn close(_env, resource: jlong) -> () {
         RESOURCES.remove(resource);
         Ok(())

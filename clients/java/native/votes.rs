@@ -24,6 +24,8 @@ const STEP: &str = "step ";
 const COUNT: &str = "count ";
 /// The name of the database's server that had the last commit follows.
 const SERVER: &str = "server ";
+/// What tells the last table of receipts that was accepted from one that a dump has made.
+const TABLE: &str = "table ";
 
 pub struct Votes {
     log: Log,
@@ -35,6 +37,7 @@ pub struct Votes {
     /// The last of the [`COUNT`] records.
     earlier_counter: u64,
     server: Mutex<Option<String>>,
+    table: Mutex<Option<String>>,
 }
 
 /// A value of the counter, and the receipts that were exchanged for it.
@@ -94,7 +97,7 @@ enum Stage {
 
 impl Votes {
     pub async fn recover(log: Log, in_doubt: &[TxnId]) -> Result<Self> {
-        let (mut identity, mut open) = (None, HashMap::new());
+        let (mut identity, mut open, mut table) = (None, HashMap::new(), None);
         let (mut step, mut earlier_counter, mut server) = (None, 0, None);
         let mut records = log.scan(log.tail());
         while let Some(record) = records.next().await? {
@@ -110,6 +113,8 @@ impl Votes {
                 (step, earlier_counter) = (None, taken.counter);
             } else if let Some(name) = record.data.strip_prefix(SERVER.as_bytes()) {
                 server = Some(String::from_utf8_lossy(name).into_owned());
+            } else if let Some(name) = record.data.strip_prefix(TABLE.as_bytes()) {
+                table = Some(String::from_utf8_lossy(name).into_owned());
             } else if let Some(known) = record.data.strip_prefix(HEADER.as_bytes()) {
                 identity = Some(String::from_utf8_lossy(known).into_owned());
             }
@@ -125,7 +130,8 @@ impl Votes {
             }
         };
         let (open, step, server) = (open.into(), step.into(), server.into());
-        let votes = Self { log, identity, open, step, earlier_counter, server };
+        let votes =
+            Self { log, identity, open, step, earlier_counter, server, table: table.into() };
         votes.force_header().await?;
         Ok(votes)
     }
@@ -209,6 +215,18 @@ impl Votes {
         self.log.write(None, format!("{SERVER}{server}"))
     }
 
+    pub fn table(&self) -> Option<String> {
+        self.table.lock().clone()
+    }
+
+    pub fn accept_table(&self, table: String) -> Result<Lsn> {
+        self.write_table(self.table.lock().insert(table))
+    }
+
+    fn write_table(&self, table: &str) -> Result<Lsn> {
+        self.log.write(None, format!("{TABLE}{table}"))
+    }
+
     pub fn note_end(&self, txn: TxnId, committed: bool) {
         if committed {
             self.advance(txn, Stage::Committed);
@@ -258,6 +276,7 @@ impl Votes {
                 None => self.log.write(None, format!("{COUNT}{}", self.earlier_counter))?,
             };
             self.server.lock().as_ref().map(|server| self.write_server(server)).transpose()?;
+            self.table.lock().as_ref().map(|table| self.write_table(table)).transpose()?;
             open.values().map(|cast| cast.lsn).fold(next, Lsn::min)
         };
         self.force_header().await?;

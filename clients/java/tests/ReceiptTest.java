@@ -327,4 +327,21 @@ public class ReceiptTest extends Fixture {
     var bills = amalgam.transact(txn -> Biller.sql(books, "SELECT n FROM bills"));
     assertEquals("the pool should refuse its database", List.of(), bills);
   }
+
+  @Test
+  public void poolStartsBesideBulkWriter() throws Exception {
+    var database = newDatabase(cell);
+    try (var brake = database.getConnection()) {
+      brake.createStatement().execute("LOCK TABLES bills READ");
+      var insert = "INSERT INTO `bills` (`n`) VALUES (1)" + ",(1)".repeat(20_000);
+      Rig.inBackground(() -> Biller.sql(database, insert));
+      var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%lock'";
+      Rig.eventually(() -> !Rig.sql(waits).isEmpty());
+      for (int start = 0; start < 2; start++) {
+        try (var program = Rig.connect(0)) {
+          assertEquals(List.of("1"), Biller.sql(reopen(program, database), "SELECT 1"));
+        }
+      }
+    }
+  }
 }

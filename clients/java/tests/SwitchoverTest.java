@@ -82,6 +82,15 @@ public class SwitchoverTest extends Fixture {
   @Test
   public void databaseIsRefusedWhileItsDumpIsLoaded() throws Exception {
     amalgam.close();
+    var tables = "SELECT DISTINCT create_time FROM information_schema.TABLES";
+    var times = tables + " WHERE table_schema = DATABASE() AND table_name LIKE 'amalgam%'";
+    Rig.eventually(
+        () -> {
+          Biller.sql(primary, "CREATE OR REPLACE TABLE amalgam_loaded LIKE amalgam_branches");
+          return Biller.sql(primary, times).size() == 2;
+        });
+    Biller.sql(primary, "INSERT amalgam_loaded SELECT * FROM amalgam_branches");
+    Biller.sql(primary, "RENAME TABLE amalgam_branches TO old, amalgam_loaded TO amalgam_branches");
     try (var brake = primary.getConnection();
         var second = Rig.connect(0)) {
       brake.createStatement().execute("LOCK TABLES bills READ");

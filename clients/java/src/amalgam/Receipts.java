@@ -74,7 +74,7 @@ final class Receipts {
   private final Set<String> owned;
 
   private final Runnable onRefusal;
-  private final Dumps dumps = new Dumps();
+  private final Dumps dumps;
   /** The last commit that still has its receipt. */
   private final AtomicReference<String> latest = new AtomicReference<>();
 
@@ -84,6 +84,7 @@ final class Receipts {
 
   Receipts(Resource resource, Set<String> owned, Runnable onRefusal) {
     this.resource = resource;
+    this.dumps = new Dumps(resource);
     this.owned = owned;
     this.onRefusal = onRefusal;
   }
@@ -175,7 +176,7 @@ final class Receipts {
 
   private void requireFit(Session session) throws SQLException {
     session.requirePrimary();
-    if (dumps.isLoading(session)) {
+    if (dumps.isLoading(session, hasPassed || areKept())) {
       String remedy = "It is used again once that is done, and amalgam_branches has its key";
       throw refuse("is being loaded from a dump", remedy);
     }
