@@ -4,6 +4,7 @@ import static org.junit.Assert.assertThrows;
 import java.lang.reflect.InvocationHandler;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 import javax.sql.XADataSource;
 import org.junit.After;
@@ -51,6 +52,20 @@ public class SwitchoverTest extends Fixture {
       amalgam.transact(txn -> ReceiptTest.bill(books) + store("add"));
     }
     assertEquals(List.of("1"), Biller.sql(primary, "SELECT n FROM bills"));
+  }
+
+  @Test
+  public void closeLeavesNoCommitOfThePoolsOwnPrepared() throws Exception {
+    amalgam.close();
+    switchOver();
+    var prepared = new CompletableFuture<Object>();
+    Hooks slow =
+        point -> Thread.sleep(point.equals("after-prepare") && prepared.complete(0) ? 500 : 0);
+    try (var second = Rig.connect(0)) {
+      reopen(second, Hooks.around(XADataSource.class, primary, slow));
+      result(prepared);
+    }
+    assertEquals(List.of(), Rig.sql("XA RECOVER"));
   }
 
   @Test

@@ -23,6 +23,7 @@ public final class Amalgam implements AutoCloseable {
 
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int CLOSE_MILLIS = 2000;
+  private static final int OWN_COMMIT_MILLIS = 5000;
 
   private final AmalgamTransactionManager manager;
   private final List<Pool> pools = new CopyOnWriteArrayList<>();
@@ -138,6 +139,8 @@ public final class Amalgam implements AutoCloseable {
   /** Aborts the transactions that have not asked to commit, and closes all pools and resources. */
   @Override
   public void close() {
+    long patience = Workers.inMillis(OWN_COMMIT_MILLIS);
+    pools.forEach(pool -> Workers.awaitUntil(patience, pool.servers.close()));
     long limit = Workers.inMillis(CLOSE_MILLIS);
     manager.resources.forEach(resource -> Workers.awaitUntil(limit, resource.close()));
     pools.forEach(pool -> Workers.awaitUntil(limit, pool.close()));

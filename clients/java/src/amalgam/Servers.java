@@ -15,6 +15,7 @@ final class Servers {
   private final Pool pool;
   private String newest;
   private String marked;
+  private volatile boolean isClosed;
   private CompletableFuture<?> marking = CompletableFuture.completedFuture(null);
 
   Servers(Pool pool) {
@@ -44,9 +45,15 @@ final class Servers {
   synchronized CompletableFuture<?> mark(Session session) {
     if (isMarked(session, false)) {
       return null;
-    } else if (marking.isDone()) {
+    } else if (marking.isDone() && !isClosed) {
       marking = Workers.call(this::commitNothing);
     }
+    return marking;
+  }
+
+  /** Returns the commit that may be under way, and begins no other. */
+  synchronized CompletableFuture<?> close() {
+    isClosed = true;
     return marking;
   }
 
@@ -63,6 +70,9 @@ final class Servers {
     } catch (CompletionException thrown) {
       String why = "the database has moved to another server, where nothing can commit yet";
       throw new SQLException(why, "08004", thrown.getCause());
+    }
+    if (isClosed) {
+      throw new SQLException("Amalgam was closed", "08003");
     }
     return pool.borrow();
   }
