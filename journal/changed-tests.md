@@ -499,3 +499,12 @@ Somebody who wrote none of these changes read their diffs, and ran nothing.
 - The changed tests of Java, the log, the guard, the fuzzer and the mock daemons, and all others that the first table does not name, including some former expected failures.
 - The second of the proxy's seeded scripts, and the script that matched seeds with tests. No reported count of runs was checked.
 - The product's code, except the rotation of certificates. So the fixes that are left to try are ideas, and none was built.
+
+## The audit's excuses, after `453e84da`
+| rule | change | as strict? |
+| --- | --- | --- |
+| A reverted reader's two answers | The excuse is gone, since [the bug](bugs/reverted-reader-hears-two-answers.md) is fixed | Stricter |
+| `no_handler_sees_a_mix` | Only a rollback excuses a mix. An old copy or a paused host no longer does | Stricter |
+| `outcomes_are_remembered` | An abort or a reader may be called unknown, if a `refound` of its birth host's log succeeded after it began. A commit that wrote must stay committed, and a missing answer still fails | **Laxer in that one case.** The old rule demanded "aborted", which is [a wrong answer](bugs/lost-commit-is-called-aborted.md) for a lost commit, and the log cannot tell the two apart |
+
+With the old rule, `last_resort` had 4,521 findings. The driver took "unknown" for silence, and asked again until its 30 s were used up. With the new rule the same seed passes, so nothing else was hidden among them.

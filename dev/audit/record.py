@@ -82,20 +82,9 @@ def committed(attempt):
 
 
 def runs_agree(runs: list[dict]) -> bool:
-    """Whether an owner that was reverted heard the same each time that it asked to commit, and its commits saw the same.
-
-    The log keeps no commit of a transaction that only read, so a later run of one may hear of a failure.
-    """
+    """Whether an owner that was reverted heard the same each time that it asked to commit, and its commits saw the same."""
     answered = [run for run in runs if "commit_us" in run and run["outcome"] != "unknown"]
-    if all(op["op"] == "read" for run in runs for op in run["ops"]):
-        answered[1:] = [run for run in answered[1:] if run.get("reason") != "failure"]
     return len({repr(committed(run) and [op.get("saw") for op in run["ops"]]) for run in answered}) <= 1
-
-
-def fails_after_its_commit(runs: list[dict]) -> bool:
-    """The one change of answer that `runs_agree` leaves out."""
-    answered = [run for run in runs if "commit_us" in run and run["outcome"] != "unknown"]
-    return any(committed(answered[0]) and run.get("reason") == "failure" for run in answered[1:])
 
 
 def told(attempt):

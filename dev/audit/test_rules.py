@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 import promises
-from record import MS, SECOND, Record, fails_after_its_commit, places, runs_agree
+from record import MS, SECOND, Record, places, runs_agree
 from rules import RULES, judge
 from traffic import SERVICES, add, read, sleep
 from verdicts import PROMISES, Verdicts, is_known_by_chance
@@ -495,14 +495,38 @@ class Rules(unittest.TestCase):
             self.assertIn("no_handler_sees_a_mix", story.broken_rules())
             self.assertEqual("no_handler_sees_a_mix" in new_findings(story), is_wrong)
 
-    def test_only_an_owner_that_has_only_read_may_hear_of_a_failure_after_its_commit(self):
+    def test_an_old_copy_excuses_no_handlers_mix(self):
+        story = Story()
+        handler_sees(story, (B, None), (A, "1.0"))
+        for attempt in Record(story.trace, story.history).attempts:
+            attempt["on_old_copy"] = True
+        beside(story, "kill", [0, 1], at_s=1, only_paused=True)
+        self.assertIn("no_handler_sees_a_mix", new_findings(story))
+
+    def test_only_a_later_last_resort_at_its_birth_host_makes_an_abort_or_a_reader_unknown(self):
+        abort, reader, writer = 4, 2, 1
+        for id, said, changed, is_wrong in (
+            (abort, "unknown", {}, False),
+            (reader, "unknown", {}, False),
+            (writer, "unknown", {}, True),
+            (abort, None, {}, True),
+            (abort, "committed", {}, True),
+            (abort, "unknown", {"code": 1}, True),
+            (abort, "unknown", {"at_us": 0}, True),
+            (abort, "unknown", {"command": ["refound", 1]}, True),
+            (abort, "unknown", {"command": ["reopen", 0]}, True),
+        ):
+            story = Story()
+            story.history[id].update(txn=f"0.1.{id}", remembered=said)
+            story.history.append({"command": ["refound", 0, "--accept-data-loss"], "at_us": 9 * SECOND, "code": 0} | changed)
+            self.assertEqual("outcomes_are_remembered" in story.broken_rules(), is_wrong, (id, said, changed))
+
+    def test_no_owner_may_hear_of_a_failure_after_its_commit(self):
         for op in ("read", "add"):
             commit = {"commit_us": 1, "outcome": "committed", "ops": [{"op": op, "saw": 1}]}
             failure = commit | {"outcome": "aborted", "reason": "failure"}
             self.assertTrue(runs_agree([commit, commit]) and runs_agree([failure, failure]))
-            self.assertEqual(runs_agree([commit, failure]), op == "read")
-            pairs = [commit, failure], [commit, commit], [failure, failure]
-            self.assertEqual([*map(fails_after_its_commit, pairs)], [True, False, False])
+            self.assertFalse(runs_agree([commit, failure]))
             self.assertFalse(runs_agree([failure, commit]))
             self.assertFalse(runs_agree([commit, failure | {"reason": "vetoed"}]))
             self.assertFalse(runs_agree([commit, commit | {"ops": [{"op": op, "saw": 2}]}]))

@@ -82,14 +82,12 @@ KNOWN_ISSUES = {
     },
 }
 
-# Any scenario with a rollback or an old copy may meet these by chance. They fail no run, but count against their promises.
+# Any scenario with a rollback may meet these by chance. They fail no run, but count against their promises.
 KNOWN_BY_CHANCE = {
     # journal/bugs/handler-on-a-stale-machine-sees-a-mix.md
-    "no_handler_sees_a_mix": r"on or below a stale machine, .*",
+    "no_handler_sees_a_mix": r"on or below a reverted machine, .*",
     # journal/bugs/rollback-repeats-an-id.md
     "outcomes_are_remembered": r".* was aborted, and is now committed, since a revert gave its id out again",
-    # journal/bugs/reverted-reader-hears-two-answers.md
-    "expectations_are_met": r"at \d+, whether the reader \S+ hears of a failure after its commit was True, not False",
 }
 
 

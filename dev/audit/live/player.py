@@ -134,14 +134,19 @@ class Player:
         self.note_old_copy(attempt, socket)
         return attempt
 
-    async def ask(self, attempt, patience):
-        """What other hosts say, each time another one."""
+    async def ask(self, attempt, patience, takes_unknown=False):
+        """What other hosts say, each time another one. "unknown" is a host's answer, and None the lack of one."""
         give_up = self.now() + patience
-        while self.now() < give_up:
+        while (asked := self.now()) < give_up:
             host = random.choice([each for each in self.cluster.machines if each != attempt["from"]])
-            with contextlib.suppress(amalgam.Error, TimeoutError):
+            try:
                 answer = self.link(self.cluster.socket(host)).resolve(amalgam.TxnId.parse(attempt["txn"]))
                 return "committed" if await asyncio.wait_for(answer, 2 * PATIENCE_S) else "aborted"
+            except amalgam.OutcomeUnknown:
+                if takes_unknown and self.now() - asked < PATIENCE_S * SECOND / 2:  # The SDK also says that when it gives up.
+                    return "unknown"
+            except (amalgam.Error, TimeoutError):
+                pass
             await asyncio.sleep(0.02)
         return None
 
@@ -195,4 +200,4 @@ class Player:
 
     async def ask_again(self, attempt, give_up):
         async with self.room:
-            attempt["remembered"] = await self.ask(attempt, give_up - self.now())
+            attempt["remembered"] = await self.ask(attempt, give_up - self.now(), takes_unknown=True)

@@ -13,7 +13,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from record import SECOND, cell, committed, fails_after_its_commit, name, runs_agree
+from record import SECOND, cell, committed, name, runs_agree
 
 from .snapshots import Revertible
 
@@ -106,9 +106,6 @@ def add_to_history(cluster: Any, player: Any) -> None:
         first = runs[0]
         if len(runs) > 1:
             cluster.expect(f"whether the runs of {name(first)} agree", True, runs_agree(runs))
-        if len(runs) > 1 and runs_agree(runs):
-            what = f"whether the reader {name(first)} hears of a failure after its commit"
-            cluster.expect(what, False, fails_after_its_commit(runs))
         player.plans.append(
             plan | {"id": first["id"], "at_us": first["begin_us"], "from": first["from"]}
         )

@@ -1,6 +1,6 @@
 """What only the audit's own driver records: late questions, fleet changes, and the state of processes."""
 
-from record import cell, committed, ends, name, places
+from record import Record, cell, committed, ends, name, places
 
 from .evidence import evidence
 
@@ -13,9 +13,16 @@ def may_have_a_commits_id(record, attempt):
     return any(map(committed, record.namesakes(attempt)))
 
 
+def may_be_lost(record: Record, attempt: dict) -> bool:
+    """Whether the last resort was taken for its birth host's log after it began. That log cannot tell an abort from a lost commit."""
+    taken = (line for line in record.commands if line["code"] == 0 and attempt["begin_us"] < line["at_us"])
+    return any([*line["command"][:2]] == ["refound", attempt["from"]] for line in taken)
+
+
 def outcomes_are_remembered(record):
     """At the end another host is asked about every attempt. One that changed nothing may be called aborted.
 
+    What may be called aborted may be called unknown after the last resort. A commit that wrote stays committed even then.
     One that was shown nothing and never asked to commit may have the id of a commit that its reverted machine has forgotten.
     That is a wrong answer too, and is reported in words of its own.
     """
@@ -24,6 +31,8 @@ def outcomes_are_remembered(record):
         if "remembered" in attempt:
             wrote = any(op["op"] == "add" for op in attempt["ops"])
             allowed = ["aborted"] if not committed(attempt) else ["committed"] if wrote else ["committed", "aborted"]
+            if attempt["remembered"] == "unknown" and "aborted" in allowed and may_be_lost(record, attempt):
+                continue
             if attempt["remembered"] not in allowed:
                 why = ", since a revert gave its id out again" if was_idle and may_have_a_commits_id(record, attempt) else ""
                 yield f"{name(attempt)} ({attempt['txn']}) was {allowed[0]}, and is now {attempt['remembered']}{why}"

@@ -99,15 +99,14 @@ def callers(steps, address):
     return {cell(step) for step in on_the_way if any("key" in each and cell(each) == address for each in every_step([step]))}
 
 
-def is_on_a_stale_machine(record, attempt, address):
-    """Whether the handler for this cell runs on a reverted machine or an old copy, or is called from one."""
+def is_on_a_reverted_machine(record, attempt, address):
+    """Whether the handler for this cell runs on a reverted machine, or is called from one."""
     cells = {address} | callers(record.plans.get(attempt["id"], {}).get("steps", []), address)
     hosts = {attempt["from"]} | {host for each in cells for host in record.places_for(attempt, each)}
-    stale = (fault for fault in record.faults if fault["fault"] == "revert" or fault.get("only_paused"))
-    return "on_old_copy" in attempt or any(
+    return any(
         fault.get("to_us", fault["at_us"]) <= attempt["end_us"] and attempt["begin_us"] <= ends(fault)
-        for fault in stale
-        if not hosts.isdisjoint(fault["hosts"])
+        for fault in record.faults
+        if fault["fault"] == "revert" and not hosts.isdisjoint(fault["hosts"])
     )
 
 
@@ -115,7 +114,7 @@ def no_handler_sees_a_mix(record):
     """A handler's view is what it read, what its own calls returned, and what its owner knew when it called.
 
     Only the audit's own services say what they were shown. A volatile cell that nobody has written is left out, since
-    a handler cannot tell in which life it saw that. A mix on a stale machine is reported in words of its own.
+    a handler cannot tell in which life it saw that. A mix on a reverted machine is reported in words of its own.
     Once a handler has confirmed its view, that is one state on any machine, and stood when it asked.
     """
     if not record.shown:
@@ -140,8 +139,8 @@ def no_handler_sees_a_mix(record):
         elif stale := [other for other in old if told(record.by_name[other]) + record.skew < line.get("confirmed_us", -inf)]:
             yield f"a handler of {who} confirmed what {stale[0]} had replaced in {old[stale[0]]}"
         elif path := chain(edges, rank, old, new):
-            is_stale = "confirmed_us" not in line and is_on_a_stale_machine(record, record.by_name[who], view[0][0])
-            where = "on or below a stale machine, " if is_stale else ""
+            is_stale = "confirmed_us" not in line and is_on_a_reverted_machine(record, record.by_name[who], view[0][0])
+            where = "on or below a reverted machine, " if is_stale else ""
             yield f"{where}a handler of {who} missed {path[0]} in {old[path[0]]} but saw {path[-1]} in {new[path[-1]]}, by {path}"
 
 
