@@ -1,6 +1,6 @@
 # Guardians that hold two branches of a log cannot take over without their ward
 
-New. Open.
+New. Fixed.
 Found by the simulator, in one of 6,000 seeds with a revert.
 
 ## How it showed
@@ -8,12 +8,15 @@ A ward was reverted, wrote a second branch to some of its guardians, and was the
 They elected nobody until the ward was heard again. Meanwhile another host's fence at that group had no answer, so its stores stayed closed. Nothing was lost.
 
 ## The cause
-A guardian needs the votes of both others. No candidate counts a vote from the other branch, and no guardian gives up its branch, since it may hold a commit.
-Only the ward weighs the branches, and finds that one which two guardians lack can hold none.
+No candidate counts a vote from the other branch, and no guardian gave up its branch, since it may hold a commit. Only the ward weighed the branches.
 
 ## The fix
-None was tried. A guardian could weigh the branches as the ward does. But it knows only where the others' logs end.
-After two rollbacks they may leave its branch at different places, and its entries between those may be committed. So it would have to pull both logs before it gives any entry up.
+A guardian gives its branch up once most guardians have voted from the other, since its own can then have had no quorum.
+After two rollbacks the others may leave its branch at different places. So it pulls one log, and counts only those whose ends lie on that, beyond the fork.
+It counts only ballots, since a replica that is being rebuilt may hold either branch for a while. Half of the guardians are not enough, or two halves could swap their branches.
+
+## What it costs
+Nothing without a fork.
 
 ## Tests
-`guardians_on_two_branches_take_over_without_their_ward` is expected to fail. The seeds keep a reverted ward from its guardians for 2 s at most, and a decision is owed only after 5.
+`guardians_on_two_branches_take_over_without_their_ward`, which was expected to fail, and `stories/forked_guardians.rs`: four to six replicas, false branches of three lengths, and two rollbacks.

@@ -11,6 +11,7 @@ mod contention;
 mod cut_links;
 mod decisions;
 mod failover;
+mod forked_guardians;
 mod gaps;
 mod growth;
 mod handlers;

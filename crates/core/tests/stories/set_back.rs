@@ -185,9 +185,7 @@ fn with_guardians_on_two_branches() -> (Stage, TxnId) {
     (stage, txn)
 }
 
-// Known issue: journal/bugs/forked-guardians-wait-for-their-ward.md
 #[test]
-#[should_panic(expected = "the guardians elect nobody")]
 fn guardians_on_two_branches_take_over_without_their_ward() {
     let (mut stage, committed) = with_guardians_on_two_branches();
     let undecided = TxnId { sequence: committed.sequence + 1, ..committed };

@@ -14,7 +14,8 @@
 //!
 //! A branch has no commit if so many guardians hold the other that no quorum is left. A ward that holds such a branch
 //! gives it up, and a ward that meets one counts its holders' votes after all. In a group of six, a guardian that may
-//! have forgotten a branch joins neither until that is so.
+//! have forgotten a branch joins neither until that is so. Without a ward, a guardian gives its branch up once most
+//! guardians have voted from the other, or nobody could be elected.
 
 use amalgam_wire::replica::{Append, Batch, Fetched, LogCopy, Point, Position, Snapshot};
 use bytes::Bytes;
@@ -34,6 +35,8 @@ const HEARD_TAG: u32 = 3;
 pub struct Branches {
     /// By seat, where the others last said that their logs end.
     pub ends: Vec<Option<Point>>,
+    /// The same, by their last ballots. One that is still recovering may hold a branch just for a while.
+    voters_ends: Vec<Option<Point>>,
     /// The last term in which this run led. A term's number may come up again in the next epoch.
     pub wrote_in: Option<u64>,
     /// The end of another branch, which is known to hold no commit beyond the fork.
@@ -42,7 +45,8 @@ pub struct Branches {
 
 impl Branches {
     pub fn new(seats: usize) -> Self {
-        Self { ends: vec![None; seats], wrote_in: None, refuted: None }
+        let ends = vec![None; seats];
+        Self { voters_ends: ends.clone(), ends, wrote_in: None, refuted: None }
     }
 }
 
@@ -74,6 +78,32 @@ impl Group {
     /// With so many guardians on one side of a fork, the other side has had no quorum, and can get none.
     fn is_decisive(&self, guardians: usize) -> bool {
         guardians > self.seats() - self.quorums.commit
+    }
+
+    /// Whether that seat's ballot counts. A guardian that is outvoted by another branch asks for that.
+    pub(super) fn counts_ballot_of(&mut self, from: Seat, turn: &mut Turn) -> bool {
+        self.branches.voters_ends[from] = self.branches.ends[from];
+        if !self.is_forked_from(from) {
+            return true;
+        }
+        if self.is_outvoted_by(|end| self.node.forks_from(end)) {
+            self.start_pull(from, turn);
+        }
+        turn.out.count("votes_of_forks_ignored");
+        false
+    }
+
+    /// Whether this is a guardian in service, and enough others have voted from such a branch to leave its own no
+    /// quorum. They must also be most of the guardians, or two halves could swap their branches.
+    fn is_outvoted_by(&self, is_on_branch: impl Fn(Point) -> bool) -> bool {
+        let guardians = self.others().filter(|&seat| seat != WARD);
+        let voters =
+            guardians.filter(|&it| self.branches.voters_ends[it].is_some_and(&is_on_branch));
+        let voters = voters.count();
+        self.seat != WARD
+            && self.role.votes()
+            && self.is_decisive(voters)
+            && 2 * voters >= self.seats()
     }
 
     /// A ward can change branch only while it recovers, so one that has recovered stops.
@@ -249,8 +279,11 @@ impl Group {
         if fork.index > self.node.committed() && !self.weigh_branches(fork, tail, turn) {
             let is_settled = fork.index <= tail.commit || fork.term < end_of(tail).term;
             let is_own_settled = fork.term < self.node.last().term;
+            let is_theirs =
+                |end: Point| end.position >= fork && points_of(tail).any(|it| it == end);
             if is_settled && (fork.index <= tail.commit || self.node.is_worse_than(tail))
-                || !is_own_settled && self.may_change_branch(turn)
+                || !is_own_settled
+                    && (self.may_change_branch(turn) || self.is_outvoted_by(is_theirs))
             {
                 return true;
             }
@@ -283,7 +316,7 @@ impl Group {
         is_refuted
     }
 
-    /// A guardian may hold one of the two copies that are left of a commit, and so keeps its branch.
+    /// A guardian may hold one of the two copies that are left of a commit, and so is not free to choose.
     fn may_change_branch(&mut self, turn: &mut Turn) -> bool {
         if self.seat == WARD && self.is_recovering() && !self.store.promises.rebuilding {
             let group = self.store.group;

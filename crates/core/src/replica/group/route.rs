@@ -98,9 +98,7 @@ impl Group {
             Body::Append(append) => self.handle_append(from, append, turn),
             Body::Appended(appended) => self.handle_appended(from, appended, turn),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass, turn),
-            Body::Ballot(_) if self.is_forked_from(from) => {
-                turn.out.count("votes_of_forks_ignored")
-            }
+            Body::Ballot(_) if !self.counts_ballot_of(from, turn) => {}
             Body::Ballot(ballot) => self.handle_ballot(from, ballot),
             Body::Poll(poll) => self.handle_poll(from, poll, turn),
             Body::Polled(polled) => self.handle_polled(from, polled, turn),
