@@ -15,4 +15,4 @@ aborts the ward's transactions, is then only on the silent one. So the group mus
 The window is the seconds in which the newcomer is rebuilt.
 
 ## Tests
-`a_move_to_a_newcomer_that_loses_its_copy_costs_no_more_than_that_disk` is expected to fail.
+`a_move_to_a_newcomer_that_loses_its_copy_costs_no_more_than_that_disk` is expected to fail. Six replicas bear the newcomer's disk beside one more fault, as in any epoch: `a_newcomer_may_lose_its_copy_beside_a_dead_guardian_or_a_lost_disk`.

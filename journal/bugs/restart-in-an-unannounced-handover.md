@@ -14,4 +14,4 @@ A newcomer that has run since it drew its ticket could count as current. That wa
 Its own group could first confirm that it has no successor. That was not built, and would not help in the test, where the two dead hosts leave that group without a majority.
 
 ## Tests
-`a_restart_delays_no_handover_that_was_never_announced` is expected to fail.
+`a_restart_delays_no_handover_that_was_never_announced` is expected to fail. Six replicas do not wait: `a_reboot_delays_no_handover_that_was_never_announced`.

@@ -1,9 +1,12 @@
 //! Groups of six, which take no census. Host 0 has hosts 1 to 5 as its guardians.
 
+use std::time::Duration;
+
 use amalgam_core::{Placement, log::MemoryStorage};
 use amalgam_wire::{
     HostId, Outcome,
     local::{Force, Write},
+    peer::Message,
 };
 
 use crate::{
@@ -146,4 +149,74 @@ fn three_old_disks_lose_no_commit_although_its_fourth_copy_is_a_second_late() {
     stage.restart(3);
     stage.pass_ms(5000);
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+#[test]
+fn a_dead_hosts_group_replaces_the_guardians_that_die_later() {
+    let mut stage = Stage::with(12, |config| {
+        (config.placement, config.grace) = (Placement::ring(12, 6), Duration::from_secs(10));
+    });
+    let txn = commit(&mut stage);
+    for host in [0, 3, 1, 2] {
+        stage.crash(host);
+        stage.pass_ms(90_000);
+        let guardians = stage.host(5).replicas().guardians(0).to_vec();
+        assert!(guardians.iter().all(|&it| stage.is_up(it)), "{guardians:?} after host {host}");
+    }
+    stage.restart(0);
+    stage.pass_ms(5000);
+    assert!(stage.status(0).open);
+    assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+}
+
+#[test]
+fn an_idle_ward_that_is_well_keeps_its_term() {
+    let mut stage = Stage::with(12, |config| {
+        (config.placement, config.grace) = (Placement::ring(12, 6), Duration::from_secs(2));
+    });
+    let before = commit(&mut stage);
+    stage.pass_ms(60_000);
+    let owner = stage.owner(0);
+    assert_eq!(stage.begin(owner).term, before.term);
+}
+
+#[test]
+fn a_reboot_delays_no_handover_that_was_never_announced() {
+    let mut stage = stage_of(12);
+    let owner = stage.owner(0);
+    let txn = stage.begin(owner);
+    stage.crash(1);
+    stage.lose(|_, _, it| matches!(it, Message::Replica(it) if it.group == 0 && it.epoch() == 1));
+    let now = stage.now;
+    stage.host(0).move_guardian(now, 0, 1, Some(8)).unwrap();
+    stage.pass_ms(40);
+    assert_eq!([0, 2].map(|host| stage.host(host).replicas().epoch(0)), [1, 0]);
+    stage.crash(0);
+    stage.heal();
+    stage.restart(3);
+    let is_decided = (0..8).any(|_| {
+        stage.pass_ms(500);
+        stage.outcome(9, txn) == Outcome::Aborted
+    });
+    assert!(is_decided, "five of the new six run, and nothing is decided");
+}
+
+#[test]
+fn a_newcomer_may_lose_its_copy_beside_a_dead_guardian_or_a_lost_disk() {
+    for is_dead in [false, true] {
+        let mut stage = stage_of(12);
+        let txn = commit(&mut stage);
+        stage.lose(|_, to, it| to == 8 && matches!(it, Message::Replica(it) if it.epoch() == 1));
+        move_guardian(&mut stage, 1, 8);
+        assert_eq!(stage.host(8).replicas().epoch(0), 0);
+        [8, 3].into_iter().for_each(|host| stage.crash(host));
+        stage.heal();
+        stage.swap_disk(8, MemoryStorage::new());
+        if !is_dead {
+            stage.swap_disk(3, MemoryStorage::new());
+        }
+        stage.pass_ms(5000);
+        assert!(stage.status(0).open && stage.host(8).replicas().is_caught_up());
+        assert_eq!(stage.outcome(0, txn), Outcome::Committed);
+    }
 }

@@ -12,7 +12,7 @@
 //! so they write it down, and may say so after a restart, while they recover, and even from an old disk.
 //!
 //! Nobody would notice a dead guardian of an idle group, so the leader polls a few times in each
-//! period of grace.
+//! period of grace. Guardians that miss those polls for a whole period take over, and go on with them.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -53,6 +53,8 @@ const PULLS_BEFORE_HOLD: u32 = 2;
 #[derive(Default)]
 pub struct Mover {
     look_at: Option<Time>,
+    /// Since it last heard a leader, or was one. A pause adds only one.
+    looks_without_leader: u32,
     /// Those that have failed to take a seat, and are tried last.
     passed_over: Vec<HostId>,
     /// The other followers that have said that they hold the handover at this position.
@@ -99,6 +101,10 @@ impl Group {
         let is_held =
             self.moving().is_some_and(|it| it.held_until.is_some_and(|until| now < until));
         !is_held && (!self.store.has_handover() || planted!("handover-ends-nothing"))
+    }
+
+    pub(super) fn note_led(&mut self) {
+        self.mover.looks_without_leader = 0;
     }
 
     pub(super) fn reconsider_look(&mut self) {
@@ -237,12 +243,15 @@ impl Group {
     }
 
     fn look(&mut self, turn: &mut Turn) {
+        self.mover.looks_without_leader = self.mover.looks_without_leader.saturating_add(1);
         let roster = self.roster();
         // A ward that is well sees to all this, and says so when it is doubted.
         let needs_leader = roster.members[WARD] != roster.group
+            || self.mover.looks_without_leader > LOOKS_PER_GRACE
             || self.store.has_handover()
             || turn.directory.seat_to_vacate(roster).is_some();
         if self.is_leader() {
+            self.note_led();
             self.mend(turn);
             self.poll_all(turn);
         } else if needs_leader && self.role.votes() {

@@ -164,6 +164,7 @@ impl Group {
     }
 
     fn note_leader(&mut self, now: Time, leader: Seat) {
+        self.note_led();
         self.election.note_leader(now, self.seat, leader, self.node.term());
     }
 }
