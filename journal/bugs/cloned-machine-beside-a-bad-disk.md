@@ -32,8 +32,9 @@ The group is {0, 1, 2, 3}. At time T all logs are equal, and host 1's machine is
 Hosts 1 to 3 hold the same bits in both, and host 0 is silent for ever. In A a majority runs with one lost disk, so the second promise demands that host 2 catches up from 1 and 3, and that they decide host 0's transactions.
 To wait for host 0 would close B, but in A nothing would ever be decided. So with four replicas the first two promises cannot both be kept here. Six keep both.
 
-## Left to try
-A second reader objects that A has only two sound disks running, so host 2 might wait for host 0 or an operator. The manual promises that it does not, and that was not tried. With an old disk in B, and a plain reboot of host 2 in A, the argument needs no such promise.
+## If a lost disk waited for all
+A second reader objects that host 2 might wait for host 0 or an operator. In A a majority is in reach and has every commit, so that wait would break the second promise after two ordinary faults, with no word that could end it: none covers a lost disk.
+Nor would it close the gap. Give host 2 an old disk in B, and a plain reboot in A, and the same commit is lost.
 
 ## Tests
 `a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.

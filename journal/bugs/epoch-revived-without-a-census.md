@@ -39,4 +39,4 @@ The four hold the same bytes in both, and none has an address or a name of any l
 ## An independent check
 By reading, both proofs hold: in each pair the hosts in reach hold the same bits and hear the same messages, and promise 2 demands progress in one of the two.
 
-A second reader has named [a fix that is left to try](../changed-tests.md#the-arguments-that-no-fix-is-possible-read-again).
+Nor would it help to notice [restored files](three-bad-disks-across-reboots.md#restored-files).

@@ -31,4 +31,4 @@ A group of four already waits in that case, [against the second promise](whole-g
 ## Tests
 `one_host_in_reach_that_knows_of_a_move_keeps_the_former_members_from_serving` passes. `two_old_disks_in_each_group_lose_nothing_while_some_hosts_have_missed_a_move` is expected to fail.
 
-A second reader has named [a fix that is left to try](../changed-tests.md#the-arguments-that-no-fix-is-possible-read-again).
+Nor would it help to notice [restored files](three-bad-disks-across-reboots.md#restored-files).

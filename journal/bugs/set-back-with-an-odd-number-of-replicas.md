@@ -32,7 +32,7 @@ The group is {0, 1, 2}. At time T all logs are equal, and host 0's machine is sa
 | a minute later | hosts 0 and 2 resume | host 0 is reverted to T, and host 2 resumes |
 
 Hosts 0 and 2 hold the same bits in both. To wait for every replica that could hold a newer commit is to wait for host 1, for ever. In A two of three run with sound disks, so the second promise forbids that.
-Both machines are frozen whole here. If host 2 was only cut off, host 0's clock has lost time against its own, which a second reader suggests as a sign. That was not built.
+Both machines are frozen whole here. If host 2 was only cut off, host 0's clock has lost time against its own, which a second reader suggested as a sign. But it has lost the same time in A, if host 0 was saved at T and resumed from that image: a rollback is a second resumption of one image.
 
 ## Tests
 `init_makes_fewer_than_four_replicas_only_when_it_is_asked_to` and `no_removal_leaves_a_log_with_three_replicas` show that no fleet gets there by default.

@@ -38,8 +38,9 @@ The group is {0, 1, 2, 3}, and all four logs are equal at time T.
 Every disk, memory and clock in the whole fleet is then the same in both, so there is nobody to wait for. In A nothing is bad and all replicas run, so the second promise demands that they decide without an operator.
 With six replicas, hosts 4 and 5 lose power at T, and host 3 dies for good: at T in A, and after the commit in B.
 
-## Left to try
-A second reader points out that this holds for images of disks. Restored *files* have new inodes and change times, which a start could compare with a note in the log. A moved directory would then look restored too. That was not built.
+## Restored files
+A second reader pointed out that restored *files* have new inodes and change times, which a start could notice. But those show a copy, and not a loss.
+In A, let the three directories be copied to new disks during the hour, as in a planned move. The files are then as new as in B, no disk lacks anything, and the group must still open.
 
 ## Tests
 `a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` is expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.

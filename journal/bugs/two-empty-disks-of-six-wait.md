@@ -9,7 +9,8 @@ One host stays down, two come back with empty disks, and two had missed the last
 Only three of the answers come from a log. The group cannot rule out that those disks were restored too.
 
 ## The fix
-None was tried. The wait protects commits.
+None is safe. The five that answer are two empty disks and three logs, of which two lag. Let a later commit reach the silent host, the two lost disks and the best of those logs, and restore that one from before it.
+The five then hold the same bits, and to open would lose the commit. That is two lost disks and an old one, which a group promises to survive.
 
 ## Tests
 The audit's `six_lose_two_disks_with_no_operator` is expected to fail.
