@@ -123,6 +123,17 @@ public class TurnTest extends PostgresFixture {
     assertEquals("committed", result(both));
   }
 
+  /** Open: journal/bugs/java-postgres-transactions-take-turns.md. */
+  @Test
+  public void expectedToFailLongTransactionHoldsUpNoWorkOnOtherTables() throws Exception {
+    manager.setTransactionTimeout(600);
+    manager.begin();
+    count(books);
+    var ending = result(once(3, () -> Biller.sql(books, "INSERT INTO bills VALUES (?)", cell)));
+    manager.commit();
+    assertEquals("it should commit", "TIMEOUT", ending);
+  }
+
   private static int waits() throws SQLException {
     return outside("SELECT 1 FROM pg_locks WHERE NOT granted").size();
   }
