@@ -1,8 +1,8 @@
-# A Java cycle lasts until a deadline if MariaDB does not say who holds its lock: a table's metadata lock by default, or a read lock beside a monitor and a long transaction
+# A Java cycle ends as `conflict`, and not as `deadlock`, if MariaDB does not say who holds its lock
 
-Known from reading the code, and reproduced by its tests. Open.
+Known from reading the code, and reproduced by its tests. The hang is fixed, and the reason is open.
 
-**How it shows.** The members abort as `timeout`, and not as `deadlock` within 3 s. No answer is wrong.
+**How it shows.** The wait is for a table's metadata lock, or for a read lock beside a monitor and a long transaction. The members used to abort as `timeout`. No answer is wrong.
 
 **Cause.** With its default settings, MariaDB does not say who holds a metadata lock. And InnoDB renews its view of row locks only after 100 ms without a reader, so a monitor can freeze that view. Its status report is never stale, but names no holder.
 
@@ -15,7 +15,10 @@ Known from reading the code, and reproduced by its tests. Open.
 | a changed row, beside a monitor | the report shows the row, which names its last writer | `cycleThroughChangedRowIsBrokenBesideMonitor` |
 | any other row, beside a monitor | if only one transaction with row locks is as old as the wait | `cycleThroughReadLockIsBrokenBesideMonitor` |
 
-**Why the rest is left.** Let A and B each have called a procedure, and let A then wait in a store for C, which waits in MariaDB. If A's call took the lock that C wants, there is a cycle. If B's did, there is none, and nobody may be a victim. The process list and the report are the same in both.
-A short `lock_wait_timeout` would abort transactions merely for waiting.
+**Why the rest cannot be called a deadlock.** Let A and B each have called a procedure, and let A then wait in a store for C, which waits in MariaDB. If A's call took the lock that C wants, there is a cycle. If B's did, there is none, and nobody may be a victim. The process list and the report are the same in both.
 
-**Test,** which is expected to fail: `expectedToFailCycleThroughAlterTableIsBroken`. One with a monitor would pass whenever that is 100 ms late.
+**How it ends.** After 1.5 s, the pool reports the wait as [a guess](java-suspension-is-not-reported.md), for every branch that could hold the lock. If the detector finds a cycle through that, the waiter aborts as `conflict`. A short `lock_wait_timeout` would abort every waiter.
+
+**Cost.** C also aborts in the second history.
+
+**Tests.** `expectedToFailCycleThroughAlterTableIsCalledDeadlock` demands `conflict` until there is a way to prove more. Also `cycleThroughReadLockEndsBesideMonitorAndLongTransaction` and `queueBehindAlterTableAbortsNobody`.

@@ -78,6 +78,10 @@ impl Manager {
         drop(self.tell("interrupt", txn.to_string()));
     }
 
+    pub fn give_way(&self, txn: TxnId) {
+        drop(self.tell("giveWay", txn.to_string()));
+    }
+
     pub fn warn(&self, text: String) {
         drop(self.tell("warn", text));
     }

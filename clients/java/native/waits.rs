@@ -6,7 +6,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use amalgam::{
-    TxnId,
+    Caller, TxnId,
     locks::Blockers,
     server::{Waiting, Waits},
 };
@@ -20,6 +20,9 @@ use crate::resource::Resource;
 
 /// A transaction that is over sooner costs no look.
 const TICK: Duration = Duration::from_millis(50);
+
+/// Begins the name of a lock whose blockers only may hold it. Such a wait makes no victim.
+const GUESS: &str = "perhaps ";
 
 /// One wait, as long as it lasts.
 #[derive(PartialEq, Eq, Hash)]
@@ -43,6 +46,7 @@ struct Look {
 
 struct Report {
     waiting: Waiting,
+    visitor: Caller,
     /// The call that stands for the statement returns when this is dropped.
     _call: oneshot::Sender<()>,
 }
@@ -74,6 +78,9 @@ impl Watch {
         look.began = Instant::now();
         let mut seen = self.resource.manager.list_waits().await.unwrap_or_default();
         look.reports.retain(|wait, report| {
+            if report.waiting.has_ended() && !report.visitor.is_over() && seen.contains_key(wait) {
+                self.resource.manager.give_way(wait.txn);
+            }
             seen.remove(wait).map(|it| report.waiting.update(Blockers::All(it))).is_some()
         });
         let new = join_all(seen.into_iter().map(|(wait, blockers)| self.report(wait, blockers)));
@@ -95,6 +102,9 @@ impl Watch {
         tokio::spawn(async move { door.join(&part.txn, stay).await });
         let visit = entered.await.ok()?;
         let waiting = self.waits.begin(&visit, &wait.lock, Blockers::All(blockers));
-        Some((wait, Report { waiting, _call }))
+        if wait.lock.starts_with(GUESS) {
+            waiting.mark_as_guess();
+        }
+        Some((wait, Report { waiting, visitor: Caller::clone(&visit), _call }))
     }
 }

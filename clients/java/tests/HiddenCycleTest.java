@@ -287,8 +287,34 @@ public class HiddenCycleTest extends PostgresFixture {
 
   /** Open: journal/bugs/java-waits-that-mariadb-hides.md. */
   @Test
-  public void expectedToFailCycleThroughAlterTableIsBroken() throws Exception {
-    assertEquals("the right answer is DEADLOCK", "TIMEOUT", cycleThroughAlterTable(8));
+  public void expectedToFailCycleThroughAlterTableIsCalledDeadlock() throws Exception {
+    assertEquals("the right answer is DEADLOCK", "CONFLICT", cycleThroughAlterTable(20));
+  }
+
+  @Test
+  public void queueBehindAlterTableAbortsNobody() throws Exception {
+    Rig.sql("CREATE TABLE " + cell + " (n INT)");
+    manager.setTransactionTimeout(600);
+    manager.begin();
+    insert(pool);
+    Rig.inBackground(() -> Rig.sql("ALTER TABLE " + cell + " ADD KEY (n)"));
+    var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%metadata lock'";
+    Rig.eventually(() -> Rig.sql(waits).size() == 1);
+    final var queue = List.of(once(20, () -> insert(pool)), once(20, () -> insert(pool)));
+    Rig.eventually(() -> Rig.sql(waits + " AND time > 3").size() == 3);
+    manager.commit();
+    assertEquals("committedcommitted", result(queue.get(0)) + result(queue.get(1)));
+  }
+
+  @Test
+  public void cycleThroughReadLockEndsBesideMonitorAndLongTransaction() throws Exception {
+    manager.setTransactionTimeout(600);
+    manager.begin();
+    Rig.add(pool, Rig.newCell());
+    var endings = besideMonitor(() -> Biller.sql(pool, LOCK, cell));
+    manager.commit();
+    // It is proved whenever the monitor is 100 ms late.
+    assertEquals(BROKEN, endings.replace("CONFLICT", "DEADLOCK"));
   }
 
   /** Gives the ending of the younger member, which waits behind the change of the table. */

@@ -82,7 +82,25 @@ final class MariaDbWaits {
     warned.warn("not all waits for rows are seen: another program reads INNODB_TRX too often");
     Set<Edge> edges = waitsForWriters(lookout);
     edges.addAll(waitsWithOneSuspect(lookout));
+    edges.addAll(guesses(edges, lookout));
     return edges;
+  }
+
+  /** Any other wait leads, in the end, to some transaction that has row locks and wants none. */
+  private static Set<Edge> guesses(Set<Edge> known, Session lookout) throws SQLException {
+    Set<Long> waiters = new HashSet<>();
+    Set<Long> suspects = new HashSet<>();
+    for (String entry : entries(lookout.connection).stream().skip(1).toList()) {
+      Matcher holder = HOLDER.matcher(entry);
+      if (holder.matches() && holder.group("session") != null) {
+        boolean waits = entry.contains(" TRX HAS BEEN WAITING ");
+        (waits ? waiters : suspects).add(sessionOf(holder));
+      }
+    }
+    known.forEach(edge -> waiters.remove(edge.waiter()));
+    Set<Edge> guesses = new HashSet<>();
+    waiters.forEach(waiter -> suspects.forEach(it -> guesses.add(Edge.guess(waiter, it, "a row"))));
+    return guesses;
   }
 
   static boolean hasPreparedBranch(long session, Session lookout) throws SQLException {

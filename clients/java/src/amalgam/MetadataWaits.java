@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** Reads which sessions of MariaDB wait for whose metadata locks. A user lock is one too. */
 final class MetadataWaits {
   private static final String WAITERS =
-      "SELECT id, query_id, info FROM information_schema.PROCESSLIST"
+      "SELECT id, query_id, info, state FROM information_schema.PROCESSLIST"
           + " WHERE state = 'User lock' OR state LIKE 'Waiting for%metadata lock'";
   /** A statement that does nothing but ask for a user lock, by a name that needs no decoding. */
   private static final Pattern GET_LOCK =
@@ -40,7 +40,8 @@ final class MetadataWaits {
   static Set<Edge> edges(Session lookout) throws SQLException {
     Set<Edge> edges = new HashSet<>();
     Map<String, String> statements = new HashMap<>();
-    for (String[] waiter : lookout.rows(WAITERS)) {
+    List<String[]> waiters = lookout.rows(WAITERS);
+    for (String[] waiter : waiters) {
       Matcher call = GET_LOCK.matcher(String.valueOf(waiter[2]));
       String name = call.matches() ? call.group(1) : null;
       String holder = name == null ? null : lookout.value("SELECT IS_USED_LOCK(?)", name);
@@ -55,7 +56,29 @@ final class MetadataWaits {
         edges.add(edge(row[0], row[1], row[2], statements.get(row[0])));
       }
     }
+    List<String[]> unexplained =
+        waiters.stream()
+            .filter(it -> edges.stream().noneMatch(edge -> edge.waiter() == Long.parseLong(it[0])))
+            .toList();
+    edges.addAll(unexplained.isEmpty() ? Set.of() : guesses(unexplained, lookout));
     return edges;
+  }
+
+  /** Branches share their locks on tables, so one waits for another only behind a third session. */
+  private static Set<Edge> guesses(List<String[]> waiters, Session lookout) throws SQLException {
+    Set<Long> suspects = new HashSet<>(lookout.branches().keySet());
+    List<Long> waiting = waiters.stream().map(it -> Long.valueOf(it[0])).toList();
+    boolean hasThird = !suspects.containsAll(waiting);
+    // MariaDB itself breaks a cycle of these waits alone.
+    waiting.forEach(suspects::remove);
+    Set<Edge> guesses = new HashSet<>();
+    for (String[] waiter : waiters) {
+      if (hasThird || waiter[3].equals("User lock")) {
+        String lock = "a metadata lock, in query " + waiter[1];
+        suspects.forEach(it -> guesses.add(Edge.guess(Long.parseLong(waiter[0]), it, lock)));
+      }
+    }
+    return guesses;
   }
 
   /** The server keeps these only if its administrator has asked for that. */

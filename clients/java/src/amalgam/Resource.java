@@ -262,6 +262,14 @@ public final class Resource {
     }
   }
 
+  /** Also called by Rust, when a guess at whom the transaction waits for has closed a cycle. */
+  void giveWay(String txn) {
+    AmalgamTransaction transaction = transactions.get(txn);
+    if (transaction != null) {
+      transaction.giveWay("it may be in a deadlock, but " + name + " does not say whom it awaits");
+    }
+  }
+
   /** Also called by Rust. A warning is repeated once a minute at most. */
   void warn(String text) {
     synchronized (warnings) {

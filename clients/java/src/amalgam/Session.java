@@ -27,7 +27,19 @@ import javax.transaction.xa.XAResource;
  */
 class Session implements AutoCloseable {
   /** One session waits for a lock of another. Both are named by their numbers. */
-  record Edge(long waiter, long blocker, String lock) {}
+  record Edge(long waiter, long blocker, String lock) {
+    /** Rust knows this prefix too. */
+    private static final String GUESS = "perhaps ";
+
+    /** The database does not say who has the lock, and this session may. */
+    static Edge guess(long waiter, long suspect, String lock) {
+      return new Edge(waiter, suspect, GUESS + lock);
+    }
+
+    boolean isGuess() {
+      return lock != null && lock.startsWith(GUESS);
+    }
+  }
 
   /** What a call runs, whether its rows arrive bit by bit, and what it only prepares. */
   record Sql(String text, boolean streams, String prepared) {

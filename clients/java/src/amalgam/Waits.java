@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** One look at which of this cluster's transactions wait for which in a database. */
 final class Waits {
+  /** A shorter wait is not guessed at, since a wrong guess can abort it. */
+  private static final int GUESS_MILLIS = 1500;
+
   /** A call that a transaction waits for. The database names one that passes no gate. */
   private record Call(AmalgamTransaction transaction, Lease lease, String name) {}
 
@@ -62,10 +65,15 @@ final class Waits {
 
   private void add(Call call, Edge edge, List<String> waits) {
     AmalgamTransaction waiter = call.transaction();
+    if (edge.isGuess() && !call.lease().gate.hasRunFor(GUESS_MILLIS)) {
+      return;
+    }
     for (Label blocker : branchesBehind(edge)) {
       AmalgamTransaction holder = pool.manager.find(blocker.txn());
       Activity suspender = holder == null ? null : holder.suspender();
-      if (blocker.txn().equals(waiter.id())) {
+      if (blocker.txn().equals(waiter.id()) && edge.isGuess()) {
+        pool.resource.giveWay(waiter.id());
+      } else if (blocker.txn().equals(waiter.id())) {
         waiter.abortWaitForItself(edge.lock());
       } else if (suspender != null
           && suspender.transaction() == waiter
@@ -94,7 +102,8 @@ final class Waits {
       if (branches.containsKey(blocker)) {
         found.add(branches.get(blocker));
       } else {
-        next.addAll(edges.getOrDefault(blocker, List.of()));
+        var onward = edges.getOrDefault(blocker, List.of()).stream();
+        onward.filter(it -> first.isGuess() || !it.isGuess()).forEach(next::add);
       }
     }
     return found;
