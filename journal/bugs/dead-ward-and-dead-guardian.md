@@ -1,6 +1,6 @@
 # A group whose ward is dead replaces no guardian that dies later
 
-New. Fixed for six replicas, and open for four.
+New. Fixed for six replicas, but not for four. Open.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

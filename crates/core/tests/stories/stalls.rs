@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use amalgam_core::{Config, Input};
+use amalgam_core::{Config, Input, Placement};
 use amalgam_wire::{
     Outcome, Reason, TxnId, Vote,
     deadlock::{Change, Claim, Open, Report, Standing, ToDetector},
@@ -253,4 +253,35 @@ fn a_hundred_long_calls_to_one_host_share_one_check_a_second_in_one_direction() 
     });
     stage.pass_ms(5000);
     assert_eq!(*pings.borrow(), [0; 5]);
+}
+
+#[test]
+fn a_birth_host_that_can_poll_a_majority_but_not_force_makes_way() {
+    for (hung, cut) in [(0, [4, 5]), (3, [4, 5]), (1, [2, 3]), (5, [1, 2])] {
+        let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
+        let (owner, server) = (stage.owner(0), stage.server(6, "s"));
+        let txn = stage.begin(owner);
+        stage.call(txn, &[owner, server]);
+        stage.commit(owner, txn);
+        stage.lose(move |from, to, _| from.min(to) == 0 && cut.contains(&from.max(to)));
+        stage.hang_disks(hung..hung + 1);
+        stage.vote(server, Vote::Recoverable);
+        stage.pass_ms(4000);
+        let told = stage.next(server);
+        assert!(matches!(told, Some(local::Notice::End(_))), "{hung}, {cut:?}: {told:?}");
+    }
+}
+
+#[test]
+fn a_birth_host_is_not_deposed_for_slow_disks_beside_a_dead_guardian() {
+    let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
+    stage.crash(5);
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    let txn = stage.work(owner, &[store], Vote::Recoverable);
+    stage.hang_disks(0..5);
+    stage.commit(owner, txn);
+    let asker = stage.owner(7);
+    stage.ask(asker, local::AskOutcome { tag: 1, txn });
+    stage.pass_ms(3000);
+    assert_eq!(stage.counter(0, "probes_left_for_the_disk"), 0);
 }
