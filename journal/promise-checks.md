@@ -9,6 +9,51 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## At 453e84da
+**Three independent checks of up to an hour each found 22 new bugs:** ten in the clients and connectors, ten in the operator's tools, and two hangs in the core.
+
+| record | work | faults | result |
+| --- | --- | --- | --- |
+| the core, with six replicas | 55,346 tries, 26,876 commits | 133 rounds, with torn writes, failed flushes, clock jumps, 11 bursts and 33 rollbacks | No loss or mix. 22 ids were given out twice |
+| the proxy, on PostgreSQL 15 and 18 | 3,370 commits, 7,759 unlocked reads | 206 | held |
+| JTA on MariaDB, PostgreSQL and a store | 793 writes, 2,263 reads | 64 | held |
+| the gateway, with each request repeated | 5,854 requests | 60 | held |
+| the operator's commands | about 19,800 commits | 40 restores, 8 rescues, 2 upgrades from f5844a5e | no loss or mix |
+
+Recovery within 5 s of a burst could not be judged, at a load average of up to 76. Two locks beside hung disks were held for 8 s, which did not repeat in 38 tries. Two took 6 s after a power loss, with round trips of 180 ms.
+
+What these checks, and those of the fixes, have found:
+- A standby whose `log_mib` is up to twice its service's size is still called ready, takes over, and refuses writes.
+- A healthy service that takes over 5 s in `recover` is evicted again and again, so a planned move takes three times as long.
+- With an edge host that is not the last, `restore --machines` shifts every host, and puts a guardian on the edge machine.
+- A call that has inserted a row with a serial key overwrites another call's update of that row, and commits.
+- An unlocked read of a parent table misses an acknowledged commit in a table that inherits from it.
+- Parallel handlers still lose an update one hop away, if the store's setter looks at the key before it writes.
+- `rotate --authority` deletes the old key when only its arbiter has the new authority, and without that host no command works.
+- A shielded task that waits for a cancelled sibling keeps its aborted transaction's locks.
+- A Python handler's loop.call_later outlives its abort, and overwrites a later commit.
+- A locked reader sees a function from before a migration and rows from after it, and commits.
+- A write that reads FOR UPDATE through a view counts as no read, so overlapping calls lose an update.
+- A Java pool that starts beside an ordinary bulk writer on MariaDB refuses all work while that goes on.
+- A Java pool's check for searches erases a statement's warnings, and FOUND_ROWS() after a comment with a semicolon.
+- `fleet reopen` fails if it gives a seat to a host that was replaced earlier and has not restarted since.
+- Each time a standby's process hangs at its start, the next such failover takes twice as long, for the daemon's life.
+- asyncpg's cursor.forward() fails through the proxy.
+- A last resort from empty replicas begins at term 1000 whatever the log had reached, so ids repeat and `outcome` is wrong both ways.
+- A `reopen` after a last resort, before the dead ward is replaced, stops all backups, and then closes healthy hosts.
+- After a later last resort, `outcome` calls a commit aborted whose loss `accept-loss` had accepted.
+- When the round trip to a majority rises by 125 ms, as when a near guardian dies, almost nothing begins for 17 to 25 s.
+- Beside one cut link, `outcome` calls a lost commit aborted although its birth host has already found the loss.
+- A CALL or LOCK TABLE that runs while one PostgreSQL table is restored makes the pool accept the loss for good.
+- A pool refuses all work after the program has replaced a table through that pool, by a function or a swap of schemas.
+- An enlisted MariaDB branch's receipt deadlocks with a plain mariadb-dump, and the transaction aborts as failure.
+- With binlog_format=STATEMENT, every transaction that enlists a MariaDB connection now aborts as failure.
+- A PostgreSQL table with enlisted connections' commits is served after a restore of that table alone.
+- A transaction that waits behind the pool's own rebuild of a table aborts as failure.
+- After a plain suspend, a transaction that is over 2 s old aborts at once when it waits for the one that was handed over.
+- A birth host that can poll a majority but not force on one keeps the lead, so its commit stays undecided beside five sound guardians.
+- After `fleet refound` from a busy ward's whole log, its new guardians falsely say that commits may be lost.
+
 ## The fixes after 1b8ef2bc
 **Outside reproducers, at bf3bc638,** with a debug build beside the whole test suite: none of the 216 shows its bug, and all their controls pass. A few still get only a refusal or a better message. Of 14 older ones 13 pass, and the other needs a binary of 7223469.
 
