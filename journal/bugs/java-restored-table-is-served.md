@@ -1,4 +1,4 @@
-# A Java pool serves a database whose receipts are whole although another table is not, as after a restore of one table, or while a dump's load into MariaDB stalls or goes row by row
+# A Java pool serves a database whose receipts are whole although another table is not, after one table is refilled, or restored in MariaDB, or while a dump's load into MariaDB stalls or goes row by row
 
 Known from reading the code, and reproduced by its test. Open.
 
@@ -8,6 +8,14 @@ Known from reading the code, and reproduced by its test. Open.
 
 **Way around.** Restore whole databases, and stop the program meanwhile.
 
-**Left to try.** Refuse a table that was dropped and made anew, as the adapter does. Migrations would then have to run through the pool. No such fix has been attempted.
+**What was tried.** A PostgreSQL table that is made anew [is now refused](java-replaced-postgres-table-is-served.md), by its oid. MariaDB has no such mark. These were measured on one table in 10.11:
+
+| after | InnoDB's `table_id` | `create_time` |
+| --- | --- | --- |
+| `ADD COLUMN` | the same | new |
+| `MODIFY`, or `OPTIMIZE TABLE` | the next | new |
+| the load of its dump | the next | new |
+
+So that rule would stop a program at each `OPTIMIZE TABLE`. Nor is it applied to PostgreSQL connections that a program enlists itself. Their migrations pass through no pool, so each would look like a restore.
 
 **Test,** which is expected to fail: `expectedToFailTableThatHasLostItsCommitIsRefused`.

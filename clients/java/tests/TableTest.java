@@ -106,6 +106,49 @@ public class TableTest extends PostgresFixture {
   }
 
   @Test
+  public void tableMayBeReplacedByRoutineOrBySwapOfSchemas() throws Exception {
+    var body = " LANGUAGE plpgsql AS $$BEGIN %s; END$$";
+    var rotate = body.formatted(REMAKE + "; RETURN 1");
+    Biller.sql(operator, "CREATE FUNCTION rotate() RETURNS INT" + rotate);
+    Biller.sql(operator, "CREATE PROCEDURE nightly()" + body.formatted("PERFORM rotate()"));
+    for (var call : List.of("SELECT rotate()", "-- V7\nCALL nightly()")) {
+      Biller.sql(own, call);
+      assertEquals(call, "committed", ending(BILL));
+    }
+    Biller.sql(operator, "CREATE SCHEMA live CREATE TABLE t (); CREATE SCHEMA b CREATE TABLE t ()");
+    assertEquals("committed", ending("INSERT INTO live.t DEFAULT VALUES"));
+    var swap = "ALTER SCHEMA live RENAME TO a; ALTER SCHEMA b RENAME TO live";
+    assertEquals("committed", ending(swap));
+    assertEquals("committed", ending(BILL));
+  }
+
+  @Test
+  public void neitherCallNorLockAcceptsAnothersRestore() throws Exception {
+    Biller.sql(operator, "CREATE PROCEDURE report() LANGUAGE sql AS 'TABLE bills'");
+    try (var plain = own.getConnection()) {
+      Callable<?> work =
+          () -> {
+            Biller.sql(own, "SELECT 1");
+            Biller.sql(operator, REMAKE);
+            return Biller.sql(own, "LOCK bills; " + BILL);
+          };
+      assertEquals("FAILURE", result(once(20, work)));
+      plain.createStatement().execute("CALL report()");
+    }
+    assertEquals("FAILURE", ending(BILL));
+  }
+
+  @Test
+  public void branchThatWaitedBehindThePoolsMigrationCommits() throws Exception {
+    manager.begin();
+    Biller.sql(own, REMAKE);
+    var next = once(20, () -> Biller.sql(own, BILL));
+    Rig.eventually(() -> !outside("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+    manager.commit();
+    assertEquals("committed", result(next));
+  }
+
+  @Test
   public void otherSessionsMayChangeTablesAndReplaceThoseWithoutCommits() throws Exception {
     for (var change :
         List.of(

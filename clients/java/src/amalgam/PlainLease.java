@@ -16,8 +16,7 @@ final class PlainLease extends Lease {
 
   private static final int PATIENCE_MILLIS = 10_000;
 
-  /** The SQL by which it may have replaced tables, until that is sure to have ended. */
-  private final StringBuffer migration = new StringBuffer();
+  private final Migration migration = new Migration();
 
   PlainLease(Pool pool) throws SQLException {
     super(pool, null);
@@ -36,8 +35,8 @@ final class PlainLease extends Lease {
               && !sql.text().isEmpty()
               && session().mayReadUnlocked(sql.text());
       pool.manager.activity().statement = this;
-      if (session() instanceof PostgresSession && Tables.mayBeReplacedBy(sql.text())) {
-        migration.append(sql.text()).append(';');
+      if (session() instanceof PostgresSession && !sql.text().isEmpty()) {
+        migration.note(sql.text());
       }
       return gate.execute(mustWait ? fresh(sql.text(), call) : call);
     } finally {
@@ -50,9 +49,7 @@ final class PlainLease extends Lease {
   private void acceptMigration() {
     try {
       if (!migration.isEmpty() && !Drivers.isInTransaction(session().connection)) {
-        String sql = migration.toString();
-        migration.delete(0, sql.length());
-        pool.observer.run(other -> Tables.forget(sql, other));
+        migration.accept(pool.observer);
       }
     } catch (SQLException error) {
       pool.resource.warn("a table that the program has just replaced may be refused: " + error);

@@ -24,6 +24,7 @@ final class Pool implements DataSource {
   final int isolation;
   final boolean seesSessions;
   final Receipts receipts;
+  final Tables tables;
   /** The leases that are in a transaction, by its id. */
   final Map<String, BranchLease> leases = new ConcurrentHashMap<>();
 
@@ -35,7 +36,6 @@ final class Pool implements DataSource {
   volatile List<BranchId> stuck = List.of();
 
   private final XADataSource database;
-  private final Tables tables;
   private final Chores lookout;
   private final Deque<Session> idle = new ConcurrentLinkedDeque<>();
   private volatile boolean isClosed;

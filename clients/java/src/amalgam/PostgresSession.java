@@ -71,6 +71,7 @@ final class PostgresSession extends Session {
 
   volatile Label label;
   volatile Tables.Notes notes;
+  private volatile Tables tables;
   private long pid;
   private String restore;
   private volatile String xid;
@@ -110,6 +111,7 @@ final class PostgresSession extends Session {
   @Override
   void start(BranchLease lease, String first, List<Session> kin) throws SQLException, XAException {
     label = lease.label;
+    tables = lease.pool.tables;
     locksReads = lease.locksReads();
     long patience = Math.min(lease.transaction.millisLeft() + IDLE_MILLIS, Integer.MAX_VALUE);
     String limit = IDLE_LIMITS.formatted(Long.toString(patience));
@@ -245,7 +247,7 @@ final class PostgresSession extends Session {
       checkLocks(false);
       PostgresChecks.vetoUnloggedWrites(this);
       turns.seal(kin, observer);
-      Tables.note(this, notes);
+      tables.note(this, notes, observer);
     } catch (SQLException error) {
       checkNotOvertaken(error);
       throw error;

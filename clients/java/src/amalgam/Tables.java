@@ -3,10 +3,12 @@ package amalgam;
 import java.lang.System.Logger.Level;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /**
@@ -19,11 +21,6 @@ import java.util.stream.Collectors;
 final class Tables {
   /** The notes of tables that exist, as one session has read them before its lease. */
   record Notes(Set<String> names, Set<String> namesWithOids) {}
-
-  private static final Pattern REPLACES =
-      Pattern.compile("(?i)\\b(create|drop|alter)\\s++(\\w++\\s++)??table\\b");
-  private static final Pattern NAMES_NO_TABLE =
-      Pattern.compile("(?i)\\b(drop|alter)\\s++(schema|owned)\\b|(^|[;{])\\s*+call\\b");
 
   /** A note's key sorts after every resource's, and by its time. */
   private static final String IS_NOTE = "resource_id > 't' AND resource_id LIKE 't%'";
@@ -48,7 +45,10 @@ final class Tables {
       ("SELECT " + SCHEMA + " || to_hex(?::regclass::int), relname, relation, CASE")
           + " WHEN current_setting('transaction_read_only') = 'off' THEN modes ELSE '' END"
           + " FROM (SELECT relation, string_agg(mode, ' ') modes FROM pg_locks"
-          + " WHERE pid = pg_backend_pid() AND relation >= 16384 GROUP BY 1) locks"
+          + " WHERE pid = pg_backend_pid() AND relation >= 16384 GROUP BY 1"
+          // To rename a schema takes no lock on its tables.
+          + " UNION ALL SELECT unnest(ARRAY(SELECT oid FROM pg_class WHERE relnamespace = s.oid)),"
+          + " 'moved' FROM pg_namespace s WHERE age(s.xmin) <= 0) locks"
           + (" JOIN pg_class t ON relname = " + NAME_NOW.formatted("relation"))
           + " WHERE relkind IN ('r', 'p') AND relname <> 'amalgam_branches' AND (t.oid = relation"
           + " OR NOT EXISTS (SELECT FROM pg_class WHERE oid = relation)"
@@ -68,6 +68,9 @@ final class Tables {
           + " ORDER BY number = t.oid::int8 DESC, resource_id DESC) FROM amalgam_branches LEFT JOIN"
           + (NAMESAKE + ") notes WHERE row_number > CASE WHEN oid IS NULL THEN 1000 ELSE 1 END)");
 
+  /** A pool that has replaced a table outside a transaction forgets its note within this time. */
+  private static final int FORGET_MILLIS = 500;
+
   private final String name;
   private volatile boolean isRefused;
 
@@ -79,7 +82,12 @@ final class Tables {
   Notes check(Session session) throws SQLException {
     Notes notes = new Notes(new HashSet<>(), new HashSet<>());
     var rows = session.rows(READ);
-    var replaced = rows.stream().filter(row -> row[3].equals("false")).toList();
+    long patience = Workers.inMillis(FORGET_MILLIS);
+    while (!replacedIn(rows).isEmpty() && !isRefused && !Workers.hasCome(patience)) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+      rows = session.rows(READ);
+    }
+    var replaced = replacedIn(rows);
     if (!replaced.isEmpty()) {
       throw refuse(
           replaced.stream().map(row -> row[0]).collect(Collectors.joining(", ")),
@@ -93,17 +101,25 @@ final class Tables {
     return notes;
   }
 
-  /** Notes the tables that a branch has written. One that it has locked whole may be its own. */
-  static void note(PostgresSession branch, Notes known) throws SQLException {
+  private static List<String[]> replacedIn(List<String[]> rows) {
+    return rows.stream().filter(row -> row[3].equals("false")).toList();
+  }
+
+  /** Notes the tables that a branch has written or replaced. */
+  void note(PostgresSession branch, Notes known, Chores observer) throws SQLException {
+    boolean isChecked = false;
     for (String[] table : branch.rows(USED, branch.receipts)) {
       String name = table[0] + table[1];
       if (known.namesWithOids().contains(name + " " + table[2])) {
         continue;
       }
-      boolean mayBeOwn = table[3].contains("AccessExclusiveLock");
-      if (known.names().contains(name) && !mayBeOwn) {
-        throw AbortedException.of(Reason.FAILURE, table[1] + " was replaced meanwhile", null);
-      } else if (mayBeOwn || table[3].contains("RowExclusiveLock")) {
+      boolean isReplaced = known.names().contains(name);
+      if (isReplaced && !isChecked) {
+        // Another session sees only what others have replaced, and not the branch's own work.
+        observer.run(this::check);
+        isChecked = true;
+      }
+      if (table[3].matches(".*(Row|Access)Exclusive.*") || isReplaced && table[3].equals("moved")) {
         long time = System.currentTimeMillis() / 1000;
         String key = "t%08x%07x".formatted(time, ThreadLocalRandom.current().nextInt(1 << 28));
         String insert = "INSERT INTO " + branch.receipts + " VALUES (?, ?, ?, ?)";
@@ -112,13 +128,9 @@ final class Tables {
     }
   }
 
-  static boolean mayBeReplacedBy(String sql) {
-    return REPLACES.matcher(sql).find() || NAMES_NO_TABLE.matcher(sql).find();
-  }
-
-  /** Accepts what this SQL of the program has dropped or replaced. */
-  static Object forget(String sql, Session session) throws SQLException {
-    return session.rows(FORGET, NAMES_NO_TABLE.matcher(sql).find(), sql.toLowerCase(Locale.ROOT));
+  /** Accepts what has become of the tables that this SQL names, or of all. */
+  static void forget(String sql, boolean isAll, Session session) throws SQLException {
+    session.rows(FORGET, isAll, sql.toLowerCase(Locale.ROOT));
   }
 
   /** For a database that has all its commits, and is not being loaded. */
