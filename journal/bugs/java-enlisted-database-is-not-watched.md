@@ -7,7 +7,7 @@ Known from reading the code, and reproduced by its tests. Fixed.
 **Cause.** Only pools wrote receipts, since an `XAResource` carries no statement.
 
 **Fix.** Both drivers keep their connection in a field of their `XAResource`. Each enlisted branch now writes a receipt there, and `enlist` first checks the database as a pool does. A transaction may have several branches at one resource, so its vote names their receipts.
-The receipt comes at the branch's end. At its start it would take PostgreSQL's snapshot, after which the program could choose no level.
+In PostgreSQL the receipt comes at the branch's end. At its start it would take the snapshot, after which the program could choose no level.
 
 **What gets no receipt.** A branch whose user may not write `amalgam_branches`, and a resource whose connector cannot make that table, or gives the same connection each time. Those programs worked before, so they go on, with a warning. They share [the bug that is left](java-enlisted-resource-is-not-watched.md). A resource whose log has counted on receipts is refused if its table is out of reach.
 

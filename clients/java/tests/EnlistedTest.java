@@ -166,4 +166,34 @@ public class EnlistedTest extends PostgresFixture {
     assertEquals("committed", ending(database, BILL));
     assertEquals(List.of("bills"), Biller.sql(database, "SHOW TABLES"));
   }
+
+  @Test
+  public void receiptClosesNoCycleWithDump() throws Exception {
+    var database = register(ReceiptTest.newDatabase(cell));
+    manager.begin();
+    branch(database, BILL);
+    var lock = "LOCK TABLES amalgam_branches READ LOCAL, bills READ LOCAL";
+    var dump = Rig.inBackground(() -> Biller.sql(database, lock));
+    var waits = "SELECT 1 FROM information_schema.PROCESSLIST WHERE state LIKE '%lock'";
+    Rig.eventually(() -> !Rig.sql(waits).isEmpty());
+    manager.commit();
+    result(dump);
+  }
+
+  @Test
+  public void serverThatLogsStatementsTakesReceipts() throws Exception {
+    Rig.killDatabase();
+    Rig.startDatabase("--log-bin=log", "--binlog-format=STATEMENT");
+    try {
+      var database = register(ReceiptTest.newDatabase(cell));
+      assertEquals("committed", ending(database, BILL));
+      ReceiptTest.awaitFirstStep(database);
+      var source = amalgam.dataSource(Rig.newCell(), database);
+      assertEquals("committed", result(once(20, () -> ReceiptTest.bill(source))));
+    } finally {
+      Rig.sql("FLUSH ENGINE LOGS");
+      Rig.killDatabase();
+      Rig.startDatabase();
+    }
+  }
 }

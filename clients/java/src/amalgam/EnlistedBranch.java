@@ -19,6 +19,9 @@ final class EnlistedBranch extends Branch {
     this.xa = xa;
     this.schema = schema;
     xa.start(id, XAResource.TMNOFLAGS);
+    if (!Drivers.isPostgres(xa)) {
+      writeReceipt();
+    }
   }
 
   @Override
@@ -33,17 +36,21 @@ final class EnlistedBranch extends Branch {
     }
   }
 
-  /** The receipt comes last, since the program may begin by choosing a level, or to only read. */
+  /** In PostgreSQL the receipt comes last, since the program may begin by choosing a level. */
   @Override
   void end(int flag) throws XAException {
-    if (schema != null && stage == Stage.STARTED && flag != XAResource.TMFAIL) {
-      try {
-        hasReceipt |= resource.enlistedDatabase.writeReceipt(xa, id, schema);
-      } catch (SQLException error) {
-        receiptError = error;
-      }
+    if (Drivers.isPostgres(xa) && stage == Stage.STARTED && flag != XAResource.TMFAIL) {
+      writeReceipt();
     }
     super.end(flag);
+  }
+
+  private void writeReceipt() {
+    try {
+      hasReceipt |= schema != null && resource.enlistedDatabase.writeReceipt(xa, id, schema);
+    } catch (SQLException error) {
+      receiptError = error;
+    }
   }
 
   @Override

@@ -30,7 +30,6 @@ final class EnlistedDatabase {
       "INSERT INTO %s.amalgam_branches SELECT ?, ?, ?, 0 FROM DUAL /*M! WHERE @@in_transaction */";
 
   private static final Set<Integer> DENIED = Set.of(1044, 1142, 1143);
-  private static final int DUPLICATE = 1062;
   private static final int READ_ONLY = 1792;
 
   final Receipts receipts;
@@ -94,10 +93,10 @@ final class EnlistedDatabase {
     } catch (SQLException error) {
       if (DENIED.contains(error.getErrorCode())) {
         warn("a branch may not insert into " + schema + ".amalgam_branches");
-      } else if (error.getErrorCode() != READ_ONLY && error.getErrorCode() != DUPLICATE) {
+      } else if (error.getErrorCode() != READ_ONLY) {
         throw error;
       }
-      return error.getErrorCode() == DUPLICATE;
+      return false;
     }
   }
 
@@ -171,6 +170,7 @@ final class EnlistedDatabase {
 
   private Session setUp(Session session) throws SQLException {
     session.limitSilence(Session.CHORE_TIMEOUT_MILLIS);
+    session.allowOwnWrites();
     try {
       session.requirePrimary();
       if (schema == null) {

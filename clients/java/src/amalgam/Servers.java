@@ -92,7 +92,9 @@ final class Servers {
     try {
       Connection connection = pool.getConnection();
       // So that it waits for no turn.
-      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      if (pool.manager.current().leaseAt(pool).session() instanceof PostgresSession) {
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      }
       connection.createStatement().execute("SELECT 1");
       pool.manager.commit();
       return null;

@@ -117,6 +117,9 @@ class Session implements AutoCloseable {
     try {
       session.limitSilence(CHORE_TIMEOUT_MILLIS);
       session.connection.setReadOnly(false);
+      if (isolation == Connection.TRANSACTION_READ_COMMITTED) {
+        session.allowOwnWrites();
+      }
     } catch (SQLException error) {
       session.close();
       throw error;
@@ -206,6 +209,14 @@ class Session implements AutoCloseable {
       return chore.run(this);
     } finally {
       connection.setTransactionIsolation(usual);
+    }
+  }
+
+  /** A server that logs statements takes no write at READ COMMITTED. */
+  final void allowOwnWrites() throws SQLException {
+    String logsStatements = "SELECT 1 FROM DUAL WHERE @@log_bin AND @@binlog_format = 'STATEMENT'";
+    if (isFamiliar && !(this instanceof PostgresSession) && value(logsStatements) != null) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     }
   }
 
