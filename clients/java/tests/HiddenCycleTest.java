@@ -190,6 +190,25 @@ public class HiddenCycleTest extends PostgresFixture {
   }
 
   @Test
+  public void oldTransactionMayWaitBrieflyForOneThatWasHandedOver() throws Exception {
+    manager.setTransactionTimeout(60);
+    manager.begin();
+    store("add");
+    final var outer = manager.suspend();
+    manager.begin();
+    Thread.sleep(2500);
+    Rig.inBackground(
+        () -> {
+          Thread.sleep(600);
+          manager.resume(outer);
+          manager.commit();
+          return null;
+        });
+    assertEquals("2", store("add"));
+    manager.commit();
+  }
+
+  @Test
   public void longWaitBesideSuspendedTransactionAbortsNeither() throws Exception {
     try (var other = Rig.connect(2)) {
       other.transactionManager().setTransactionTimeout(4);

@@ -12,7 +12,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,11 +56,12 @@ public final class AmalgamTransaction implements Transaction {
   private final AtomicReference<AbortedException> mishap = new AtomicReference<>();
 
   /** Each call has it shared, so that the commit can wait for them. */
-  private final ReadWriteLock calls = new ReentrantReadWriteLock();
+  private final ReentrantReadWriteLock calls = new ReentrantReadWriteLock();
 
   private volatile int status = Status.STATUS_ACTIVE;
   private volatile boolean isInterrupted;
   private volatile boolean hasCalled;
+  private volatile long callsBegan;
   private volatile boolean isAbortedByDaemon;
   private volatile boolean isVoting;
   private volatile boolean isReleased;
@@ -358,6 +358,13 @@ public final class AmalgamTransaction implements Transaction {
     interrupt();
   }
 
+  /** Whether its calls, or a statement, have been under way for so long. */
+  boolean hasWaitedFor(int millis) {
+    long due = callsBegan + TimeUnit.MILLISECONDS.toNanos(millis);
+    return calls.getReadLockCount() > 0 && Workers.hasCome(due)
+        || pooled.stream().anyMatch(branch -> branch.lease.gate.hasRunFor(millis));
+  }
+
   /** Aborts it as a conflict and ends its calls, unless it has asked to commit. */
   synchronized void giveWay(String detail) {
     if (status == Status.STATUS_ACTIVE) {
@@ -484,6 +491,9 @@ public final class AmalgamTransaction implements Transaction {
   }
 
   private byte[] callBeforeCommit(int host, String service, byte[] request) {
+    if (calls.getReadLockCount() == 0) {
+      callsBegan = System.nanoTime();
+    }
     calls.readLock().lock();
     try {
       checkActive();

@@ -14,7 +14,6 @@ final class Suspension {
     private final Set<Suspension> reported = new HashSet<>();
 
     private volatile AmalgamTransaction transaction;
-    private long handoverEnd;
 
     AmalgamTransaction transaction() {
       return transaction;
@@ -24,7 +23,6 @@ final class Suspension {
       reported.forEach(suspension -> Native.withdraw(suspension.owner));
       reported.clear();
       transaction = next;
-      handoverEnd = Workers.inMillis(HANDOVER_MILLIS);
     }
   }
 
@@ -75,9 +73,11 @@ final class Suspension {
       if (isOver) {
         return;
       }
-      if (inner != null && inner != outer && (isNested || Workers.hasCome(thread.handoverEnd))) {
+      if (inner != null && inner != outer && (isNested || inner.hasWaitedFor(HANDOVER_MILLIS))) {
         thread.reported.add(this);
         stuck = Native.report(host, owner, inner.id(), !isNested) ? inner : null;
+      } else if (thread.reported.remove(this)) {
+        Native.withdraw(owner);
       }
     }
     if (stuck != null) {
