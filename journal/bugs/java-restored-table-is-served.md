@@ -16,6 +16,6 @@ Known from reading the code, and reproduced by its test. Open.
 | `MODIFY`, or `OPTIMIZE TABLE` | the next | new |
 | the load of its dump | the next | new |
 
-So that rule would stop a program at each `OPTIMIZE TABLE`. Nor is it applied to PostgreSQL connections that a program enlists itself. Their migrations pass through no pool, so each would look like a restore.
+So that rule would stop a program at each `OPTIMIZE TABLE`.
 
 **Test,** which is expected to fail: `expectedToFailTableThatHasLostItsCommitIsRefused`.

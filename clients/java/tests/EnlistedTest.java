@@ -94,6 +94,17 @@ public class EnlistedTest extends PostgresFixture {
   }
 
   @Test
+  public void tableOfPostgresMayBeReplacedOnlyInBranch() throws Exception {
+    var database = register(newPostgres());
+    var remake = "DROP TABLE bills; CREATE TABLE bills (n INT)";
+    for (var sql : List.of(BILL, remake, BILL)) {
+      assertEquals("committed", ending(database, sql));
+    }
+    run(connect(database), remake);
+    assertEquals("FAILURE", ending(database, BILL));
+  }
+
+  @Test
   public void secondBranchThatVanishesBehindBrokenLinkIsNoticedAfterRestart() throws Exception {
     var database = register(newPostgres());
     try (var relay = new Relay(url.replace("/postgres?", "/" + cell + "?"))) {

@@ -34,11 +34,13 @@ final class EnlistedDatabase {
 
   final Receipts receipts;
   private final Resource resource;
+  private final Tables tables;
   private final Callable<Resource.Handle> connector;
   private final Chores checker = new Chores(this::connect);
   /** That of amalgam_branches, in SQL. Null until the first connection. */
   private volatile String schema;
 
+  private volatile Tables.Notes notes;
   private volatile boolean isUnwatched;
   /** When the last check that has passed began. */
   private long passed = System.nanoTime();
@@ -48,6 +50,7 @@ final class EnlistedDatabase {
     this.resource = resource;
     this.connector = connector;
     isUnwatched = connector == null;
+    tables = new Tables(resource.name);
     receipts = new Receipts(resource, resource.transactions.keySet(), () -> {});
   }
 
@@ -82,6 +85,7 @@ final class EnlistedDatabase {
       String may = branch.connection.isReadOnly() ? null : branch.value(POSTGRES_MAY_WRITE, schema);
       if ("true".equals(may)) {
         branch.rows(POSTGRES_INSERT.formatted(schema), row);
+        tables.note(branch, schema + ".amalgam_branches", notes, checker);
       } else if (may != null) {
         warn("a branch may not insert into " + schema + ".amalgam_branches");
       }
@@ -106,7 +110,7 @@ final class EnlistedDatabase {
   String[] count() {
     try {
       if (!isUnwatched && (schema != null || receipts.areKept())) {
-        return checker.run(receipts::count);
+        return checker.run(this::countAt);
       }
     } catch (SQLException error) {
       resource.warn("its commits cannot be checked: " + error);
@@ -130,10 +134,26 @@ final class EnlistedDatabase {
   private synchronized String check(long asked, long deadline) throws SQLException {
     if (passed - asked <= 0 && !Workers.hasCome(deadline)) {
       long began = System.nanoTime();
-      checker.run(session -> receipts.isAsBefore(session, false) ? null : receipts.check(session));
+      checker.run(this::checkAt);
       passed = began;
     }
     return schema;
+  }
+
+  private Object checkAt(Session session) throws SQLException {
+    if (!receipts.isAsBefore(session, false)) {
+      receipts.check(session);
+    }
+    notes = session instanceof PostgresSession ? tables.check(session) : null;
+    return null;
+  }
+
+  private String[] countAt(Session session) throws SQLException {
+    String[] found = receipts.count(session);
+    if (session instanceof PostgresSession) {
+      Tables.tidy(session);
+    }
+    return found;
   }
 
   private Session connect() throws SQLException {

@@ -247,7 +247,7 @@ final class PostgresSession extends Session {
       checkLocks(false);
       PostgresChecks.vetoUnloggedWrites(this);
       turns.seal(kin, observer);
-      tables.note(this, notes, observer);
+      tables.note(this, receipts, notes, observer);
     } catch (SQLException error) {
       checkNotOvertaken(error);
       throw error;

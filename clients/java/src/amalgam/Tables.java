@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /**
- * Notices that a PostgreSQL table with a pool's commits was replaced outside the pools, as by a
+ * Notices that a PostgreSQL table with a branch's commit was replaced by another session, as by a
  * restore of that table alone.
  *
  * <p>The first branch that writes a table notes its name and oid in amalgam_branches. The name must
@@ -106,9 +106,9 @@ final class Tables {
   }
 
   /** Notes the tables that a branch has written or replaced. */
-  void note(PostgresSession branch, Notes known, Chores observer) throws SQLException {
+  void note(Session branch, String receipts, Notes known, Chores observer) throws SQLException {
     boolean isChecked = false;
-    for (String[] table : branch.rows(USED, branch.receipts)) {
+    for (String[] table : branch.rows(USED, receipts)) {
       String name = table[0] + table[1];
       if (known.namesWithOids().contains(name + " " + table[2])) {
         continue;
@@ -122,7 +122,7 @@ final class Tables {
       if (table[3].matches(".*(Row|Access)Exclusive.*") || isReplaced && table[3].equals("moved")) {
         long time = System.currentTimeMillis() / 1000;
         String key = "t%08x%07x".formatted(time, ThreadLocalRandom.current().nextInt(1 << 28));
-        String insert = "INSERT INTO " + branch.receipts + " VALUES (?, ?, ?, ?)";
+        String insert = "INSERT INTO " + receipts + " VALUES (?, ?, ?, ?)";
         branch.rows(insert, key, table[1], table[0], Long.valueOf(table[2]));
       }
     }
