@@ -19,3 +19,11 @@ We expected unjoined writes after an aborted join to be rare. Three of our own f
 
 ## What changed later
 Those excuses let requests commit by halves, and so did connections that had never joined. Now [all connections of a program that joins](bugs/postgres-second-commit-on-a-new-connection.md) are checked, and a join that ended with an error counts too.
+
+Ten seconds were both too short and too long, since the proxy guessed when a request was over. The token's issuer knows. These were judged on paper:
+
+| option | verdict |
+| --- | --- |
+| Count every aborted join for as long as its process runs | One ordinary abort would end all plain writes of a test suite or a mixed service |
+| Have the abort say whether the owner had a call outstanding | It blames a request for a later call's deadlock |
+| **Have the issuer's host report each response** | Chosen. It costs a message, and if that is lost, the proxy refuses. [The bug](bugs/postgres-write-long-after-an-abort.md) has the rest |

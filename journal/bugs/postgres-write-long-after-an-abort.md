@@ -1,16 +1,19 @@
-# Without `amalgam.unjoined_writes = refused`, a request that goes on after its abort can commit a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool
+# A request that went on, unaware of its abort, committed a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool
 
-Found by an independent check. Open.
+Found by an independent check. Fixed.
 
-## How it shows
-A request's join ends, and its transaction aborts. Over 10 s later the request writes again. A service without a pool need not wait, if it has closed the connection that joined.
+## How it showed
+A request's join ends well, and its transaction aborts. Over 10 s later the request writes again, and that commits by itself. A service without a pool need not wait, if it has closed the connection that joined.
 
-## Why no fix exists
-In one history, that write is the rest of the request. In the other, the request has long been answered, and the write is a timer's in the same process. The proxy gets the same bytes at the same times, and the service is not in its reach. The second write must commit: an abort [may not stop plain writes for good](one-abort-stops-plain-writes-for-a-minute.md).
+## The cause
+The proxy did not know when a request was over. Most aborted ones have long been answered, so it could count them only for a short time.
 
-Only the service can tell them apart. With `amalgam.unjoined_writes = refused`, as in the manual, neither commits unless it is marked.
+## The fix
+The host of a token's issuer now tells the proxy when the response has arrived. A join that has ended well counts until then, on every connection of its process. If that news never comes, it counts for as long as the process runs. [The decision](../postgres-unjoined-writes.md) has the options, and [some cases are left](postgres-write-after-a-failed-join.md).
+
+## What it costs
+One more message for each token that a PostgreSQL service redeems, which nobody waits for. A TCP connection's first joined `COMMIT` waits while its process is looked up in `/proc`.
+And one abort between a join's end and its response [refuses that process's unmarked writes for good](one-abort-refuses-a-programs-other-writes.md).
 
 ## Tests
-`a_request_that_outlasts_its_abort_commits_nothing_by_itself` is expected to fail.
-
-A second reader has named [a fix that is left to try](../changed-tests.md#the-arguments-that-no-fix-is-possible-read-again).
+`a_request_that_outlasts_its_abort_commits_nothing_by_itself`. As an expected failure it had let its request respond first, so that its write was no part of one. The request now stays unanswered, as in `a_requests_second_commit_does_not_commit_by_itself`.

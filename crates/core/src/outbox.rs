@@ -111,6 +111,7 @@ impl Outbox {
             | Message::Return(_)
             | Message::Probe(_)
             | Message::Redeem(_)
+            | Message::Recalled(_)
             | Message::Dishonoured(_) => "messages_calls",
             Message::Fence(_)
             | Message::Fenced(_)

@@ -190,6 +190,7 @@ async fn resume(
         watch: Watch::new(waits),
         claims: Default::default(),
         texts: Default::default(),
+        requests: Default::default(),
         parts: Default::default(),
         cut_short: Default::default(),
     };

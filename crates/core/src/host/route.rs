@@ -271,6 +271,7 @@ impl Host {
             Message::Probe(_)
             | Message::Redeem(_)
             | Message::Dishonoured(_)
+            | Message::Recalled(_)
             | Message::Witnessed(_)
             | Message::Prove(_)
             | Message::Prepare(_)

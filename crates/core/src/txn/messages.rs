@@ -48,6 +48,7 @@ impl Manager {
             Message::Probe(probe) => self.handle_probe(cx, from, probe),
             Message::Redeem(redeem) => self.handle_redeem(cx, from, redeem),
             Message::Dishonoured(refusal) => self.bearers.handle_dishonoured(cx, refusal.id),
+            Message::Recalled(recalled) => super::tokens::handle_recalled(cx, from, recalled),
 
             Message::Prepare(prepare) => self.handle_prepare(cx, from, prepare),
             Message::Commit(commit) => {
@@ -309,11 +310,13 @@ impl Manager {
         &mut self,
         cx: &mut Context,
         from: HostId,
-        Redeem { id, txn, secret }: Redeem,
+        Redeem { id, txn, secret, listener }: Redeem,
     ) {
         let secret = secret[..].try_into().ok();
         let issuer = self.table.get_mut(txn).zip(secret);
-        let Some(caller) = issuer.and_then(|(branch, secret)| branch.present_token(secret)) else {
+        let listener = listener.map(|name| (from, name));
+        let Some(caller) = issuer.and_then(|(branch, it)| branch.present_token(it, listener))
+        else {
             cx.out.count("tokens_refused");
             return cx.send(from, Dishonoured { id });
         };

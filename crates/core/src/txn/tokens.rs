@@ -19,7 +19,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use amalgam_wire::{Abort, Secret, Stamp, Token, TxnId, peer::Redeem};
+use amalgam_wire::{
+    Abort, HostId, Secret, Stamp, Token, TxnId, local,
+    peer::{Recalled, Redeem},
+};
 use bytes::Bytes;
 
 use super::{owner::refuse, unreachable};
@@ -30,6 +33,8 @@ use crate::{
     servers::ServerId,
 };
 
+/// The peer protocol that has [`Recalled`].
+const RECALLS_SINCE: u32 = 11;
 const BEARERS_MAX: usize = 1 << 14;
 /// An issuer that answers pings but not this has lost the question.
 const ISSUER_PATIENCE: Duration = Duration::from_secs(1);
@@ -68,7 +73,11 @@ impl Bearers {
         }
         self.0.insert(id, Bearer { session, tag, token, since: cx.now });
         let secret = Bytes::copy_from_slice(&token.secret);
-        cx.send(token.issuer, Redeem { id, txn: token.txn, secret });
+        let server = cx.servers.of(session).map(|it| &cx.servers[it]);
+        let listener = server
+            .filter(|it| it.takes_recalls && cx.config.placement.protocol() >= RECALLS_SINCE)
+            .map(|it| it.name.clone());
+        cx.send(token.issuer, Redeem { id, txn: token.txn, secret, listener });
     }
 
     /// The issuer has found a token good. None if its bearer has gone.
@@ -105,6 +114,17 @@ impl Bearers {
         for (_, Bearer { session, tag, token, .. }) in hopeless {
             refuse(cx, session, tag, unreachable(cx, token.issuer));
         }
+    }
+}
+
+/// Tells a bearer that has asked for it that its response has arrived.
+pub(super) fn handle_recalled(cx: &mut Context, issuer: HostId, recalled: Recalled) {
+    let server = cx.servers.named(&recalled.listener).map(|it| &cx.servers[it]);
+    if let Some(session) = server.filter(|it| it.takes_recalls).and_then(|it| it.ready())
+        && let Ok(secret) = recalled.secret[..].try_into()
+    {
+        let token = Token { txn: recalled.txn, issuer, secret }.to_string();
+        cx.notify(session, local::Recalled { token });
     }
 }
 

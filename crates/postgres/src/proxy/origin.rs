@@ -4,9 +4,17 @@ use std::{
     collections::BTreeMap,
     fs,
     net::{IpAddr, SocketAddr},
+    sync::Mutex,
 };
 
+use nix::{errno::Errno, sys::signal::kill, unistd::Pid};
 use tokio::sync::OnceCell;
+
+use crate::lock;
+
+/// The processes that were found last. They are searched first, since a service without a pool connects often.
+static FOUND: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+const FOUND_MAX: usize = 32;
 
 /// Where a client has come from.
 #[derive(Default)]
@@ -37,6 +45,21 @@ impl Origin {
         pairs.all(|(own, other)| own.zip(other).is_none_or(|(own, other)| own == other))
     }
 
+    /// Whether both are known to be the same process, with the same login.
+    pub fn is_surely(&self, other: &Self) -> bool {
+        self.process().is_some() && (self.process(), &self.login) == (other.process(), &other.login)
+    }
+
+    /// Nothing if its process is not known.
+    pub fn is_running(&self) -> Option<bool> {
+        let process = Pid::from_raw(self.process()?.try_into().ok()?);
+        Some(kill(process, None) != Err(Errno::ESRCH))
+    }
+
+    fn process(&self) -> Option<u32> {
+        self.owner.get()?[1]
+    }
+
     /// Its socket can no longer be looked up.
     pub fn note_closed(&self) {
         _ = self.owner.set([None; 2]);
@@ -46,7 +69,7 @@ impl Origin {
         self.ends.map(|it| it.0.ip())
     }
 
-    async fn owner(&self) -> [Option<u32>; 2] {
+    pub async fn owner(&self) -> [Option<u32>; 2] {
         let ends = self.ends.filter(|it| it.0.ip().is_loopback());
         let find = move || ends.and_then(|(peer, port)| find_owner(peer.port(), port));
         let found =
@@ -73,7 +96,12 @@ fn find_owner(from: u16, to: u16) -> Option<[Option<u32>; 2]> {
         let mut files = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
         files.any(|file| fs::read_link(file.path()).is_ok_and(|it| it.as_os_str() == &*socket))
     };
-    let mut processes =
+    let processes =
         fs::read_dir("/proc").ok()?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
-    Some([user, processes.find(has_it)])
+    let likely = lock(&FOUND).clone();
+    let process = likely.iter().copied().chain(processes).find(has_it);
+    if let Some(new) = process.filter(|it| !likely.contains(it)) {
+        *lock(&FOUND) = [new].into_iter().chain(likely).take(FOUND_MAX).collect();
+    }
+    Some([user, process])
 }

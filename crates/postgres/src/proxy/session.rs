@@ -218,7 +218,13 @@ impl Session {
                     (Some(work), Some(Failure::Statement(it))) => {
                         _ = work.abort(Error::veto(it)).await
                     }
-                    (Some(work), _) => ended = work.roll_back().await,
+                    (Some(work), _) => {
+                        let goes_on = work.roll_back().await;
+                        if goes_on == Ok(true) {
+                            self.joins.end_well().await;
+                        }
+                        ended = goes_on.map(drop);
+                    }
                     (None, _) => {}
                 }
                 self.end(false);
@@ -362,6 +368,9 @@ impl Session {
                 self.fatal = Box::pin(self.variables.settle(&self.proxy, values)).await.err();
             }
         }
+        if committed.is_ok() {
+            self.joins.end_well().await;
+        }
         self.end(committed.is_ok());
         committed.map(|()| self.held.cursors.extend(held))
     }
@@ -414,8 +423,9 @@ impl Session {
                 Err(Report::new("25001", "amalgam_join must be the first query of its transaction"))
             }
             (Function::Join, false) => {
-                let work = Work::join(&self.proxy, String::from_utf8_lossy(value).into()).await?;
-                self.joins.begin(work.sql.part.clone());
+                let token = String::from_utf8_lossy(value);
+                let work = Work::join(&self.proxy, token.clone().into()).await?;
+                self.joins.begin(&work.sql, &token);
                 Ok(self.work.insert(work).sql.id().to_string())
             }
             (Function::Lock, _) => self

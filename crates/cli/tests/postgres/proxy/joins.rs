@@ -4,9 +4,20 @@ use amalgam::Caller;
 use amalgam_postgres::tokio_postgres::Client;
 
 use super::{Proxy, ask, compared, joined, sessions::expect};
-use crate::fleet::{bump, eventually, get};
+use crate::fleet::{Fleet, bump, eventually, get};
 
 const REFUSED: &str = "error 0A000";
+
+/// A request joins, and ends its join well. Its transaction then aborts, and the request goes on.
+async fn abort_before_the_response(fleet: &Fleet, client: &Client, end: &str) {
+    let request = |token| async move {
+        let answer =
+            ask(client, &format!("SELECT amalgam_join('{token}'); {}; {end}", get(0))).await;
+        assert_eq!(answer, "0");
+    };
+    fleet.begin().await.carry(request, |_, _| false).await.unwrap_err();
+    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
+}
 
 #[tokio::test]
 async fn a_requests_second_commit_does_not_commit_by_itself() {
@@ -23,8 +34,7 @@ async fn a_requests_second_commit_does_not_commit_by_itself() {
         fleet.begin().await.carry(request, |_, _| true).await.unwrap();
     }
     // That request's transaction has aborted, and the request may not have noticed.
-    joined(&*fleet.begin().await, &pool[0], "COMMIT").await.unwrap();
-    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
+    abort_before_the_response(&fleet, &pool[0], "COMMIT").await;
     for client in pool {
         expect(client, &[(&bump(1), REFUSED), (&get(1), "0")]).await;
     }
@@ -348,14 +358,46 @@ async fn a_request_that_goes_on_after_an_error_commits_nothing_on_any_connection
     expect(&migration, &[(&bump(1), ""), (&get(1), "1")]).await;
 }
 
-// Known issue: journal/bugs/postgres-write-long-after-an-abort.md
 #[tokio::test]
-#[should_panic(expected = "it committed by itself")]
 async fn a_request_that_outlasts_its_abort_commits_nothing_by_itself() {
     let (fleet, proxy) = Proxy::start().await;
+    let connect =
+        async |name| proxy.connect_with(&format!("application_name={name}")).await.unwrap();
+    let pooled = connect("pooled").await;
+    abort_before_the_response(&fleet, &pooled, "COMMIT").await;
+    for end in ["COMMIT", "ROLLBACK"] {
+        abort_before_the_response(&fleet, &connect(end).await, end).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    for client in [pooled, connect("COMMIT").await, connect("ROLLBACK").await] {
+        assert_eq!(ask(&client, &bump(1)).await, REFUSED, "it committed by itself");
+    }
+    expect(&connect("migrate").await, &[(&bump(1), ""), (&get(1), "1")]).await;
+}
+
+#[tokio::test]
+async fn an_aborted_request_stops_no_job_of_its_program() {
+    let (fleet, proxy) = Proxy::start().await;
+    let (requests, job) = (proxy.connect().await, proxy.connect().await);
+    expect(&job, &[(&format!("BEGIN; {}", bump(1)), "")]).await;
+    joined(&*fleet.begin().await, &requests, "COMMIT").await.unwrap();
+    assert_eq!(ask(&job, "COMMIT").await, "", "the job's write was refused");
+    // Nor does an owner that is slow to decide, on any host.
+    for host in &fleet.hosts[..2] {
+        let txn = host.begin().await.unwrap();
+        joined(&txn, &requests, &format!("{}; COMMIT", bump(0))).await.unwrap();
+        expect(&requests, &[(&bump(1), "")]).await;
+    }
+}
+
+// Known issue: journal/bugs/postgres-write-after-a-failed-join.md
+#[tokio::test]
+#[should_panic(expected = "it committed by itself")]
+async fn a_request_that_ignores_its_failure_commits_nothing_by_itself() {
+    let (fleet, proxy) = Proxy::start().await;
     let client = proxy.connect().await;
-    joined(&*fleet.begin().await, &client, "COMMIT").await.unwrap();
-    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
+    _ = joined(&*fleet.begin().await, &client, "INSERT INTO cells VALUES (1, 1)").await;
+    expect(&client, &[("ROLLBACK", "")]).await;
     tokio::time::sleep(std::time::Duration::from_secs(10)).await;
     assert_ne!(ask(&client, &bump(1)).await, "", "it committed by itself");
 }
@@ -363,12 +405,25 @@ async fn a_request_that_outlasts_its_abort_commits_nothing_by_itself() {
 // Known issue: journal/bugs/one-abort-refuses-a-programs-other-writes.md
 #[tokio::test]
 #[should_panic(expected = "the job's write was refused")]
-async fn an_aborted_request_stops_no_job_of_its_program() {
+async fn a_request_whose_response_is_lost_stops_no_job_of_its_program() {
     let (fleet, proxy) = Proxy::start().await;
     let (requests, job) = (proxy.connect().await, proxy.connect().await);
-    expect(&job, &[(&format!("BEGIN; {}", bump(1)), "")]).await;
-    joined(&*fleet.begin().await, &requests, "COMMIT").await.unwrap();
-    assert_ne!(ask(&job, "COMMIT").await, REFUSED, "the job's write was refused");
+    abort_before_the_response(&fleet, &requests, "COMMIT").await;
+    assert_ne!(ask(&job, &bump(1)).await, REFUSED, "the job's write was refused");
+}
+
+// Known issue: journal/bugs/postgres-orm-read-after-commit-is-refused.md
+#[tokio::test]
+#[should_panic(expected = "its read was refused")]
+async fn a_request_may_read_its_own_row_after_its_commit() {
+    let (fleet, proxy) = Proxy::start().await;
+    let client = &proxy.connect().await;
+    let request = |token| async move {
+        ask(client, &format!("SELECT amalgam_join('{token}'); {}; COMMIT", bump(0))).await;
+        ask(client, &get(0)).await
+    };
+    let answer = fleet.begin().await.carry(request, |_, _| true).await.unwrap();
+    assert_ne!(answer, REFUSED, "its read was refused");
 }
 
 #[tokio::test]
