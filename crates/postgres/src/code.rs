@@ -73,6 +73,8 @@ pub struct Code {
     is_foreign: bool,
     /// Some may read tables from a parallel worker.
     pub is_for_workers: bool,
+    /// Some that is parsed has a locking clause.
+    has_row_marks: bool,
 }
 
 impl Code {
@@ -121,6 +123,7 @@ impl Code {
                 let source: String = row.get(0);
                 words.extend(names_in(&source).chain(words_in(&source)));
                 ids.extend(ids_in(row.get(1)));
+                code.has_row_marks |= row.get::<_, &str>(1).contains("{ROWMARKCLAUSE");
                 code.add(source);
             }
             let (new_words, new_ids) =
@@ -154,6 +157,13 @@ impl Code {
 
     pub fn is_dynamic(&self) -> bool {
         self.has_any(&DYNAMIC)
+    }
+
+    /// Whether it may have a clause such as `FOR UPDATE`.
+    pub fn may_lock_rows(&self) -> bool {
+        self.is_opaque()
+            || self.has_row_marks
+            || self.has_any(&["for"]) && self.has_any(&["update", "share"])
     }
 
     /// Whether it may do what no source shows.

@@ -307,7 +307,7 @@ impl Scans {
             (id, &*table.kind) == (table.root, "r")
                 && table.has("RowShareLock")
                 && !table.has("AccessShareLock")
-                && !code.is_opaque()
+                && !code.may_lock_rows()
                 && !code.names.contains(&table.short_name)
         };
         self.tables.iter().filter(is_checked).map(|it| *it.0)

@@ -442,6 +442,21 @@ async fn the_check_of_a_foreign_key_is_no_read_that_a_parallel_call_could_outdat
 }
 
 #[tokio::test]
+async fn a_write_that_locks_a_row_which_it_does_not_name_has_read_it() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "CREATE TABLE audit (n bigint); CREATE VIEW shown AS TABLE cells;
+        CREATE VIEW taken AS SELECT * FROM cells FOR UPDATE;
+        CREATE TABLE base (n bigint); ALTER TABLE cells INHERIT base";
+    fleet.alter(schema).await;
+    let clients = [proxy.connect().await, proxy.connect().await];
+    for source in ["shown FOR UPDATE", "taken", "base FOR SHARE"] {
+        let read = format!("INSERT INTO audit SELECT n FROM {source} RETURNING n");
+        let texts = [&read, &bump(0), "UPDATE cells SET n = 1 WHERE id = 0"];
+        assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, REFUSED, "{source}");
+    }
+}
+
+#[tokio::test]
 async fn calls_that_overlap_lose_no_update_of_a_row_whose_key_was_generated() {
     let (fleet, proxy) = Proxy::start().await;
     let clients = [proxy.connect().await, proxy.connect().await];
