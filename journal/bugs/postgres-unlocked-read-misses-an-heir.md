@@ -12,6 +12,8 @@ The adapter parsed the statement to learn its tables. PostgreSQL locks heirs and
 ## The fix
 They count as its tables, and their triggers as its code.
 
+An independent check found the same with a key whose trailing spaces a `varchar` had cut off. A key that ends in a space now stands for its whole table there.
+
 ## What it costs
 One more query for a statement that passes a late commit.
 

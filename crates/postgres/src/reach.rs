@@ -4,7 +4,7 @@
 
 use std::collections::HashMap;
 
-use crate::keys::Keys;
+use crate::{keys::Keys, values::Value};
 
 #[derive(Clone, Default)]
 pub struct Reach {
@@ -18,9 +18,10 @@ impl Reach {
         self.is_anywhere = true;
     }
 
-    /// Only exact values of one key tell rows apart.
+    /// Only exact values of one key tell rows apart. But a `varchar` drops trailing spaces that do not fit.
     pub fn add(&mut self, table: u32, keys: Option<Keys>) {
-        let keys = keys.filter(Keys::are_exact);
+        let is_sure = |it: &Value| matches!(it, Value::Exact(text) if !text.ends_with(' '));
+        let keys = keys.filter(|it| it.values.iter().flatten().all(is_sure));
         match (self.tables.get_mut(&table), keys) {
             (None, keys) => _ = self.tables.insert(table, keys),
             (Some(Some(known)), Some(keys)) if known.columns == keys.columns => {
@@ -90,7 +91,6 @@ impl Reach {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::values::Value;
 
     fn reach(rows: &[(u32, usize, Value)]) -> Reach {
         let mut reach = Reach::default();

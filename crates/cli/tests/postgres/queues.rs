@@ -129,6 +129,7 @@ async fn waits_for(fleet: &Fleet, in_doubt: &str, lines: &str) -> Option<bool> {
 async fn an_unlocked_statement_waits_for_a_write_in_doubt_that_no_text_shows() {
     let fleet = Fleet::start(2).await;
     let schema = "CREATE TABLE base (n int); CREATE TABLE heir () INHERITS (base);
+        CREATE TABLE codes (id varchar(2) PRIMARY KEY);
         CREATE TABLE posts (n int PRIMARY KEY); CREATE TABLE late (n int PRIMARY KEY);
         CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO heir VALUES (1); RETURN NULL; END';
         CREATE TRIGGER post AFTER INSERT ON posts FOR EACH ROW EXECUTE FUNCTION post();
@@ -144,6 +145,7 @@ async fn an_unlocked_statement_waits_for_a_write_in_doubt_that_no_text_shows() {
         ("INSERT INTO late VALUES (1)", "TABLE heir"),
         ("unlocked INSERT INTO late VALUES (2)", "TABLE heir"),
         ("INSERT INTO heir VALUES (1)", "TABLE base"),
+        ("INSERT INTO codes VALUES ('ab ')", "SELECT FROM codes WHERE id = 'ab'"),
         ("INSERT INTO heir VALUES (1)", "INSERT INTO parts VALUES (0)"),
     ] {
         let waits = waits_for(&fleet, write, &format!("unlocked {read}")).await;
