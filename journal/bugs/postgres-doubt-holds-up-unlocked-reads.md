@@ -8,7 +8,7 @@ Such a statement must see all acknowledged commits, and takes no lock that would
 ## The fix
 After 200 ms it is parsed in a savepoint, which shows its tables. It goes on if no unfinished transaction has written those, or the keys that it names.
 
-It still waits if it can reach a function of the user's, if the service has restarted since that vote, or if all its reads are unlocked. What was written or may be read is then not known.
+[A later fix](postgres-doubt-holds-up-other-tables.md) tries the statement in place of parsing it.
 
 ## What it costs
 A statement that must wait now holds a connection meanwhile.

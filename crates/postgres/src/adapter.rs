@@ -15,6 +15,7 @@ use amalgam::{
     server::{Server, Visit},
 };
 use futures::future::BoxFuture;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Sql, Task,
@@ -27,7 +28,8 @@ use crate::{
     parsed::Texts,
     part::Part,
     pool::Pool,
-    promises::Promises,
+    promises::{Promise, Promises},
+    reach::Reach,
     reasons::Place,
     requests::Requests,
     restore_points::RestorePoints,
@@ -83,28 +85,28 @@ impl Adapter {
         pids.push_front(backend.pid);
     }
 
-    /// Waits for all that has been voted for. Any of those may still be voting elsewhere, and wait
+    /// Waits for all that has been voted for, and `counts`. Any of those may still be voting elsewhere, and wait
     /// for `txn` there. One that has been finished is no longer active, and so closes no cycle.
-    pub async fn catch_up(&self, txn: &Caller) -> Result<(), Trouble> {
-        let open = self.promises.open_transactions();
+    pub async fn catch_up(
+        &self,
+        txn: &Caller,
+        counts: impl Fn(&Promise) -> bool,
+    ) -> Result<(), Trouble> {
+        let open = self.promises.open_transactions(&counts);
         if open.is_empty() {
             return Ok(());
         }
         let _waiting = self.watch.waits().observe(txn, "an earlier outcome", Blockers::All(open));
-        self.promises.catch_up().await
+        self.promises.catch_up(counts).await
     }
 
-    /// The same. But if it `may_give_up`, it soon does so beside transactions whose writes are known, and returns false.
-    pub async fn try_to_catch_up(&self, txn: &Caller, may_give_up: bool) -> Result<bool, Trouble> {
-        let are_known = async {
-            tokio::time::sleep(USUAL_COMMIT).await;
-            !self.promises.unfinished_writes().is_anywhere
-        };
-        tokio::select! {
-            biased;
-            caught_up = self.catch_up(txn) => caught_up.map(|()| true),
-            true = are_known, if may_give_up && self.locks_reads => Ok(false),
-        }
+    /// The same for all. But it gives up on those that are late and whose writes are known, and then returns false.
+    pub async fn try_to_catch_up(&self, txn: &Caller) -> Result<bool, Trouble> {
+        let now = Instant::now();
+        let punctual = self.catch_up(txn, |it| it.made_at + USUAL_COMMIT > now);
+        timeout(USUAL_COMMIT, punctual).await.unwrap_or(Ok(()))?;
+        self.catch_up(txn, |it| it.made_at <= now && it.concerns(&Reach::default())).await?;
+        Ok(self.promises.open_transactions(|it| it.made_at <= now).is_empty())
     }
 
     /// PostgreSQL may have restarted, and an idle connection not have noticed. The daemon must hear of

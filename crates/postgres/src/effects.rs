@@ -4,6 +4,7 @@ use amalgam::Reason;
 
 use crate::{
     connection::{Connection, Trouble},
+    reach::Reach,
     restores::Ids,
 };
 
@@ -17,6 +18,7 @@ const EFFECTS: &str = "
                    + pg_stat_get_xact_tuples_deleted(oid)) AS may_change_catalog) AS whole
     LEFT JOIN (
         SELECT t.oid, format('%s.%I', relnamespace::regnamespace, relname) AS name, relkind::text, mode,
+               coalesce(pg_partition_root(t.oid)::oid, t.oid) AS root,
                CASE WHEN relpersistence <> 'u' THEN false WHEN mode = 'RowExclusiveLock' THEN true
                     ELSE mode = 'AccessExclusiveLock' AND relkind = 'r' AND pg_relation_size(t.oid) > 0
                END AS writes_unlogged
@@ -52,6 +54,8 @@ pub struct Effects {
     pub used: Ids,
     /// Those among them that it may have written or made.
     pub written: Ids,
+    /// The same as a set of rows.
+    pub rows: Reach,
 }
 
 impl Effects {
@@ -85,6 +89,7 @@ impl Effects {
                 effects.used.insert(name.to_owned(), id);
                 if matches!(mode, "RowExclusiveLock" | "AccessExclusiveLock") {
                     effects.written.insert(name.to_owned(), id);
+                    effects.rows.add(row.get("root"), None);
                 }
             }
             effects.has_used_sequence |= (kind, mode) == ("S", "RowExclusiveLock");

@@ -331,7 +331,7 @@ pub async fn verify(adapter: &Adapter, connection: &Connection) -> Result<(), Tr
         if is_sure {
             return adapter.accept(connection).await;
         }
-        adapter.promises.catch_up().await?;
+        adapter.promises.catch_up(|_| true).await?;
     }
 }
 

@@ -432,6 +432,7 @@ impl Locking<'_> {
             }
             self.claim_absences(
                 missing.absences(naming.table, mode(naming.shape) == Mode::Exclusive),
+                &naming.reach(),
             )
             .await?;
             self.lock_rows(naming, &mut missing).await?;
@@ -447,11 +448,12 @@ impl Locking<'_> {
         Ok(Some(done))
     }
 
-    pub async fn claim_absences(&self, claims: Vec<Claim>) -> Result<(), Trouble> {
+    /// They are among these `rows`, or in the catalog.
+    pub async fn claim_absences(&self, claims: Vec<Claim>, rows: &Reach) -> Result<(), Trouble> {
         self.wait(self.claimant().take(claims)).await?;
         // The janitor may have been left to finish its creator.
         if self.adapter.promises.has_unguarded() {
-            self.catch_up().await?;
+            self.catch_up_with(rows).await?;
         }
         Ok(())
     }

@@ -276,8 +276,11 @@ impl Locking<'_> {
     pub async fn check_deferred(&self, has_triggers: bool) -> Result<(), Trouble> {
         let Adapter { locks_reads, promises, .. } = self.adapter;
         self.apply_for_triggers().await?;
-        if has_triggers && (!locks_reads || promises.has_unguarded()) {
+        if has_triggers && !locks_reads {
+            lock(&self.part.rows.written).add_everything();
             self.catch_up().await?;
+        } else if has_triggers && promises.has_unguarded() {
+            self.catch_up_with(&Reach::default()).await?;
         }
         if !(has_triggers && *locks_reads) {
             return self.persist(CHECK_DEFERRED, Way::Own).await.map(drop);
@@ -340,7 +343,7 @@ impl Locking<'_> {
         }
     }
 
-    async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {
+    pub async fn may_move_cursor(&self, query: Query<'_>) -> Result<bool, Trouble> {
         Ok(!self.connection.query(MAY_MOVE_CURSOR, &[&query.text]).await?.is_empty())
     }
 

@@ -76,6 +76,11 @@ const ALL_TABLES: &str = r"
       AND oid >= 16384 AND oid <> $2 AND relkind IN ('r', 'p') AND relpersistence <> 't' AND NOT relispartition
       AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')";
 
+/// Whether any function of the database can read a table in another process.
+pub async fn are_possible(connection: &Connection) -> Result<bool, Trouble> {
+    Ok(!connection.query(ALL_TABLES, &[&false, &0_u32]).await?.is_empty())
+}
+
 /// The tables that this code may read in another process without naming the way, each with its id.
 pub async fn tables_in_reach(
     connection: &Connection,

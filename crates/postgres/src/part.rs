@@ -198,12 +198,10 @@ impl Part {
         let patience = query.relayed.map(|it| Patience::of(it.settings)).unwrap_or_default();
         let mut caught_up = Ok(true);
         if !locks_will_do {
-            caught_up = Box::pin(patience.wait(adapter.try_to_catch_up(call, !locks_reads)))
-                .await
-                .flatten();
+            caught_up = Box::pin(patience.wait(adapter.try_to_catch_up(call))).await.flatten();
         } else if !adapter.promises.is_caught_up() && query.is_impatient() {
             // An owner hears of its commit a moment before PostgreSQL frees the locks.
-            _ = Box::pin(timeout(COURTESY, adapter.promises.catch_up())).await;
+            _ = Box::pin(timeout(COURTESY, adapter.promises.catch_up(|_| true))).await;
         }
         let mut loan = self.loan.lock().await;
         if lock(&self.state).is_closed {
@@ -237,12 +235,12 @@ impl Part {
                 locking.make_savepoints(relayed.savepoints).await?;
             }
             locking.resume_numbers(number).await?;
-            if !is_caught_up {
-                Box::pin(locking.catch_up_for(query)).await?;
-            }
             let older = locking.older_rows(query).await?;
             let done = match action {
                 Action::Run { locks_reads: true } => Box::pin(locking.run(query)).await,
+                Action::Run { locks_reads: false } if !is_caught_up => {
+                    Box::pin(locking.run_beside_late_commits(query)).await
+                }
                 Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
                 Action::Describe => {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
@@ -455,12 +453,11 @@ impl Part {
         let (gid, floor) = self.reserve(adapter);
         let row = [gid.clone().into(), floor.to_string().into()];
         self.attempt(adapter, connection.prepare(Step::Kept(history::ADD_ROW, &row), &gid)).await?;
-        adapter.promises.make(
-            &gid,
-            self.txn.id(),
-            effects.may_change_catalog,
-            lock(&self.rows.written).clone(),
-        );
+        let mut written = lock(&self.rows.written).clone();
+        if written.is_anywhere && lock(&self.state).may_hide_code {
+            written = effects.rows;
+        }
+        adapter.promises.make(&gid, self.txn.id(), effects.may_change_catalog, written);
         adapter.restores.note_vote(self.txn.id(), tables);
         lock(&self.state).is_prepared = true;
         // A connection to another server that was checked before this promise knows nothing of it.

@@ -7,7 +7,8 @@ use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    connection::Trouble, lock, locking::Locking, part::Part, report::Report, settings::Settings,
+    connection::Trouble, lock, locking::Locking, part::Part, reach::Reach, report::Report,
+    settings::Settings,
 };
 
 /// For a wait that is only a courtesy, and that the detector is therefore not shown.
@@ -83,7 +84,12 @@ impl Locking<'_> {
 
     /// Waits for all that has been voted for.
     pub async fn catch_up(&self) -> Result<(), Trouble> {
-        self.wait(self.adapter.catch_up(self.txn)).await?
+        self.wait(self.adapter.catch_up(self.txn, |_| true)).await?
+    }
+
+    /// The same for those that may have written these rows, or the catalog.
+    pub async fn catch_up_with(&self, rows: &Reach) -> Result<(), Trouble> {
+        self.wait(self.adapter.catch_up(self.txn, |it| it.concerns(rows))).await?
     }
 
     /// PostgreSQL lets a new sharer of a row pass a writer that waits for it, so a reader of these rows waits here.

@@ -12,7 +12,10 @@ use std::{
 };
 
 use amalgam::{LogRecord, Lsn, Result, TxnId, server::Log};
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use crate::{
     connection::{Era, Trouble},
@@ -24,6 +27,8 @@ use crate::{
 const HAS_ROW: &str = " row";
 /// Begins a checkpoint's copy of a record, and is followed by that record's number and a space.
 const COPY: &str = "committed ";
+/// Begins the record that follows a vote's if its tables are known. The gid and their ids follow, each after a space.
+const WROTE: &str = "wrote ";
 
 pub struct Promises {
     log: Log,
@@ -57,8 +62,10 @@ pub struct Promise {
     pub has_row: bool,
     /// No lock would make a reader wait for it: it has changed the catalog, or its claims have gone with its part.
     is_unguarded: bool,
-    /// Known only for this run's.
+    /// Nothing if that is not known, or it has changed the catalog.
     written: Option<Arc<Reach>>,
+    /// Or when this run began.
+    pub made_at: Instant,
 }
 
 /// Who sees to a promise.
@@ -87,8 +94,31 @@ impl Promise {
         let gid = text.strip_suffix(HAS_ROW);
         Some((
             gid.unwrap_or(text).to_owned(),
-            Self { lsn, keeper, has_row: gid.is_some(), is_unguarded: true, written: None },
+            Self {
+                lsn,
+                keeper,
+                has_row: gid.is_some(),
+                is_unguarded: true,
+                written: None,
+                made_at: Instant::now(),
+            },
         ))
+    }
+
+    /// Nothing if the record does not list the tables of one of these.
+    pub fn read_tables(text: &str, promises: &mut HashMap<String, Self>) -> Option<()> {
+        let (gid, ids) = text.strip_prefix(WROTE)?.rsplit_once(' ')?;
+        let mut written = Reach::default();
+        for id in ids.split_terminator(',') {
+            written.add(id.parse().ok()?, None);
+        }
+        promises.get_mut(gid)?.written = Some(written.into());
+        Some(())
+    }
+
+    /// Whether a statement that touches only these rows could miss it.
+    pub fn concerns(&self, rows: &Reach) -> bool {
+        self.is_committed() || self.written.as_ref().is_none_or(|it| it.overlaps(rows))
     }
 
     pub fn is_committed(&self) -> bool {
@@ -131,12 +161,18 @@ impl Promises {
             let lsn = self.log.write(Some(txn), format!("{gid}{HAS_ROW}")).expect("a gid is short");
             state.reserved.remove(gid);
             state.made += 1;
+            if !is_unguarded && !written.is_anywhere {
+                let ids = String::from_iter(written.ids().iter().map(|it| format!("{it},")));
+                // A later run that lacks it only waits.
+                _ = self.log.write(None, format!("{WROTE}{gid} {ids}"));
+            }
             let promise = Promise {
                 lsn,
                 keeper: Keeper::Part,
                 has_row: true,
                 is_unguarded,
-                written: Some(written.into()),
+                written: (!is_unguarded).then(|| written.into()),
+                made_at: Instant::now(),
             };
             state.open.insert(gid.to_owned(), promise);
         });
@@ -153,6 +189,7 @@ impl Promises {
                 has_row: true,
                 is_unguarded: false,
                 written: None,
+                made_at: Instant::now(),
             };
             state.kept.insert(gid.to_owned(), promise);
         });
@@ -176,7 +213,7 @@ impl Promises {
     pub fn reopen(&self, gid: &str) {
         let is_news = self.state.send_if_modified(|state| {
             let Some((gid, promise)) = state.kept.remove_entry(gid) else { return false };
-            state.open.insert(gid, promise);
+            state.open.insert(gid, Promise { is_unguarded: true, ..promise });
             true
         });
         if is_news {
@@ -247,29 +284,24 @@ impl Promises {
         self.state.borrow().open.values().any(|promise| promise.is_unguarded)
     }
 
-    /// All that those may have written which PostgreSQL has not finished.
-    pub fn unfinished_writes(&self) -> Reach {
-        let mut all = Reach::default();
-        for promise in self.state.borrow().open.values() {
-            match promise.written.as_ref().filter(|_| !promise.is_unguarded) {
-                Some(written) => all.merge(written),
-                None => all.add_everything(),
-            }
-        }
-        all
+    /// Those that PostgreSQL is not known to have finished.
+    pub fn unfinished(&self) -> Vec<Promise> {
+        self.state.borrow().open.values().cloned().collect()
     }
 
-    pub fn open_transactions(&self) -> Vec<TxnId> {
-        self.state.borrow().open.keys().filter_map(|gid| txn_of(gid)).collect()
+    pub fn open_transactions(&self, counts: impl Fn(&Promise) -> bool) -> Vec<TxnId> {
+        let state = self.state.borrow();
+        state.open.iter().filter(|it| counts(it.1)).filter_map(|it| txn_of(it.0)).collect()
     }
 
-    /// Waits until PostgreSQL has finished all that has been voted for so far. Any of those owners
+    /// Waits until PostgreSQL has finished all that has been voted for so far, and `counts`. Any of those owners
     /// may have been told "committed" already, and a read in PostgreSQL waits for no lock.
-    pub async fn catch_up(&self) -> Result<(), Trouble> {
+    pub async fn catch_up(&self, counts: impl Fn(&Promise) -> bool) -> Result<(), Trouble> {
         let (now, mut states) = (self.log.next(), self.state.subscribe());
-        let state = states.wait_for(|state| state.oldest() >= now || state.is_away).await;
+        let is_done = |state: &State| !state.open.values().any(|it| it.lsn < now && counts(it));
+        let state = states.wait_for(|state| is_done(state) || state.is_away).await;
         match state {
-            Ok(state) if state.oldest() >= now => Ok(()),
+            Ok(state) if is_done(&state) => Ok(()),
             _ => Err(Trouble::Away("it cannot be reached")),
         }
     }

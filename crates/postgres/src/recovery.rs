@@ -73,7 +73,10 @@ impl Logged {
                 logged.is_released = true;
             } else if let Some(Ok(subject)) = text.strip_prefix(TOLD).map(str::parse) {
                 logged.told.insert(subject);
-            } else if !record.aborted && logged.tables.read(&text, in_doubt).is_none() {
+            } else if !record.aborted
+                && Promise::read_tables(&text, &mut logged.promises).is_none()
+                && logged.tables.read(&text, in_doubt).is_none()
+            {
                 logged.promises.extend(Promise::read(&record, in_doubt));
             }
         }

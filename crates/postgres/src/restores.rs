@@ -273,7 +273,7 @@ impl Restores {
     }
 
     async fn check(&self, adapter: &Adapter, connection: &Connection) -> Result<(), Trouble> {
-        let (tables, unfinished) = (self.tables(), adapter.promises.open_transactions());
+        let (tables, unfinished) = (self.tables(), adapter.promises.open_transactions(|_| true));
         for table in survey(connection, tables).await? {
             let known = &mut *lock(&self.known);
             let Some(txn) = known.writer(&table).filter(|it| !unfinished.contains(it)) else {

@@ -80,7 +80,11 @@ impl Locking<'_> {
         if query.begins_with(&DEFINITIONS) && !self.part.has_changed_catalog.load(Relaxed) {
             self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await
         } else if may_read(&Code::shown_by(query), query) {
-            self.claim_absences(vec![Claim::absence(CATALOG, std::iter::empty(), false)]).await
+            self.claim_absences(
+                vec![Claim::absence(CATALOG, std::iter::empty(), false)],
+                &Default::default(),
+            )
+            .await
         } else {
             Ok(())
         }

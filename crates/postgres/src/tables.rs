@@ -63,7 +63,7 @@ impl Locking<'_> {
                 _ if [LARGE_OBJECTS, CATALOG].contains(&&**table) => {
                     self.command(opening).await?;
                     let all = Claim::absence(table, std::iter::empty(), need == Need::Write);
-                    self.claim_absences(vec![all]).await?;
+                    self.claim_absences(vec![all], &Default::default()).await?;
                     lock(&self.part.tables_asked).remove(table);
                     continue;
                 }

@@ -1,13 +1,17 @@
 //! Runs a statement with only the locks that it takes by itself. It still keeps off the keys that others have found absent.
 
+use amalgam::Reason;
+
 use crate::{
     code::Code,
     connection::Trouble,
     keyed::Keyed,
     lock,
     locking::{Locking, READ_ONLY},
+    outsiders::{self, NO_WORKERS},
     query::{Done, Query},
     reach::Reach,
+    reasons::reason,
     scans::{self, Scans},
     shape::{OnConflict, Shape, Verb},
     stamps::Known,
@@ -18,17 +22,8 @@ use crate::{
 pub const IDS: &str =
     "SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid'";
 
-/// The tables that a foreign key ties to these.
-const TIED: &str = "
-    SELECT coalesce(pg_partition_root(id)::oid, id) FROM pg_constraint, LATERAL (VALUES (conrelid), (confrelid)) AS it (id)
-    WHERE contype = 'f' AND (conrelid = ANY($1) OR confrelid = ANY($1))";
-
-/// The tables that inherit from these, and their partitions. Only planning locks those.
-const HEIRS: &str = "
-    WITH RECURSIVE heirs (id) AS (
-        SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY($1)
-        UNION SELECT inhrelid FROM pg_inherits JOIN heirs ON inhparent = id)
-    SELECT id, relhastriggers FROM heirs JOIN pg_class ON oid = id";
+const TRIED: [&str; 10] =
+    ["select", "table", "values", "with", "insert", "update", "delete", "merge", "call", "do"];
 
 impl Locking<'_> {
     pub async fn run_unlocked(&self, query: Query<'_>) -> Result<Done, Trouble> {
@@ -49,56 +44,75 @@ impl Locking<'_> {
         Ok(done)
     }
 
-    /// Waits for all that has been voted for, unless this statement is sure to touch nothing that those have written.
-    pub async fn catch_up_for(&self, query: Query<'_>) -> Result<(), Trouble> {
-        let written = self.adapter.promises.unfinished_writes();
-        // At any other level, later statements would keep this one's snapshot.
-        let level = self.connection.texts("SHOW transaction_isolation").await?.concat();
-        if level == ["read committed"]
-            && query.begins_with(&[
-                "select", "table", "values", "with", "insert", "update", "delete", "show",
-            ])
-        {
-            self.command("SAVEPOINT amalgam").await?;
-            let reach = self.foresee(query).await;
-            self.undo_and_lock(query, &Default::default()).await?;
-            if reach.is_ok_and(|it| !it.overlaps(&written)) && !written.is_anywhere {
-                return Ok(());
-            }
+    /// The same while PostgreSQL has yet to finish some commits. It is tried, and if it has touched a table that one of
+    /// them wrote, it is undone, waits for that one, and is tried again.
+    pub async fn run_beside_late_commits(&self, query: Query<'_>) -> Result<Done, Trouble> {
+        let (connection, mut late) = (self.connection, self.adapter.promises.unfinished());
+        if let Some(rows) = self.foresee(query).await? {
+            self.catch_up_with(&rows).await?;
+            return Box::pin(self.run_unlocked(query)).await;
         }
-        self.catch_up().await
+        loop {
+            let numbers = self.numbers_for(query).await?;
+            self.command(&format!("SAVEPOINT amalgam_trial; {NO_WORKERS}")).await?;
+            let before = Scans::look(connection).await?;
+            let done = match Box::pin(self.run_unlocked(query)).await {
+                Err(trouble) if reason(&trouble) != Reason::Vetoed => return Err(trouble),
+                Err(trouble) => self.command("ROLLBACK TO amalgam_trial").await.and(Err(trouble)),
+                done => done,
+            };
+            let after = Scans::look(connection).await?;
+            let (mut rows, touched) = (after.locked(), after.touched_since(&before));
+            [touched.read, touched.written].iter().for_each(|it| rows.merge(it));
+            if late.extract_if(.., |it| it.concerns(&rows)).count() == 0 {
+                self.command("RELEASE amalgam_trial").await?;
+                if done.is_err() {
+                    // As after any error that its client may survive.
+                    self.command("SAVEPOINT amalgam").await?;
+                }
+                return done;
+            }
+            self.command("ROLLBACK TO amalgam_trial; RELEASE amalgam_trial").await?;
+            self.note_undone(&numbers).await?;
+            self.catch_up_with(&rows).await?;
+        }
     }
 
-    /// All that it can touch. Parsing locks each table that it names, also through a view.
-    async fn foresee(&self, query: Query<'_>) -> Result<Reach, Trouble> {
-        let (connection, parsed) = (self.connection, self.adapter.texts.parse(query.text));
-        connection.forget_statement(query.text);
-        let statement = query.parse(connection).await?;
-        let (code, mut reach) =
-            (Code::after(query, connection).await?, Scans::look(connection).await?.locked());
+    /// All that it can touch, if a trial is needless or could not be undone.
+    async fn foresee(&self, query: Query<'_>) -> Result<Option<Reach>, Trouble> {
+        let (connection, mut rows) = (self.connection, Reach::default());
+        if query.is_setting() {
+            return Ok(Some(rows));
+        }
+        // At any other level, later statements would keep this one's snapshot.
+        if connection.texts("SHOW transaction_isolation").await?.concat() != ["read committed"]
+            || !query.begins_with(&TRIED)
+            || self.may_move_cursor(query).await?
+            || outsiders::are_possible(connection).await? && {
+                let code = Code::before(query, connection).await?;
+                code.has_functions || code.is_opaque()
+            }
+        {
+            rows.add_everything();
+            return Ok(Some(rows));
+        }
+        self.command("SAVEPOINT amalgam").await?;
+        let rows = self.keys_read_by(query).await.unwrap_or_default();
+        self.undo_and_lock(query, &Default::default()).await.map(|()| rows)
+    }
+
+    async fn keys_read_by(&self, query: Query<'_>) -> Result<Option<Reach>, Trouble> {
+        let parsed = self.adapter.texts.parse(query.text);
+        let Some(shape) = parsed.shape.as_ref().filter(|it| it.verb == Verb::Select) else {
+            return Ok(None);
+        };
+        let statement = query.parse(self.connection).await?;
         let arguments = Arguments { values: query.parameters, types: Some(statement.params()) };
-        if let Some(shape) = &parsed.shape
-            && let Some(keyed) = self.describe(shape).await?.filter(Keyed::is_plain)
-            && shape.verb == Verb::Select
-        {
-            return Ok(keyed.naming(arguments).reach());
-        }
-        let heirs = connection.query(HEIRS, &[&reach.ids()]).await?;
-        heirs.iter().for_each(|it| reach.add(it.get(0), None));
-        if code.has_functions
-            || query.has_write() && heirs.iter().any(|it| it.get(1))
-            || code.is_dynamic()
-            || code.names.iter().any(|it| it.starts_with("lo_") || it.contains("_to_xml"))
-        {
-            reach.add_everything();
-        } else if query.has_write() {
-            connection
-                .query(TIED, &[&reach.ids()])
-                .await?
-                .iter()
-                .for_each(|it| reach.add(it.get(0), None));
-        }
-        Ok(reach)
+        Ok(self
+            .describe(shape)
+            .await?
+            .filter(Keyed::is_plain)
+            .map(|it| it.naming(arguments).reach()))
     }
 
     /// Keeps an error from undoing more than this statement, if its client can go on.

@@ -153,3 +153,56 @@ async fn an_unlocked_statement_waits_for_a_write_in_doubt_that_no_text_shows() {
     }
     assert!(passed.is_empty(), "{passed:#?}");
 }
+
+#[tokio::test]
+async fn a_transaction_in_doubt_holds_up_no_function_that_reads_other_tables() {
+    let mut fleet = Fleet::start(2).await;
+    let schema = "CREATE TABLE posts (n int);
+        CREATE FUNCTION size(name text) RETURNS bigint LANGUAGE plpgsql AS $$DECLARE n bigint; BEGIN
+            EXECUTE 'SELECT count(*) FROM ' || name INTO n; RAISE division_by_zero;
+            EXCEPTION WHEN division_by_zero THEN RETURN n; END$$";
+    fleet.alter(schema).await;
+    for locks_reads in [true, false] {
+        if !locks_reads {
+            fleet.stop_service(1).await;
+            fleet.wait_for_servers(1, 1).await;
+            fleet.serve(1, fleet.database(1).with_unlocked_reads());
+            fleet.settle().await;
+        }
+        for (text, waits) in [
+            ("INSERT INTO posts SELECT size('posts')", false),
+            ("SELECT size('cells')", true),
+            ("SELECT size('cells') / 0", true),
+        ] {
+            let write = "UPDATE cells SET n = n + 1 WHERE id > 8";
+            let waited = waits_for(&fleet, write, &format!("unlocked {text}")).await;
+            assert_ne!(waited, Some(!waits), "{text}, {locks_reads}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_that_an_earlier_run_left_in_doubt_holds_up_only_its_tables() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.alter("CREATE TABLE posts (id int PRIMARY KEY)").await;
+    for (id, (lines, waits)) in (10..).zip([
+        ("SELECT FROM posts WHERE id = 1\nunlocked TABLE posts", false),
+        ("SELECT FROM cells WHERE id = NEW", true),
+        ("unlocked SELECT FROM cells WHERE id = NEW", true),
+        ("unlocked TABLE cells", true),
+    ]) {
+        let (late, commit) =
+            fleet.leave_in_doubt(&format!("INSERT INTO cells VALUES ({id})")).await;
+        fleet.stop_service(1).await;
+        fleet.wait_for_servers(1, 1).await;
+        fleet.start_service(1);
+        fleet.wait_for_servers(1, 2).await;
+        let lines =
+            format!("SET LOCAL lock_timeout = 1\n{}", lines.replace("NEW", &id.to_string()));
+        let reason = sql(&*fleet.begin().await, 1, &lines).await.err().and_then(|it| it.reason());
+        late.deliver();
+        commit.await.unwrap().expect("it was held up until the votes' time had run out");
+        assert_eq!(reason, waits.then_some(Reason::Conflict), "{lines}");
+        fleet.settle().await;
+    }
+}

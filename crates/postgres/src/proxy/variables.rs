@@ -91,7 +91,8 @@ impl Variables {
         let adapter = proxy.adapter()?;
         if adapter.promises.has_unguarded() {
             // A commit that has been acknowledged may have changed the defaults.
-            _ = timeout(COURTESY, adapter.promises.catch_up()).await;
+            _ = timeout(COURTESY, adapter.promises.catch_up(|it| it.concerns(&Default::default())))
+                .await;
         }
         let isolation = adapter.control.connection().await.map_err(report)?.isolation.clone();
         let served = values.look(proxy, "", &["session_user", "current_database()"]).await?;
