@@ -80,6 +80,8 @@ pub struct Table {
     pub can_lock: bool,
     /// All this could change with a function, a cast or a domain that the statement does not name.
     pub rests_on_code: bool,
+    /// The statement names a function of the user's.
+    pub calls_code: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -145,6 +147,7 @@ impl Table {
             can_defer: row.get("can_defer"),
             can_lock: row.get("can_lock"),
             rests_on_code: row.get("rests_on_code"),
+            calls_code: row.get("calls_code"),
         };
         let inserted = shape.insert.iter().flat_map(|it| &it.columns);
         let mut named = shape.assigned.iter().map(|it| &it.0).chain(inserted).chain(&shape.fields);
@@ -178,7 +181,8 @@ fn question(shape: &Shape) -> String {
                 CASE WHEN relkind = 'p' OR relrowsecurity THEN false ELSE {after_the_lock} END AS after_the_lock,
                 {is_aggregated} AS is_aggregated,
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = t.oid AND tgdeferrable) AS can_defer,
-                has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code
+                has_table_privilege(t.oid, '{rights}') AS can_lock, {RESTS_ON_CODE} AS rests_on_code,
+                EXISTS (SELECT FROM pg_proc WHERE proname = ANY({calls}) AND oid >= 16384) AS calls_code
          FROM pg_class t, {COLUMNS_AND_KEYS}
          WHERE t.oid = to_regclass({}) AND t.oid >= 16384 AND relkind IN ('r', 'p') AND relname <> 'amalgam_commits'
            AND NOT (relhassubclass AND relkind = 'r' OR relhasrules) AND NOT {HAS_UNNAMED_CALLS}

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use tokio_postgres::Row;
+
 use crate::{
     connection::{Connection, Trouble},
     lexer::{Kind, Lexeme, lex},
@@ -20,8 +22,8 @@ const ATTACHED: &str = "
     WITH held AS MATERIALIZED (SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
     attached (id, is_for_writes, tree, rule, expression) AS (
         SELECT ev_class, ev_type <> '1', ev_action::text, oid, NULL::pg_node_tree FROM pg_rewrite WHERE oid >= 16384
-        UNION ALL SELECT tgrelid, true, concat(':funcid ', tgfoid, ' ', tgqual), NULL, NULL FROM pg_trigger
-                  WHERE tgfoid >= 16384
+        UNION ALL SELECT tgrelid, true, concat(':deferred ', tginitdeferred, ' :funcid ', tgfoid, ' ', tgqual), NULL, NULL
+                  FROM pg_trigger WHERE tgfoid >= 16384
         UNION ALL SELECT adrelid, true, adbin::text, NULL, adbin FROM pg_attrdef
         UNION ALL SELECT conrelid, true, conbin::text, NULL, conbin FROM pg_constraint
                   WHERE oid >= 16384 AND conbin IS NOT NULL
@@ -69,6 +71,8 @@ pub struct Code {
     pub names: BTreeSet<String>,
     /// It has a function of the user's.
     pub has_functions: bool,
+    /// The same, without the triggers that are left for the end.
+    pub has_immediate_functions: bool,
     /// Some is volatile, and in a language that the adapter cannot read.
     is_foreign: bool,
     /// Some may read tables from a parallel worker.
@@ -118,6 +122,8 @@ impl Code {
         let (mut rows, mut found) =
             (connection.query(ATTACHED, &[&is_wide]).await?, BTreeSet::new());
         let (mut asked_words, mut asked_ids) = Default::default();
+        let is_deferred = |it: &mut Row| it.get::<_, &str>(1).starts_with(":deferred t");
+        let mut deferred = Some(Vec::from_iter(rows.extract_if(.., is_deferred)));
         loop {
             for row in &rows {
                 let source: String = row.get(0);
@@ -129,7 +135,9 @@ impl Code {
             let (new_words, new_ids) =
                 (Vec::from_iter(&words - &asked_words), Vec::from_iter(&ids - &asked_ids));
             if new_words.is_empty() && new_ids.is_empty() {
-                break;
+                let Some(rest) = deferred.take() else { break };
+                (code.has_immediate_functions, rows) = (!found.is_empty(), rest);
+                continue;
             }
             (asked_words, asked_ids) = (words.clone(), ids.clone());
             rows = connection.query(FUNCTIONS, &[&is_wide, &new_words, &new_ids]).await?;

@@ -8,7 +8,10 @@
 //! Only an error can, since PostgreSQL checks a constraint without waiting. So after an error the
 //! statement waits for all that has been voted for, and runs once more.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use amalgam::{Caller, Reason};
 use tokio_postgres::error::SqlState;
@@ -109,6 +112,9 @@ impl Locking<'_> {
                     return self.naming_row(query, keyed, self.persist(query, Way::Scanning)).await;
                 }
             };
+            if keyed.table.rests_on_code || keyed.table.calls_code {
+                self.claim_functions().await?;
+            }
             let (done, is_open) = (locking.run_keyed(query, &keyed).await, keyed.is_open());
             match done {
                 Ok(Some(done)) if is_open => {
@@ -305,6 +311,10 @@ impl Locking<'_> {
     async fn persist(&self, query: Query<'_>, mut way: Way) -> Result<Done, Trouble> {
         self.note_unkeyed();
         self.approach_catalog(query).await?;
+        if matches!(way, Way::Scanning) && query.mentions("constraints") {
+            // Deferred triggers may run from now on.
+            self.claim_functions().await?;
+        }
         let mut is_caught_up = self.adapter.promises.is_caught_up();
         loop {
             let numbers = self.numbers_for(query).await?;
@@ -359,6 +369,7 @@ impl Locking<'_> {
             self.part.rows.absences.check(self.connection, None).await?;
             self.command("ROLLBACK TO amalgam; RELEASE amalgam").await?;
         }
+        let era = self.adapter.promises.era.load(Relaxed);
         let before = Scans::look(self.connection).await?;
         self.part.rows.absences.forget(|table| before.covers(table));
         if query.is_read_only() {
@@ -416,6 +427,15 @@ impl Locking<'_> {
             && !self.claimant().has_absence_in(CATALOG)
         {
             unlocked.insert(CATALOG.into(), Need::Read);
+        }
+        if code.has_immediate_functions || code.is_dynamic() {
+            self.claim_functions().await?;
+            // One may have been replaced before that claim, so it runs again.
+            if era != self.adapter.promises.era.load(Relaxed)
+                && !self.claimant().has_absence_in(CATALOG)
+            {
+                unlocked.insert(CATALOG.into(), Need::Read);
+            }
         }
         let done = done.map(|done| Done { may_have_written, touched, code: Some(code), ..done });
         if let Some(need) = after.large_objects_since(&before)

@@ -60,6 +60,7 @@ pub struct Part {
     /// The proxy owns its transaction.
     pub is_unjoined: AtomicBool,
     pub has_changed_catalog: AtomicBool,
+    pub has_changed_functions: AtomicBool,
     pub savepoints: Mutex<Savepoints>,
     pub afterwards: Mutex<Afterwards>,
     /// True once its owner has asked to commit, and false if it has ended before that.
@@ -145,7 +146,7 @@ impl Part {
             savepoints,
             afterwards,
             is_asked,
-
+            has_changed_functions: false.into(),
             state,
             loan,
             has_ended,

@@ -16,7 +16,7 @@ use crate::{
     locking::HIDERS,
     query::Query,
     reach::Reach,
-    schema::CATALOG,
+    schema::{CATALOG, FUNCTIONS},
     tables::{Need, Tables},
 };
 
@@ -27,7 +27,7 @@ const CATALOG_ID: u32 = 1259;
 
 /// A partition goes by the name of its whole table. Ids below 16384 are PostgreSQL's own. What the
 /// transaction has dropped shows only by its lock, and has no name. Large objects are in two tables, each with an index.
-/// Their owners are in 1214, which no change to the catalog writes alone.
+/// Their owners are in 1214, which no change to the catalog writes alone. [`FUNCTIONS`] are in 1255, 2605, 2617 and 3501.
 const LOOK: &str = "
     WITH held AS MATERIALIZED (
         SELECT locktype, relation, mode FROM pg_locks WHERE pid = pg_backend_pid()),
@@ -56,6 +56,8 @@ const LOOK: &str = "
     CROSS JOIN (SELECT (SELECT sum(pg_stat_get_xact_numscans(id))::bigint
                         FROM unnest('{2613, 2683, 2995, 2996}'::oid[]) AS id) AS object_scans,
                        pg_stat_get_xact_tuples_inserted(2995) AS objects_made,
+                       (sum(writes - pg_stat_get_xact_tuples_inserted(oid))
+                        FILTER (WHERE oid IN (1255, 2605, 2617, 3501)))::bigint AS function_writes,
                        (sum(writes) FILTER (WHERE oid IN (2613, 2995)))::bigint AS object_writes,
                        (sum(writes) FILTER (WHERE oid NOT IN (2613, 2995, 1214)))::bigint AS catalog_writes
                 FROM pg_class, LATERAL (SELECT pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
@@ -90,7 +92,9 @@ const WRITTEN: &str = "
       AND t.oid = coalesce(pg_partition_root(relation), relation) AND relkind IN ('r', 'p')
     UNION SELECT CASE WHEN oid IN (2613, 2995) THEN $1 ELSE $2 END FROM pg_class
     WHERE oid < 16384 AND oid <> 1214 AND relkind = 'r' AND 0 <
-        pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)";
+        pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)
+    UNION SELECT $3 FROM unnest('{1255, 2605, 2617, 3501}'::oid[]) AS id
+    WHERE 0 < pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)";
 
 /// The modes that keep all writers out.
 const COVERING: [&str; 4] =
@@ -104,7 +108,7 @@ pub async fn is_covered(connection: &Connection, table: &str) -> Result<bool, Tr
 /// The tables that the transaction may have written.
 pub async fn written_tables(connection: &Connection) -> Result<Vec<String>, Trouble> {
     Ok(connection
-        .query(WRITTEN, &[&LARGE_OBJECTS, &CATALOG])
+        .query(WRITTEN, &[&LARGE_OBJECTS, &CATALOG, &FUNCTIONS])
         .await?
         .iter()
         .map(|row| row.get(0))
@@ -124,6 +128,7 @@ pub struct Scans {
     is_read_committed: bool,
     objects_made: i64,
     catalog_writes: i64,
+    function_writes: i64,
     /// How many it has read as if they were tables.
     sequences: i64,
 }
@@ -205,6 +210,7 @@ impl Scans {
             is_read_committed: rows[0].get::<_, &str>("isolation") == "read committed",
             objects_made: rows[0].get("objects_made"),
             catalog_writes: rows[0].get("catalog_writes"),
+            function_writes: rows[0].get("function_writes"),
             sequences: rows[0].get("sequences"),
             cursors,
             object_scans,
@@ -252,6 +258,7 @@ impl Scans {
         tables
             .chain((self.object_writes != before.object_writes).then_some(LARGE_OBJECTS))
             .chain((self.catalog_writes != before.catalog_writes).then_some(CATALOG))
+            .chain((self.function_writes != before.function_writes).then_some(FUNCTIONS))
     }
 
     pub fn large_objects_since(&self, before: &Self) -> Option<Need> {

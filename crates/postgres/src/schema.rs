@@ -11,11 +11,18 @@ use crate::{
     claims::Claim,
     code::{Code, DEFINITIONS, names_in},
     connection::Trouble,
+    lexer::lex,
     locking::Locking,
+    part::Part,
     query::Query,
 };
 
 pub const CATALOG: &str = "the catalog";
+/// The part of it that a statement reads by running it, and that PostgreSQL does not lock: functions, operators,
+/// casts and the labels of enums. To add one changes nothing there.
+pub const FUNCTIONS: &str = "the functions";
+/// What `IF EXISTS` reads. Those who say that take turns, since most go on to change it.
+const NAMES: &str = "the names in the catalog";
 
 /// The beginnings of names that may read it.
 const READERS: [&str; 6] = [
@@ -65,18 +72,39 @@ impl Locking<'_> {
         {
             self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await?;
         }
+        if tables.extract_if(.., |it| *it == FUNCTIONS).count() > 0
+            && !self.part.has_changed_functions.swap(true, Relaxed)
+        {
+            self.wait(self.claimant().wait_for(vec![Claim::any(FUNCTIONS)])).await?;
+        }
         self.wait(self.claimant().take(tables.into_iter().map(Claim::any).collect())).await
     }
 
     /// For a transaction that is about to commit.
     pub async fn claim_catalog(&self) -> Result<(), Trouble> {
-        let claim = self.part.has_changed_catalog.load(Relaxed).then(|| Claim::any(CATALOG));
-        self.wait(self.claimant().take(Vec::from_iter(claim))).await
+        let Part { has_changed_catalog: catalog, has_changed_functions: functions, .. } = self.part;
+        let all = [(CATALOG, catalog), (NAMES, catalog), (FUNCTIONS, functions)];
+        let claims =
+            Vec::from_iter(all.iter().filter(|it| it.1.load(Relaxed)).map(|it| Claim::any(it.0)));
+        self.wait(self.claimant().take(claims)).await
+    }
+
+    /// Keeps the user's functions as they are now.
+    pub async fn claim_functions(&self) -> Result<(), Trouble> {
+        let claim = Claim::absence(FUNCTIONS, std::iter::empty(), false);
+        Box::pin(self.claim_absences(vec![claim], &Default::default())).await
     }
 
     /// Does what the text alone shows to be needed. That spares a reader its second run. And a writer does not then
     /// wait with a table that a reader may want.
     pub async fn approach_catalog(&self, query: Query<'_>) -> Result<(), Trouble> {
+        if query.begins_with(&DEFINITIONS) && lex(query.text).any(|it| it.is("if")) {
+            self.claim_absences(
+                vec![Claim::absence(NAMES, std::iter::empty(), true)],
+                &Default::default(),
+            )
+            .await?;
+        }
         if query.begins_with(&DEFINITIONS) && !self.part.has_changed_catalog.load(Relaxed) {
             self.wait(self.claimant().wait_for(vec![Claim::any(CATALOG)])).await
         } else if may_read(&Code::shown_by(query), query) {

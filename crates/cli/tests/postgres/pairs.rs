@@ -185,3 +185,31 @@ async fn the_reader_of_a_view_that_is_refreshed_concurrently_does_not_commit() {
         assert_eq!(ended.unwrap_err().reason(), Some(Reason::Conflict));
     }
 }
+
+#[tokio::test]
+async fn a_migration_waits_for_those_who_have_relied_on_what_it_changes() {
+    let fleet = Fleet::start(4).await;
+    let define =
+        |name, it| format!("CREATE OR REPLACE FUNCTION {name}() RETURNS int IMMUTABLE RETURN {it}");
+    fleet.alter(&format!("{}; CREATE VIEW scaled AS SELECT factor()", define("factor", 1))).await;
+    let (replace, mut wrong) = (define("factor", 100), Vec::new());
+    for (read, write, must_wait) in [
+        ("SELECT factor()", &*replace, true),
+        ("TABLE scaled", &replace, true),
+        ("SELECT n * factor() FROM cells WHERE id = 0", &replace, true),
+        ("SELECT factor()", &format!("unlocked {replace}"), true),
+        (
+            "DROP TABLE IF EXISTS a\nCREATE TABLE b ()",
+            "DROP TABLE IF EXISTS b\nCREATE TABLE a ()",
+            true,
+        ),
+        ("SELECT factor()", &define("other", 1), false),
+        ("SELECT count(*) FROM cells", &replace, false),
+    ] {
+        fleet.settle().await;
+        wrong.extend(
+            (waits(&fleet, read, write).await != must_wait).then(|| format!("{read}; {write}")),
+        );
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
