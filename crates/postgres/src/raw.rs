@@ -127,6 +127,15 @@ impl Answer {
         Self { tag, ..Self::default() }
     }
 
+    /// Takes up to so many of its first rows, and counts them.
+    pub fn take_rows(&mut self, limit: usize) -> (usize, BytesMut) {
+        let ends =
+            std::iter::successors(Some(0), |&end| Some(end + whole_message(&self.rows[end..])?));
+        let (count, end) =
+            ends.enumerate().take_while(|it| it.0 <= limit).last().unwrap_or_default();
+        (count, self.rows.split_to(end))
+    }
+
     pub fn copy_columns(&self) -> Option<Vec<FieldDescription>> {
         let copy = |it: &FieldDescription| {
             FieldDescription::new(

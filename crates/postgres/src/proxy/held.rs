@@ -8,7 +8,7 @@ use super::{
     commands::unsupported,
     session::{Binding, Session, Statement},
 };
-use crate::{lexer::lex, raw::Answer, report::Report, shape::quote, socket::whole_message};
+use crate::{lexer::lex, raw::Answer, report::Report, shape::quote};
 
 #[derive(Default)]
 pub struct Held {
@@ -60,12 +60,9 @@ impl Held {
             );
         };
         let rest = self.cursors.get_mut(&name).expect("it has just been found");
-        let ends =
-            std::iter::successors(Some(0), |&end| Some(end + whole_message(&rest.rows[end..])?));
-        let (count, end) =
-            ends.enumerate().take_while(|it| it.0 <= limit).last().unwrap_or_default();
+        let (count, rows) = rest.take_rows(limit);
         let mut answer = Answer::tagged(format!("FETCH {count}"));
-        (answer.columns, answer.rows) = (rest.copy_columns(), rest.rows.split_to(end));
+        (answer.columns, answer.rows) = (rest.copy_columns(), rows);
         Ok(Some(answer))
     }
 }

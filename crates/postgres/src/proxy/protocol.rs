@@ -24,6 +24,7 @@ use super::{
     session::{Binding, Session, Statement},
 };
 use crate::{
+    lexer::lex,
     query::Query,
     raw::{Answer, Parameter},
     report::Report,
@@ -309,6 +310,9 @@ impl<'a> Conversation<'a> {
             self.session.check_not_failed(&statement.command)?;
             self.run_bound_queries().await?;
         }
+        if let Some(answer) = self.move_portal(&statement.text) {
+            return Ok(answer);
+        }
         let mut answer = self.session.execute(statement, binding, self.client).await?;
         match &statement.command {
             Command::Commit | Command::Rollback | Command::CloseAll => self.portals.clear(),
@@ -323,6 +327,21 @@ impl<'a> Conversation<'a> {
         }
         self.client.send_notices(&mut answer.notices);
         Ok(answer)
+    }
+
+    /// SQL can name a portal as a cursor, which is how asyncpg skips rows.
+    fn move_portal(&mut self, text: &str) -> Option<Answer> {
+        lex(text).next().filter(|it| it.is("move"))?;
+        let [_, way, count, name] = Vec::from_iter(lex(text))[..] else { return None };
+        let count = if count.is("all") { usize::MAX } else { count.source.parse().ok()? };
+        let rest = self.portals.get_mut(&Some(name.name().into()))?.answer.as_mut()?;
+        (way.is("forward") && count > 0).then(|| {
+            let moved = rest.take_rows(count).0;
+            if rest.tag.starts_with("SELECT") {
+                rest.tag = format!("SELECT {}", rest.count().saturating_sub(moved as u64));
+            }
+            Answer::tagged(format!("MOVE {moved}"))
+        })
     }
 
     /// In PostgreSQL, a query sees the rows as they were at its `Bind`. Any other statement begins at its `Execute`.

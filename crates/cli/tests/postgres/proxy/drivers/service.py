@@ -160,6 +160,10 @@ class Asyncpg:
             assert tuple(await db.fetchrow(query, *VALUES)) == VALUES
             rows = db.cursor("SELECT generate_series(1, 6)", prefetch=2)
             assert [it[0] async for it in rows] == [1, 2, 3, 4, 5, 6]
+            cursor = await db.cursor("SELECT generate_series(1, 6)")
+            assert await cursor.forward(2) == 2
+            assert (await cursor.fetchrow())[0] == 3
+            assert await cursor.forward(9) == 3
 
         self.run(work)
 
