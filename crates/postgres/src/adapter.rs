@@ -10,7 +10,7 @@ use std::{
 };
 
 use amalgam::{
-    Bytes, Caller, Result, TxnId, Vote,
+    Bytes, Caller, Reason, Result, TxnId, Vote,
     locks::Blockers,
     server::{Server, Visit},
 };
@@ -35,7 +35,7 @@ use crate::{
     restore_points::RestorePoints,
     restores::Restores,
     timelines::Timelines,
-    watch::Watch,
+    watch::{Watch, blockers_of},
 };
 
 /// A transaction that PostgreSQL has ended gets this long to hear why, since that may be a deadlock.
@@ -43,6 +43,9 @@ const NEWS_TIME: Duration = Duration::from_millis(100);
 
 /// An outcome that takes longer may be in doubt.
 const USUAL_COMMIT: Duration = Duration::from_millis(200);
+
+/// The daemon gives last calls and votes 3 s in all, and then knows no better reason than a timeout.
+const LAST_CALL_PATIENCE: Duration = Duration::from_millis(2500);
 
 /// What the handlers and the background tasks share.
 pub struct Adapter {
@@ -242,7 +245,22 @@ impl Server for Postgres {
     }
 
     async fn last_call(&self, txn: Caller) -> Result<()> {
-        Ok(self.join(&txn).run_deferred(&self.adapter, &txn).await?)
+        let (adapter, part) = (&*self.adapter, self.join(&txn));
+        let is_blocked = async {
+            tokio::time::sleep(LAST_CALL_PATIENCE).await;
+            !Box::pin(blockers_of(adapter, txn.id())).await.is_empty()
+        };
+        // It is dropped only after the part has failed, or its reason would come first.
+        let checks = std::pin::pin!(part.run_deferred(adapter, &txn));
+        tokio::select! {
+            done = checks => Ok(done?),
+            true = is_blocked => {
+                let why = "at its commit, a deferred check or a change to the catalog waited for another \
+                           transaction, and the votes have only 3 s. To wait longer for a check, end with \
+                           SET CONSTRAINTS ALL IMMEDIATE";
+                Err(part.fail(adapter.place.explain(&Trouble::Refused(Reason::Conflict, why.into()))).into())
+            }
+        }
     }
 
     async fn vote(&self, txn: Caller) -> Vote {

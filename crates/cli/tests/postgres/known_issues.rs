@@ -1,7 +1,5 @@
 //! Faults that are still open. Each test is expected to fail.
 
-use amalgam::Reason;
-
 use crate::{
     failover::bump_both,
     fleet::{Fleet, assert_broken, first_abort, get, sql, tea},
@@ -20,7 +18,7 @@ async fn a_table_that_was_emptied_and_filled_from_an_older_dump_is_refused() {
 
 // Known issue: journal/bugs/postgres-deferred-wait-times-out.md
 #[tokio::test]
-#[should_panic(expected = "it timed out long before its deadline")]
+#[should_panic(expected = "it aborted long before its deadline")]
 async fn a_deferred_constraint_may_wait_until_its_deadline() {
     let fleet = Fleet::start(2).await;
     fleet.alter("CREATE TABLE notes (cell int REFERENCES cells INITIALLY DEFERRED)").await;
@@ -28,8 +26,7 @@ async fn a_deferred_constraint_may_wait_until_its_deadline() {
     sql(&holder, 1, "SELECT FROM cells WHERE id = 0 FOR UPDATE").await.unwrap();
     let commit = fleet.commit("INSERT INTO notes VALUES (0)");
     let ended = tokio::time::timeout(crate::fleet::LIMIT / 2, commit).await;
-    let reason = ended.ok().and_then(Result::err).and_then(|it| it.reason());
-    assert_ne!(reason, Some(Reason::Timeout), "it timed out long before its deadline");
+    assert!(ended.is_err(), "it aborted long before its deadline");
 }
 
 // Known issue: journal/bugs/postgres-sharer-of-an-unknown-row.md

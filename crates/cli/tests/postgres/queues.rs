@@ -206,3 +206,14 @@ async fn a_transaction_that_an_earlier_run_left_in_doubt_holds_up_only_its_table
         fleet.settle().await;
     }
 }
+
+#[tokio::test]
+async fn a_deferred_constraint_that_cannot_wait_any_longer_says_why() {
+    let fleet = Fleet::start(2).await;
+    fleet.alter("CREATE TABLE notes (cell int REFERENCES cells INITIALLY DEFERRED)").await;
+    let holder = fleet.begin().await;
+    sql(&holder, 1, "SELECT FROM cells WHERE id = 0 FOR UPDATE").await.unwrap();
+    let error = fleet.commit("INSERT INTO notes VALUES (0)").await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Conflict), "{error}");
+    assert!(error.to_string().contains("SET CONSTRAINTS"), "{error}");
+}
