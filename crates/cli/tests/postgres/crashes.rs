@@ -282,3 +282,37 @@ async fn lose_the_birth_host(death: Fault) {
     }
     assert_eq!([fleet.read(1, 0).await, fleet.read(2, 0).await], [1, 0]);
 }
+
+/// PostgreSQL's log writer stands still, so whatever no transaction forces stays in memory, and dies with it.
+#[tokio::test]
+async fn a_commit_survives_the_loss_of_all_that_postgres_has_not_forced() {
+    let mut fleet = Fleet::start(2).await;
+    fleet.alter("ALTER ROLE clerk SET synchronous_commit = off").await;
+    for (commits, has_ended) in (1..).zip([false, true, false]) {
+        let writer = "SELECT pid::text FROM pg_stat_activity WHERE backend_type = 'walwriter' AND wait_event_type = 'Activity'";
+        let admin = fleet.session(1, "postgres").await;
+        let mut rows = Vec::new();
+        eventually(async || {
+            rows = admin.query(writer, &[]).await.unwrap();
+            !rows.is_empty()
+        })
+        .await;
+        crate::fleet::signal("-STOP", rows[0].get(0));
+        let txn = bump_both(&fleet).await;
+        let end = fleet.wire(1).hold("End");
+        txn.commit().await.unwrap();
+        let mut end = Some(end.await);
+        if let Some(end) = end.take_if(|_| has_ended) {
+            end.deliver();
+            eventually(async || fleet.prepared(1).await.is_empty()).await;
+        }
+        fleet.stop_service(1).await;
+        fleet.databases.kill(index(1));
+        fleet.cluster.heal(fleet.cluster.apply(Fault::KillManager, &[1]).unwrap()).unwrap();
+        drop(end);
+        fleet.start_service(1);
+        fleet.databases.revive(index(1)).unwrap();
+        assert_eq!([fleet.read(1, 0).await, fleet.read(2, 0).await], [commits; 2]);
+        fleet.settle().await;
+    }
+}

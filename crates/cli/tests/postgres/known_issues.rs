@@ -2,7 +2,7 @@
 
 use crate::{
     failover::bump_both,
-    fleet::{Fleet, assert_broken, first_abort, get, sql, tea},
+    fleet::{Fleet, assert_broken, bump, first_abort, get, sql, tea},
 };
 
 // Known issue: journal/bugs/postgres-refilled-table-goes-unnoticed.md
@@ -42,4 +42,26 @@ async fn a_cycle_through_a_second_sharer_is_broken_although_nothing_names_its_ro
     tea(&writer).await.unwrap();
     let row = async { sql(&writer, 1, "UPDATE cells SET n = 1 WHERE id < 1").await.map(drop) };
     assert_broken("through a row that nothing names", first_abort(tea(&sharer), row).await);
+}
+
+// Known issue: journal/bugs/postgres-unlocked-read-sees-half-a-commit.md
+#[tokio::test]
+#[should_panic(expected = "it saw half of a commit")]
+async fn an_unlocked_read_fits_the_other_reads_of_its_transaction() {
+    let fleet = Fleet::start(2).await;
+    let reader = fleet.begin().await;
+    let first = sql(&reader, 1, &format!("unlocked {}", get(0))).await.unwrap();
+    bump_both(&fleet).await;
+    assert_eq!(sql(&reader, 2, &get(0)).await.unwrap(), first, "it saw half of a commit");
+}
+
+// Known issue: journal/bugs/postgres-doubt-holds-up-a-snapshot.md
+#[tokio::test]
+#[should_panic(expected = "it was held up")]
+async fn a_transaction_in_doubt_holds_up_no_snapshot_of_other_rows() {
+    let fleet = Fleet::start(2).await;
+    let (_late, _commit) = fleet.leave_in_doubt(&bump(0)).await;
+    let lines = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ\nSET LOCAL lock_timeout = 1\nunlocked SELECT 1";
+    let ended = sql(&*fleet.begin().await, 1, lines).await;
+    assert!(!ended.is_err_and(|it| it.to_string().contains("55P03")), "it was held up");
 }

@@ -466,3 +466,16 @@ async fn a_cursor_with_hold_outlives_its_commit() {
     )
     .await;
 }
+
+// Known issue: journal/bugs/postgres-unset-setting-reads-as-empty.md
+#[tokio::test]
+#[should_panic(expected = "it is not null")]
+async fn a_setting_that_only_another_client_has_made_is_null() {
+    let (fleet, proxy) = Proxy::start().await;
+    expect(&proxy.connect().await, &[("SET app.a = 1; SELECT current_setting('app.a')", "1")])
+        .await;
+    let value =
+        ask(&proxy.connect().await, "SELECT quote_nullable(current_setting('app.a', true))").await;
+    drop(fleet);
+    assert_ne!(value, "''", "it is not null");
+}
