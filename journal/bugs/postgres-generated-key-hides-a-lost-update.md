@@ -14,6 +14,8 @@ Before an `UPDATE` or `DELETE` by key that could meet such a row, the adapter as
 
 To veto every such update would have been shorter. But an ORM scans and then updates by key, and a call beside it often inserts.
 
+An independent check found that an earlier `UPDATE` which listed the key, while no row had it, made it pass for known. Only a statement that has written all its keys now counts.
+
 ## What it costs
 Four more round trips for such a statement, only where calls overlap and the transaction has inserted a row with an unknown key. A caller that has scanned a table must read its nested call's new row by key before it updates that.
 

@@ -165,18 +165,24 @@ impl Calls {
     }
 
     /// Whether the statement is sure to have changed no unnamed row.
-    fn note_names(&mut self, query: Query<'_>, touched: &Touched, older: &Reach) -> bool {
-        let Touched { changed, inserted, .. } = touched;
+    fn note_names(&mut self, query: Query<'_>, done: &Done, older: &Reach) -> bool {
+        let Touched { changed, inserted, .. } = &done.touched;
+        // A key that it has passed over may yet be, or already be, that of an unnamed row.
+        let has_written_all = |rows: &Reach| rows.size() == Some(done.count);
         let is_named = changed.size().is_some()
             && !query.begins_with(&["insert"])
             && (!self.unnamed.overlaps(changed)
                 || older.names_all_of(changed)
                 || self.named.names_all_of(changed));
-        match is_named && query.begins_with(&["update"]) {
+        match is_named && query.begins_with(&["update"]) && has_written_all(changed) {
             true => self.named.merge(changed),
             false => changed.ids().into_iter().for_each(|it| self.named.remove(it)),
         }
-        if inserted.size().is_some() { &mut self.named } else { &mut self.unnamed }.merge(inserted);
+        if has_written_all(inserted) {
+            self.named.merge(inserted);
+        } else if inserted.size().is_none() {
+            self.unnamed.merge(inserted);
+        }
         is_named
     }
 
@@ -189,7 +195,7 @@ impl Calls {
         older: &Reach,
     ) -> Result<(), Trouble> {
         let Touched { read, changed, inserted, .. } = &done.touched;
-        let is_named = self.note_names(query, &done.touched, older);
+        let is_named = self.note_names(query, done, older);
         // Beside hosts of an earlier release, any call may be a nested one.
         let has_lineage = self.by_number.values().all(|it| it.caller.has_lineage());
         let is_parallel =

@@ -469,6 +469,10 @@ async fn calls_that_overlap_lose_no_update_of_a_row_whose_key_was_generated() {
         ([scan, new, &set(99)], REFUSED),
         ([scan, new, "DELETE FROM cells WHERE id IN (0, 99)"], REFUSED),
         ([new, &bump(99), &set(99)], REFUSED),
+        (
+            [&format!("UPDATE cells SET n = 1 WHERE id IN (0, 99); {new}"), &bump(99), &set(99)],
+            REFUSED,
+        ),
         ([scan, new, &format!("{}; {}", set(0), set(0))], ""),
         ([&format!("{scan}; {}", set(0)), new, &set(0)], ""),
         ([new, &bump(0), &format!("{}; {}", bump(0), set(99))], ""),
