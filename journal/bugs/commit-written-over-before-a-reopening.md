@@ -15,7 +15,7 @@ A founding that is not proven names the last entry that was known to be committe
 One that does not, or that ends in that term beyond the list, is set aside with the alert. The last resort lists them too.
 
 ## What it costs
-Two optional fields, of up to 270 bytes, in the roster of such a group. A copy that ends more than 64 entries into the survivors' uncommitted tail raises the alert although it may be harmless.
+Two optional fields, of up to 270 bytes, in the roster of such a group. A copy that ends more than 64 entries into the survivors' uncommitted tail, but before its end, raises the alert although it may be harmless.
 Foundings of earlier builds have no list.
 
 ## Tests

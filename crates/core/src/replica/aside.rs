@@ -14,7 +14,7 @@ use amalgam_wire::{
 use super::{Replicas, consensus::are_forked, group::Group, store::handover};
 use crate::{Outbox, Time};
 
-/// A founding lists so many. A copy that ends beyond them cannot be compared, and is kept.
+/// A founding lists so many. A copy that ends between them and the founder's end cannot be compared, and is kept.
 const CHECKSUMS_MAX: usize = 64;
 
 impl Group {
@@ -49,7 +49,7 @@ impl Group {
             Some(founding) if applied.index > founding.after.index || self.has_overrun(roster) => {
                 Some("it has commits that were missing when the log was reopened or founded anew")
             }
-            Some(founding) if self.may_have_forked_from(founding) => Some(
+            Some(founding) if self.may_have_forked_from(founding, roster) => Some(
                 "its last entries, which may have been committed, may not be those with which the \
                  log was reopened or founded anew",
             ),
@@ -63,11 +63,12 @@ impl Group {
     }
 
     /// A ward that was set back writes other entries in the same term, so that positions alone show nothing.
-    fn may_have_forked_from(&self, founding: &Founding) -> bool {
+    fn may_have_forked_from(&self, founding: &Founding, roster: &Roster) -> bool {
         // Nothing for an entry that the founder knew to be committed. For any other, its point if that is listed.
         let unsure_at = |index: u64| {
             let at = index.checked_sub(founding.committed?)?.checked_sub(1)?;
-            Some(founding.checksums.get(at as usize).map(|&it| Point {
+            let at_end = roster.checksum.filter(|_| index == roster.after.index);
+            Some(founding.checksums.get(at as usize).copied().or(at_end).map(|it| Point {
                 position: Position { index, ..founding.after },
                 // Entries of the first version have no checksum.
                 checksum: (it != 0).then_some(it),

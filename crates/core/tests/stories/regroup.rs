@@ -920,6 +920,26 @@ fn the_last_resort_keeps_what_the_survivor_has_and_tells_nobody_until_that_is_du
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
 }
 
+#[test]
+fn exact_copies_of_a_long_uncommitted_tail_raise_no_alert_after_the_last_resort() {
+    let mut stage = Stage::new(8);
+    let server = stage.server(0, "s");
+    (1..4).for_each(|host| stage.crash(host));
+    for lsn in 0..100 {
+        stage.ask(server, Write { lsn, txn: None, data: vec![0; 10].into() });
+        stage.ask(server, Force { tag: lsn });
+    }
+    (1..4).for_each(|host| stage.swap_disk(host, MemoryStorage::new()));
+    stage.pass_ms(3000);
+    let now = stage.now;
+    stage.host(0).refound(now, 0, vec![0, 1, 2, 3]).unwrap();
+    stage.pass_ms(3000);
+    for host in 1..4 {
+        assert_eq!(stage.counter(host, "copies_set_aside"), 1);
+        assert_eq!(stage.host(host).replicas().copies_aside(), []);
+    }
+}
+
 /// For a moment it then has no replica at all.
 #[test]
 fn a_replacement_that_guards_nobody_can_give_up_its_own_replica() {
