@@ -99,7 +99,7 @@ async def outstay_grace(cluster, host, seconds):
 
 
 async def last_resort(cluster, ward, with_ward):
-    """Three replicas of a log are gone for good. The load has rested, so the fourth has all, and nothing may be lost."""
+    """All replicas of a log but one are gone for good. The load has rested, so that one has all, and nothing may be lost."""
     hosts = (await cluster.settle())["hosts"]
     groups = [{each} | {host["host"] for host in hosts if each in host["guards"]} for each in range(len(hosts))]
     lost = groups[ward] - {cluster.random.choice(sorted(groups[ward] - {ward})) if with_ward else ward}
@@ -120,7 +120,7 @@ async def last_resort(cluster, ward, with_ward):
         await cluster.fleet("replace", host, "--address", new_address(cluster), "--old-machine-is-off")
         await cluster.boot(host)
     await asyncio.sleep(2)
-    for group in (each for each, members in enumerate(groups) if len(members & lost) == 3):
+    for group in (each for each, members in enumerate(groups) if len(members - lost) == 1):
         cluster.expect("the exit code of refound without consent", 1, await refound(group))
         ready = await cluster.amalgam("fleet", "--dir", cluster.root / "fleet", "show")
         cluster.expect(f"the exit code of fleet show before {group} is founded anew", 1, ready.returncode)

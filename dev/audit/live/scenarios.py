@@ -172,13 +172,13 @@ def postgres_under_kills(seed):
 
 
 @scenario
-def fleet_grows_and_shrinks(seed):
-    trace = Trace(seed, 7, LONG_ENOUGH, founders=6, fleet_changes=True, settings=SLOW_COMMITS, needs={"commits": 1000})
-    removed, dead, drained = trace.random.sample(range(6), 3)
-    mixed_load(trace, 200, [host for host in range(6) if host not in (removed, dead)])
+def fleet_grows_and_shrinks(seed, founders=6, **header):
+    trace = Trace(seed, founders + 1, LONG_ENOUGH, founders=founders, fleet_changes=True, settings=SLOW_COMMITS, needs={"commits": 1000}, **header)
+    removed, dead, drained = trace.random.sample(range(founders), 3)
+    mixed_load(trace, 200, [host for host in range(founders) if host not in (removed, dead)])
 
     async def script(cluster):
-        for host in range(6):  # These go back to before the changes.
+        for host in range(founders):  # These go back to before the changes.
             await cluster.back_up(host)
         async with hail(cluster, KILLS, gap=1.5):
             await changes.add(cluster)
@@ -195,8 +195,8 @@ def fleet_grows_and_shrinks(seed):
 
 
 @scenario
-def machines_are_replaced(seed):
-    trace = Trace(seed, 6, LONG_ENOUGH, fleet_changes=True, settings="grace_s = 2\n", needs={"commits": 1000})
+def machines_are_replaced(seed, hosts=6, **header):
+    trace = Trace(seed, hosts, LONG_ENOUGH, fleet_changes=True, settings="grace_s = 2\n", needs={"commits": 1000}, **header)
     mixed_load(trace, 200)
     dead, paused, silent, *others = trace.random.sample(trace.hosts, 6)
     sleepers(trace, paused)
@@ -312,8 +312,8 @@ def python_browsers(seed):
 
 
 @scenario
-def last_resort(seed):
-    trace = Trace(seed, 6, LONG_ENOUGH, fleet_changes=True, needs={"commits": 500})
+def last_resort(seed, hosts=6, **header):
+    trace = Trace(seed, hosts, LONG_ENOUGH, fleet_changes=True, needs={"commits": 500}, **header)
     mixed_load(trace, 120)
     payloads(trace, 3, 200_000)
 

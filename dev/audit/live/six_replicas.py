@@ -11,7 +11,13 @@ from .cluster import Machine
 from .harms import cut_off, lose_power, members, supervised
 from .hazards import harms_at_random, hazard, loaded
 from .reverts import busy, kill_daemons, revert, rounds, soon, works_again
-from .scenarios import sleepers
+from .scenarios import (
+    fleet_grows_and_shrinks,
+    last_resort,
+    machines_are_replaced,
+    scenario,
+    sleepers,
+)
 
 OLD_OR_EMPTY = [("old", "old"), ("old", "empty"), ("empty", "empty")]
 
@@ -185,6 +191,21 @@ def six_with_an_old_majority(seed: str) -> Any:
             await asyncio.sleep(4)
 
     return trace, script
+
+
+@scenario
+def last_resort_among_six(seed: str) -> Any:
+    return last_resort(seed, 12, replicas=6)
+
+
+@scenario
+def machines_are_replaced_among_six(seed: str) -> Any:
+    return machines_are_replaced(seed, 8, replicas=6)
+
+
+@scenario
+def fleet_grows_and_shrinks_among_six(seed: str) -> Any:
+    return fleet_grows_and_shrinks(seed, 8, replicas=6)
 
 
 class Growth:
