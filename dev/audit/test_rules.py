@@ -9,7 +9,7 @@ from pathlib import Path
 import promises
 from record import MS, SECOND, Record, places, runs_agree
 from rules import RULES, judge
-from traffic import SERVICES, add, read, sleep
+from traffic import SERVICES, add, at_once, read, sleep
 from verdicts import PROMISES, Verdicts, is_known_by_chance
 
 A, B, P, Q, R, V = (0, 0, "a"), (1, 0, "b"), (0, 1, "p"), (1, 1, "q"), (1, 1, "r"), (3, 2, "v")
@@ -469,6 +469,20 @@ class Rules(unittest.TestCase):
             born_elsewhere(story)
             beside(story, kind, hosts, **fields)
             self.assertNotIn("cycles_are_broken", story.broken_rules())
+
+    def test_a_nested_call_waits_only_once_its_handler_has_slept(self):
+        other, wanted = (2, 0, "n"), add(P, 1)
+        for steps, is_late in (
+            ([read(other, sleep(1020 * MS), wanted)], False),
+            ([read(other, sleep(1010 * MS), wanted)], True),
+            ([read(other, wanted, sleep(2 * SECOND))], True),
+            ([read(other, at_once([sleep(2 * SECOND), wanted]))], True),
+            ([sleep(2 * SECOND), read(other, wanted)], True),
+        ):
+            story = Story()
+            slow_detector(story)
+            story.trace[6]["steps"][1:] = steps
+            self.assertEqual("cycles_are_broken" in story.broken_rules(), is_late, steps)
 
     def test_a_repeated_id_is_a_known_issue_only_if_its_second_owner_is_shown_nothing(self):
         for kind, shown, is_wrong in (("revert", False, False), ("revert", True, True), ("pause", False, True)):

@@ -1,6 +1,7 @@
 """Every cycle is broken in 3 s, only members of real cycles are victims, and the labels are true."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import product
 from math import inf
 
@@ -48,6 +49,19 @@ def victims_were_in_a_cycle(record):
             yield f"{name(victim)} died for {cycle}, whose waits never stood together"
 
 
+def naps_before(steps: list[dict], address: tuple, slept: int | None = None) -> Iterator[int]:
+    """For each step on this cell, the least time for which handlers sleep before its owner's call can reach it."""
+    for step in steps:
+        if step["op"] == "sleep" and slept is not None:
+            slept += step["us"]
+        elif "key" in step:
+            if cell(step) == address:
+                yield slept or 0
+            yield from naps_before(step.get("then", []), address, slept or 0)
+        for each in step.get("steps", ()):
+            yield from naps_before([each], address, slept)
+
+
 def long_waits(record):
     """(start, end, waiter, holder) for each wait on a holder that certainly lasted too long for a cycle."""
     holders, waiters, users = defaultdict(list), [], {}
@@ -65,8 +79,10 @@ def long_waits(record):
         call = (op for op in waiter["ops"] if op["sent_us"] == wanted["sent_us"] and op is not wanted)
         if wanted.get("nested") and any(users[cell(op)] == "several" for op in call):
             continue
+        steps = record.plans.get(waiter["id"], {}).get("steps", [])
+        reached = wanted["sent_us"] + min(naps_before(steps, cell(wanted)), default=0)
         for holder, held in holders[cell(wanted)]:
-            start, end = max(wanted["sent_us"], held["done_us"]), min(pending_until(waiter, wanted), holder["end_us"])
+            start, end = max(reached, held["done_us"]), min(pending_until(waiter, wanted), holder["end_us"])
             if holder is not waiter and "add" in (wanted["op"], held["op"]) and end - start > BROKEN_WITHIN:
                 yield start, end, waiter, holder
 
