@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import os
+from collections.abc import Callable
+from typing import Any
 
 from lures import browsers, lure
 from record import MS, SECOND, every_step
@@ -20,7 +22,7 @@ LONG_ENOUGH = 150
 SLOW_COMMITS = "force_pace_us = 20000\n"  # So that faults find transactions in doubt.
 
 
-def scenario(make):
+def scenario(make: Callable[..., Any]) -> Callable[..., Any]:
     SCENARIOS[make.__name__] = make
     return make
 
