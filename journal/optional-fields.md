@@ -9,6 +9,7 @@ Some fixes added optional fields that are sent whatever the fleet's version. Tha
 | `SameEpoch.unstarted` | An old host names nobody, so the census waits as before |
 | `Report.heirs` | `amalgam abort` does not follow a checkpoint, and says that it has aborted nothing |
 | `Known.may_be_lost`, `Verdict.may_be_lost` | An old daemon calls a lost commit aborted, as before |
+| `Accusation.is_polled` | An old root asks the cycle's servers again |
 | `Welcome.cluster` | It is absent, so a client knows no cluster's name |
 | `Bid.arbiter`, `Trust.known`, `DecreeFrame.slot` | Decrees are stored and passed on as signed bytes |
 | `Order.is_conditional` | The command trusts it only of a host that reports version 11 |

@@ -117,7 +117,8 @@ impl Confirmations {
         if planted!("no-confirmation") {
             return self.condemn(now, accusation);
         }
-        let unanswered = (0..2 * accusation.steps.len() as u32).collect();
+        let questions = 0..2 * accusation.steps.len() as u32;
+        let unanswered = questions.filter(|it| it % 2 == 1 || !accusation.is_polled()).collect();
         self.start(now, (accusation, accuser, onward), unanswered, post);
     }
 

@@ -4,7 +4,7 @@
 //! only neighbours would make bystanders look essential. So each claim is a node that leads both to
 //! its transaction and to the claim before it, and a wait needs just one edge, to the nearest.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use amalgam_wire::{
     TxnId,
@@ -266,6 +266,13 @@ impl Knots {
     /// How many waits count against the limits.
     pub fn waits(&self) -> usize {
         self.large().flatten().filter(|&&node| self.is_wait(node)).count()
+    }
+
+    /// How many servers have waits in them.
+    pub fn servers(&self) -> usize {
+        let waits = self.parts.iter().flatten().filter(|&&node| self.is_wait(node));
+        let ids = waits.map(|&node| self.graph[node].queue(&self.queues).id);
+        BTreeSet::from_iter(ids.map(|id| (id.host, id.reporter))).len()
     }
 
     /// The members without which they have no more waits and nodes than this: the youngest of the largest knots.

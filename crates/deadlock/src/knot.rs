@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use amalgam_wire::{
     Time, TxnId,
-    deadlock::{Accusation, Edge, Look, Precedence, Step},
+    deadlock::{Accusation, Claim, Edge, Look, Precedence, Queue, QueueId, Standing, Step},
 };
 use petgraph::{Direction::Incoming, graph::NodeIndex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -184,6 +184,55 @@ impl Knot {
         (culling.advance(), Some(culling).filter(|culling| !culling.is_done()))
     }
 
+    /// A queue for each edge at a lock, and for each wait at a pool, as far as there is room for so many edges.
+    pub fn single_waits(&self, mut take_room: impl FnMut(QueueId, usize) -> bool) -> Vec<Queue> {
+        let Self { graph, queues, .. } = self;
+        let obstacles = |node| graph.neighbors(node).filter(|&it| graph[it].role == Role::Obstacle);
+        let single = |wait: NodeIndex, blockers: &[NodeIndex]| {
+            let Queue { id, server, key, pool, .. } = graph[wait].queue(queues);
+            let holds = blockers.iter().map(|&it| (it, Standing::Holding));
+            let claims =
+                Vec::from_iter(holds.chain([(wait, Standing::Queued)]).map(|(node, standing)| {
+                    let &Claim { id, txn, age, .. } = graph[node].claim(queues);
+                    Claim {
+                        id,
+                        txn,
+                        age,
+                        exclusive: true,
+                        standing: standing.into(),
+                        ..Claim::default()
+                    }
+                }));
+            // Only at a pool does a holder wait for itself.
+            let pool = *pool || claims[0].txn == claims[1].txn;
+            Queue {
+                id: *id,
+                server: server.clone(),
+                key: key.clone(),
+                pool,
+                claims,
+                ..Queue::default()
+            }
+        };
+        let mut waits = Vec::new();
+        for wait in graph.node_indices() {
+            let (role, id) = (graph[wait].role, graph[wait].queue(queues).id);
+            if matches!(role, Role::Txn | Role::Obstacle) {
+                continue;
+            }
+            let mut next = Vec::from_iter(obstacles(wait));
+            if role == Role::PoolWait && !next.is_empty() && take_room(id, next.len()) {
+                waits.push(single(wait, &next));
+            }
+            while let Some(obstacle) = next.pop().filter(|_| role == Role::Wait && take_room(id, 1))
+            {
+                waits.push(single(wait, &[obstacle]));
+                next.extend(obstacles(obstacle));
+            }
+        }
+        waits
+    }
+
     pub fn finder(&self) -> CycleFinder {
         CycleFinder::new(&self.graph)
     }
@@ -320,7 +369,7 @@ impl Knot {
         }
         let look = self.look.into();
         let precedence = Precedence { look, youngest, age: victim.age, victim: victim.id };
-        Some(Accusation { steps, cycle_length, precedence, detours: Vec::new(), links: Vec::new() })
+        Some(Accusation { steps, cycle_length, precedence, ..Accusation::default() })
     }
 
     /// One wait with the edges that hold it, and the transactions that they lead to.

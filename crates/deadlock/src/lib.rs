@@ -5,7 +5,8 @@
 //!    `suspects`, within a `budget`. While waits last, `sweeps` also has some host make a `sweep`, which
 //!    pulls all of it, and is the guarantee.
 //! 3. `graph` finds the knots in what was pulled, and `knot` chooses their victims.
-//! 4. Each victim's root `confirm`s the cycle with all its servers and roots.
+//! 4. Each victim's root `confirm`s the cycle with all its servers and roots. While a server is doubted, a `poll`
+//!    also asks the servers first, and then picks a cycle.
 //!
 //! The first three steps work on stale copies and may be wrong. Only the last must be right. Where
 //! a link is cut, their letters find other `routes`.
@@ -21,6 +22,7 @@ mod graph;
 mod knot;
 mod outline;
 mod patience;
+mod poll;
 mod post;
 mod queues;
 mod routes;
@@ -350,6 +352,7 @@ impl Detector {
                 confirmations.pass_on((now, from, topic), ask, session, queues, post, out);
             }
             Kind::Testimony(testimony) => {
+                sweeps.handle_testimony(topic, testimony);
                 confirmations.handle_testimony(now, topic, testimony, txns, post, out);
             }
         }

@@ -24,6 +24,7 @@ use amalgam_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
+    poll::Poll,
     post::Post,
     routes::{Routes, direct, for_repeat},
     trees::Trees,
@@ -289,6 +290,14 @@ impl Sweep {
                 .gathered_at(self.last_turn, self.was_paused)
                 .first_without(Look::BlamelessHere, self.doubts(|host, user| (host, user)))
                 .first_without(Look::Blameless, self.doubts(|_, user| (0, user)))
+        })
+    }
+
+    /// A poll of what it has gathered, if any server is doubted.
+    pub fn poll(&self, now: Time) -> Option<Poll> {
+        let has_doubts = self.visits.values().any(|it| !it.doubted_users.is_empty());
+        has_doubts.then(|| {
+            Poll::new(self.id ^ now.0, self.queues.values().cloned().collect(), self.active.clone())
         })
     }
 

@@ -16,14 +16,15 @@ use std::{collections::BTreeSet, time::Duration};
 use amalgam_wire::{
     HostId, Time, TxnId,
     deadlock::{
-        Active, AskNeighbours, AskWaits, Choosing, Neighbours, Nested, Rank, Route, TurnAway, Waits,
+        Active, AskNeighbours, AskWaits, Choosing, Neighbours, Nested, Rank, Route, Testimony,
+        TurnAway, Waits,
     },
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
-    Sink, Transactions, post::Post, queues::Queues, routes::Routes, sweep::Sweep, trees::Trees,
-    untangling::Untangling,
+    Sink, Transactions, poll::Poll, post::Post, queues::Queues, routes::Routes, sweep::Sweep,
+    trees::Trees, untangling::Untangling,
 };
 
 /// Sweeps concern only queues and transactions this old, so an ordinary load has none.
@@ -43,6 +44,9 @@ const CHOOSING_TIME_MAX: Duration = Duration::from_secs(1);
 const TURN_MS_MAX: u32 = 20;
 const STRAINED_TURN_MS_MAX: u32 = 100;
 
+/// A poll lasts as long as a server is silent, and sweeps go on meanwhile.
+const POLLS_MAX: usize = 8;
+
 /// A letter has about this many claims or transactions, unless one queue is longer.
 const PART_ENTRIES: usize = 1024;
 
@@ -60,6 +64,8 @@ pub(super) struct Sweeps {
     gathering: Option<Sweep>,
     untangling: Option<Gathered>,
     untangle_at: Time,
+    /// Each with the ways to its hosts.
+    polls: Vec<(Poll, Routes, Trees)>,
     dear_answer: Option<(Time, Neighbours)>,
 }
 
@@ -74,11 +80,15 @@ struct Gathered {
     since: Time,
     told_at: Time,
     turns: u32,
+    /// It follows, if there is a knot.
+    poll: Option<Poll>,
+    has_accused: bool,
 }
 
 impl Gathered {
     fn advance(&mut self, now: Time, post: &mut Post, out: &mut impl Sink) {
         let mut accusations = self.untangling.advance(now);
+        self.has_accused |= !accusations.is_empty();
         accusations.iter_mut().for_each(|it| it.links = self.trees.links(&it.steps));
         post.accuse(accusations, &self.routes, "sweep_accusations", out);
         turn_away(self.untangling.take_turned_away(), &self.routes, post);
@@ -98,7 +108,16 @@ impl Sweeps {
     pub fn new(seed: u64) -> Self {
         let (next, shown, gathering, untangling, untangle_at, dear_answer) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self { random, next, shown, gathering, untangling, untangle_at, dear_answer }
+        Self {
+            random,
+            next,
+            shown,
+            gathering,
+            untangling,
+            untangle_at,
+            polls: Vec::new(),
+            dear_answer,
+        }
     }
 
     pub fn handle_claim(&mut self, now: Time, post: &Post) {
@@ -240,19 +259,45 @@ impl Sweeps {
             }
         }
         self.gather(now, post);
-        if self.untangle_at <= now
-            && let Some(gathered) = &mut self.untangling
-        {
-            gathered.advance(now, post, out);
-            self.untangling.take_if(|it| it.untangling.is_done());
+        if self.untangle_at <= now && (self.untangling.is_some() || !self.polls.is_empty()) {
+            self.untangle(now, post, out);
             self.untangle_at = now + UNTANGLING_PAUSE;
+        }
+    }
+
+    fn untangle(&mut self, now: Time, post: &mut Post, out: &mut impl Sink) {
+        if let Some(gathered) = &mut self.untangling {
+            gathered.advance(now, post, out);
+        }
+        // Where all are short of time, honest servers are doubted for being late, and a poll would make them later.
+        if let Some(done) = self.untangling.take_if(|it| it.untangling.is_done())
+            && done.has_accused
+            && post.lull.is_zero()
+            && !post.is_strained
+            && self.polls.len() < POLLS_MAX
+        {
+            self.polls.extend(done.poll.map(|poll| (poll, done.routes, done.trees)));
+        }
+        for (poll, routes, trees) in &mut self.polls {
+            let mut accusations = poll.advance(now, routes, post);
+            accusations.iter_mut().for_each(|it| it.links = trees.links(&it.steps));
+            post.accuse(accusations, routes, "sweep_accusations", out);
+        }
+        self.polls.retain(|(poll, ..)| !poll.is_over(now));
+    }
+
+    pub fn handle_testimony(&mut self, id: u64, testimony: Testimony) {
+        if let Some((poll, ..)) = self.polls.iter_mut().find(|(poll, ..)| poll.id == id) {
+            poll.handle_testimony(testimony);
         }
     }
 
     pub fn wake_at(&self) -> Option<Time> {
         let untangling = self.untangling.as_ref().map(|_| self.untangle_at);
         let gathering = self.gathering.as_ref().map(Sweep::wake_at);
-        [self.next.map(|(due, _)| due), gathering, untangling].into_iter().flatten().min()
+        let polls = self.polls.iter().map(|it| it.0.rests_until().unwrap_or_default());
+        let polls = polls.min().map(|due| due.max(self.untangle_at));
+        [self.next.map(|(due, _)| due), gathering, untangling, polls].into_iter().flatten().min()
     }
 
     fn gather(&mut self, now: Time, post: &mut Post) {
@@ -270,6 +315,8 @@ impl Sweeps {
                     since: now,
                     told_at: now,
                     turns: 0,
+                    poll: sweep.poll(now),
+                    has_accused: false,
                 });
             }
             self.gathering.take_if(|sweep| is_complete || sweep.is_hopeless(now, post));

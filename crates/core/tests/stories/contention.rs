@@ -444,7 +444,7 @@ fn true_waits_that_close_no_cycle_make_no_victim() {
     post(
         &mut stage,
         1,
-        Accusation { steps, cycle_length: 1, precedence, detours: vec![], links: vec![] }.into(),
+        Accusation { steps, cycle_length: 1, precedence, ..Accusation::default() }.into(),
     );
     lock.confirm(&mut stage);
     stage.pass_ms(100);

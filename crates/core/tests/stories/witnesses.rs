@@ -364,6 +364,17 @@ fn outlasts_liars(liars: usize, stock: u64, trick: Trick, phase_ms: u64) -> bool
 
 /// The same, given the host and the user of each. The honest servers are those of user 0.
 fn outlasts_liars_at(places: &[(u32, u32)], stock: u64, trick: Trick, phase_ms: u64) -> bool {
+    ring_outlasts_liars((1, 0), places, stock, trick, phase_ms)
+}
+
+/// The same, if each member waits for so many locks of the next, at a server that answers so late.
+fn ring_outlasts_liars(
+    (locks, lag_ms): (u64, u64),
+    places: &[(u32, u32)],
+    stock: u64,
+    trick: Trick,
+    phase_ms: u64,
+) -> bool {
     const NAMES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
     let mut stage = Stage::new(8);
     let members = parties::<3>(&mut stage);
@@ -377,10 +388,14 @@ fn outlasts_liars_at(places: &[(u32, u32)], stock: u64, trick: Trick, phase_ms: 
     for &liar in &liars {
         report(&mut stage, liar, (0..3 * stock).flat_map(invent).collect());
     }
-    let (mut honest, mut owed) = (SlowServers::new(&[], 0), VecDeque::new());
+    let (mut honest, mut owed) = (SlowServers::new(&[], lag_ms), VecDeque::new());
     let heard = (0..phase_ms + 3000).step_by(10).find_map(|ms| {
         if ms == phase_ms {
             honest.servers = ring_of_three(&mut stage, members).into();
+            for at in (0..3).filter(|_| locks > 1) {
+                let more = |id| queue(id, false, &[members[(at + 1) % 3].1], &[members[at].1]);
+                report(&mut stage, honest.servers[at], (2..=locks).flat_map(more).collect());
+            }
         }
         for &liar in &liars {
             while let Some(notice) = stage.next(liar) {
@@ -445,15 +460,49 @@ fn nor_do_two_that_have_the_user_and_the_host_of_an_honest_server() {
     }
 }
 
+#[test]
+fn nor_do_those_of_many_users() {
+    let tricks = [Trick::Deny(0), Trick::Deny(280), Trick::Deny(1400), Trick::Ignore];
+    let mut late = Vec::new();
+    for (hosts, trick) in [1, 8].into_iter().flat_map(|it| tricks.map(|trick| (it, trick))) {
+        let places = Vec::from_iter((0..12).map(|at| (7 - at % hosts, 1000 + at)));
+        let phases_ms = (0..4).map(|it| it * 1130);
+        let phases_ms = phases_ms.filter(|&it| !outlasts_liars_at(&places, 40, trick, it));
+        late.extend(phases_ms.map(|it| (hosts, trick, it)));
+    }
+    assert!(late.is_empty(), "the liars have kept the cycle standing: {late:?}");
+}
+
 // Known issue: journal/bugs/liars-of-many-users-can-shield-a-cycle.md
 #[test]
 #[should_panic(expected = "the liars have kept the cycle standing")]
-fn nor_do_those_of_many_users() {
+fn liars_of_many_users_keep_no_knot_of_many_waits_standing() {
     let places = Vec::from_iter((1000..1012).map(|user| (7, user)));
-    assert!(
-        outlasts_liars_at(&places, 40, Trick::Deny(0), 0),
-        "the liars have kept the cycle standing"
-    );
+    let is_broken = ring_outlasts_liars((100, 0), &places, 40, Trick::Deny(0), 0);
+    assert!(is_broken, "the liars have kept the cycle standing");
+}
+
+#[test]
+fn liars_of_many_users_keep_no_cycle_of_slow_servers_standing() {
+    let places = Vec::from_iter((1000..1012).map(|user| (7, user)));
+    for (lag_ms, phase_ms) in [350, 700, 1000].into_iter().flat_map(|it| [(it, 0), (it, 1130)]) {
+        for trick in [Trick::Deny(0), Trick::Ignore] {
+            let is_broken = ring_outlasts_liars((1, lag_ms), &places, 40, trick, phase_ms);
+            assert!(is_broken, "{lag_ms}, {trick:?}, {phase_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_poll_makes_no_victim_of_a_cycle_with_an_edge_that_is_denied() {
+    let mut stage = Stage::new(8);
+    let members = parties(&mut stage);
+    let [first, second, last] = ring_of_three(&mut stage, members);
+    let mut honest = SlowServers::new(&[first, second], 0);
+    for _ in 0..800 {
+        answer(&mut stage, last, false);
+        assert_eq!(honest.pass_ms(&mut stage, 10, &members), None);
+    }
 }
 
 #[test]
