@@ -17,5 +17,7 @@ It does not help hosts that are too starved to gather, confirm and abort in the 
 
 A quicker search would not be enough. Of the 434 turns of the test below, 145 pay for the accusations, and the test allows 233.
 
+Some limit must stay. A victim may be told `deadlock` only once a cycle of its own is proved, so the work grows with the victims, and a host's share of a core has no lower bound. For any detector there is thus a knot that must break either the 3 s or the reason. Only cheaper accusations can move that point.
+
 ## Tests
 `so_is_one_within_the_limit_on_a_third_of_a_core` is expected to fail. Its clock stands still, so it counts the turns that it takes to judge every suspect. The audit's `larger_gridlock` shows it on real processes.
