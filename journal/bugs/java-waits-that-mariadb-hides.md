@@ -1,6 +1,6 @@
 # A Java cycle ends as `conflict`, and not as `deadlock`, if MariaDB does not say who holds its lock
 
-Known from reading the code, and reproduced by its tests. The hang is fixed, and the reason is open.
+Known from reading the code, and reproduced by its tests. The hang is gone, but not the wrong reason. Open.
 
 **How it shows.** The wait is for a table's metadata lock, or for a read lock beside a monitor and a long transaction. The members used to abort as `timeout`. No answer is wrong.
 

@@ -1,6 +1,6 @@
 # Servers of many users that lie about the same callers can keep their cycle standing
 
-S5. Fixed for small knots, and open for large ones.
+S5. Small knots are no longer shielded, but large ones are. Open.
 Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

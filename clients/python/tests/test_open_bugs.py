@@ -7,9 +7,9 @@ from contextlib import suppress
 
 import httpx
 import pytest
-from helpers import storing
+from helpers import once_async, storing
 
-from amalgam import Aborted, AsyncHost, Host, Vetoed
+from amalgam import Aborted, AsyncHost, Host, Timeout, Vetoed
 
 
 class Stands(Exception):
@@ -56,3 +56,28 @@ async def test_an_owners_parallel_tasks_lose_no_update_between_their_calls(clust
             async with host.transaction() as tx:
                 await asyncio.gather(count_up(tx), count_up(tx))
             raise Stands
+
+
+@pytest.mark.anyio
+async def test_a_cycle_through_a_lock_of_asyncio_is_a_deadlock(cluster):
+    lock, is_taken = asyncio.Lock(), asyncio.Event()
+
+    async def cell(access, value):
+        async with lock:
+            if value == b"second":
+                is_taken.set()
+            await access.put("n", value)
+        return value
+
+    patient = AsyncHost(cluster.socket(0), timeout=60)
+    hasty = AsyncHost(cluster.socket(0), timeout=8)
+    async with patient, hasty, storing(cluster, 2, "guarded", cell):
+        try:
+            async with hasty.transaction() as first:
+                await first.call(2, "guarded", "first")
+                second = asyncio.create_task(once_async(patient, 2, "guarded", "second"))
+                await is_taken.wait()
+                await first.call(2, "guarded", "again")
+        except Timeout as abort:
+            await second
+            raise Stands from abort
