@@ -1,11 +1,25 @@
 # Parallel tasks of one transaction can lose an update if each reads by one call and writes by another
 
-Found by reading the code. Open.
+Found by reading the code. Fixed for Python's tasks and threads at a store, and in other languages where their reads overlap. The rest is open.
 
-Two tasks of one owner or handler send read, read, write, write. So does one task that reads twice and then rightly writes twice. No daemon or store can tell these apart. Read and write in one call.
+## The cause
+Two tasks of one owner or handler send read, read, write, write. So does one task that reads twice and then rightly writes twice.
 
-Parallel handlers [are told apart](parallel-calls-lose-an-update-one-hop-away.md), but only for a key that one has read by its name and then overwrites. Their scans, and rules across two keys, are not checked between calls. No fix was built for those.
+## The fix
+- Python sends a number for the calling task or thread, and for the tasks that have started it. A store judges those [as it does handlers](parallel-calls-lose-an-update-one-hop-away.md). A task takes a further number while a child runs beside it, and each job of a `ThreadPoolExecutor` has its own.
+- In any language, the daemon marks a call whose caller has another outstanding. If two calls have read one value, and one of them is marked, a store allows one change, and then no overwrite before another read.
+- Scans count as reads. Parallel handlers of which each overwrites what the next has read are vetoed too. Tasks are not, since many rightly scan and then insert side by side.
+- After such a veto `transact` tries once more, with Rust's calls or Python's tasks one by one. Each waits for a second at most.
 
-`test_an_owners_parallel_tasks_lose_no_update_between_their_calls` is expected to fail.
+## What is open
+Tasks without names whose reads do not overlap, or whose setter looks at the key first. The futures of one `join!`, or the clients of one gateway handle, then make the very calls of a single task, from the same task. So does a Python owner that blocks, beside one thread of its own.
 
-A second reader has named [a fix that is left to try](../changed-tests.md#more-arguments-that-no-fix-is-possible).
+Giving each call the name of the last one to return was thought through. It misses tasks that sleep between their calls, and vetoes a single task that reads, writes in a `join!` and writes again. Tokio's task ids and Java's threads were not used: nothing says which has started which, so a parent that awaits its child would be vetoed.
+
+Only stores check this: not PostgreSQL, nor a server with its own state. A rule across keys is not checked across two stores, nor for `add` and `append`.
+
+## What it costs
+A store notes each key that a transaction uses, until that ends. A call from a Python task carries 8 bytes for each number. Neither was timed. Outside `transact`, tasks that each check a key and then change it by one sound call are now vetoed if they interleave.
+
+## Tests
+`test_parallel_calls.py`, `futures_whose_reads_overlap_lose_no_update`, `transact_makes_calls_that_have_raced_one_by_one`, and the store's `overlaps`. `futures_whose_calls_do_not_overlap_lose_no_update` is expected to fail.

@@ -37,28 +37,6 @@ def test_a_blocking_carry_ends_at_its_deadline(cluster):
 
 
 @pytest.mark.anyio
-async def test_an_owners_parallel_tasks_lose_no_update_between_their_calls(cluster):
-    both_have_read = asyncio.Barrier(2)
-
-    async def cell(access, value):
-        if value:
-            await access.put("n", value)
-        return await access.get_for_update("n") or b"0"
-
-    async def count_up(tx):
-        count = int(await tx.call(2, "cell", ""))
-        await both_have_read.wait()
-        return await tx.call(2, "cell", str(count + 1))
-
-    host = AsyncHost(cluster.socket(0), timeout=60)
-    async with host, storing(cluster, 2, "cell", cell):
-        with suppress(Vetoed):
-            async with host.transaction() as tx:
-                await asyncio.gather(count_up(tx), count_up(tx))
-            raise Stands
-
-
-@pytest.mark.anyio
 async def test_a_cycle_through_a_lock_of_asyncio_is_a_deadlock(cluster):
     lock, is_taken = asyncio.Lock(), asyncio.Event()
 

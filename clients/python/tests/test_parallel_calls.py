@@ -2,11 +2,13 @@
 """A transaction's parallel calls at one server are serializable."""
 
 import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from helpers import once_async, storing
 
-from amalgam import AsyncHost, Vetoed
+from amalgam import AsyncHost, Caller, Host, Vetoed
 from amalgam.server import Server, Style, Vote, serve
 
 pytestmark = pytest.mark.anyio
@@ -97,3 +99,89 @@ async def test_parallel_calls_lose_no_update_in_a_store_one_hop_away(cluster):
         with pytest.raises(Vetoed, match="one after the other"):
             async with host.transaction() as tx:
                 await asyncio.gather(tx.call(1, "up", ""), tx.call(1, "up", ""))
+
+
+@pytest.fixture
+async def owner(cluster):
+    """Its store has one number, and looks at that before it sets it."""
+
+    async def cell(access, value):
+        old = await access.get_for_update("n") or b"0"
+        if value:
+            await access.put("n", value)
+        return old
+
+    host = AsyncHost(cluster.socket(0), timeout=60)
+    async with host, storing(cluster, 2, "cell", cell):
+        yield host
+
+
+async def count_up(tx, between):
+    count = int(await tx.call(2, "cell", ""))
+    await between()
+    await tx.call(2, "cell", str(count + 1))
+
+
+async def test_an_owners_parallel_tasks_lose_no_update_between_their_calls(owner):
+    both_have_read = asyncio.Barrier(2).wait
+    with pytest.raises(Vetoed, match="one after the other"):
+        async with owner.transaction() as tx:
+            await asyncio.gather(count_up(tx, both_have_read), count_up(tx, both_have_read))
+
+
+async def test_an_owner_loses_no_update_of_a_task_that_runs_beside_it(owner):
+    may_begin = asyncio.Event()
+
+    async def beside(tx):
+        await may_begin.wait()
+        await count_up(tx, may_begin.wait)
+
+    with pytest.raises(Vetoed, match="one after the other"):
+        async with owner.transaction() as tx:
+            task = asyncio.create_task(beside(tx))
+            await count_up(tx, lambda: may_begin.set() or task)
+
+
+async def test_parallel_threads_lose_no_update_between_their_calls(cluster, owner):
+    has_read, has_written = threading.Event(), threading.Event()
+
+    def slow(tx):
+        count = int(tx.call(2, "cell", ""))
+        has_read.set()
+        has_written.wait()
+        tx.call(2, "cell", str(count + 1))
+
+    def quick(tx):
+        has_read.wait()
+        tx.call(2, "cell", str(int(tx.call(2, "cell", "")) + 1))
+        has_written.set()
+
+    def work():
+        with Host(cluster.socket(0)) as host, host.transaction() as tx:
+            list(ThreadPoolExecutor(2).map(lambda it: it(tx), [slow, quick]))
+
+    with pytest.raises(Vetoed, match="one after the other"):
+        await asyncio.to_thread(work)
+
+
+async def test_transact_runs_tasks_that_have_raced_one_by_one(owner):
+    waits = iter([asyncio.Barrier(3).wait, lambda: asyncio.sleep(0)])
+
+    async def work(tx):
+        wait = next(waits)
+        await asyncio.gather(*(count_up(tx, wait) for _ in range(3)))
+
+    await owner.transact(work)
+    assert await once_async(owner, 2, "cell", "") == "3"
+
+
+async def test_steps_that_follow_each_other_may_run_in_any_task_or_thread(owner):
+    loop, pools = asyncio.get_running_loop(), [ThreadPoolExecutor(1), ThreadPoolExecutor(1)]
+    async with owner.transaction() as tx:
+        await tx.call(2, "cell", "")
+        await asyncio.create_task(count_up(tx, lambda: asyncio.sleep(0)))
+        await asyncio.to_thread(Caller(tx).call, 2, "cell", "2")
+        for pool, value in [(0, ""), (1, "3"), (0, "4")]:
+            await loop.run_in_executor(pools[pool], Caller(tx).call, 2, "cell", value)
+        await tx.call(2, "cell", "5")
+    assert await once_async(owner, 2, "cell", "") == "5"

@@ -4,6 +4,7 @@ use std::{
     pin::pin,
     sync::{Arc, Mutex},
     task::{Poll, Waker},
+    time::Duration,
 };
 
 use amalgam_wire::{
@@ -12,7 +13,10 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 use futures::future::{poll_fn, select};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 use crate::{
     Error, Result,
@@ -24,6 +28,8 @@ use crate::{
 
 /// More calls than this at once, from one owner's transaction or one handler, wait their turn.
 const CALLS_MAX: u32 = 256;
+/// Calls that go one by one wait no longer, since one may need another to go on.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// Makes calls for one transaction. An owner has one until it commits, and a server's handler until
 /// it returns. Clones are cheap.
@@ -65,6 +71,8 @@ struct Progress {
     abandoned: Option<Vec<Recall>>,
     /// Of the response that a token's bearer sends.
     digest: Option<Bytes>,
+    /// For calls that go one by one.
+    turn: Option<Arc<Semaphore>>,
 }
 
 /// A call that the daemon has yet to answer, whether or not anybody still listens.
@@ -75,6 +83,7 @@ pub(crate) struct Outstanding {
     /// For a token whose issuer compares digests.
     pub received: Option<ReceivedDigest>,
     _permit: OwnedSemaphorePermit,
+    _turn: Option<OwnedSemaphorePermit>,
 }
 
 impl Outstanding {
@@ -236,7 +245,8 @@ impl Caller {
     ) -> Result<Bytes> {
         let payload = within_limit(request)?;
         let (txn, within, service) = (self.txn, self.within, service.to_owned());
-        self.call_by(|tag| Call { tag, txn, host, service, payload, within }, true).await
+        self.call_by(|tag| Call { tag, txn, host, service, payload, within, tasks: vec![] }, true)
+            .await
     }
 
     /// Makes sure, as a commit would, that the transaction's locks still stand, and that no reply so
@@ -289,6 +299,13 @@ impl Caller {
         if may_change || self.outstanding.available_permits() == 0 {
             self.recall_abandoned();
         }
+        let turn = lock(&self.progress).turn.clone().filter(|_| may_change);
+        let _turn = match turn {
+            Some(turn) => {
+                timeout(TURN_WAIT_MAX, turn.acquire_owned()).await.ok().and_then(|it| it.ok())
+            }
+            None => None,
+        };
         let permit = self.outstanding.clone().acquire_owned().await;
         let _permit = permit.map_err(|_| Error::Refused("the time for calls is over".into()))?;
         match &lock(&self.progress).doom {
@@ -298,6 +315,7 @@ impl Caller {
                 may_change,
                 received: None,
                 _permit,
+                _turn,
             }),
         }
     }
@@ -306,6 +324,11 @@ impl Caller {
     /// because of an error of its own, that would hide the error. So recalls wait for the next call or the commit.
     pub(crate) fn put_off_recalls(&self) {
         lock(&self.progress).abandoned = Some(Vec::new());
+    }
+
+    /// For the retry of work whose parallel calls have raced.
+    pub(crate) fn call_one_by_one(&self) {
+        lock(&self.progress).turn = Some(Arc::new(Semaphore::new(1)));
     }
 
     pub(crate) fn abandon(&self, recall: Recall) {

@@ -93,7 +93,14 @@ impl Caller {
             let (txn, within) = (self.id(), self.within);
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
-            let issued = self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within });
+            let issued = self.link.ask(|tag| Issue {
+                tag,
+                returned_tag,
+                txn,
+                secret,
+                within,
+                tasks: vec![],
+            });
             let mut recalling = Recalling { issuer: self, recall, is_under_way: false };
             let token = match issued.await {
                 Ok(Notice::Issued(issued)) => issued.token,

@@ -56,6 +56,9 @@ pub const PEER_VERSION_MIN: u32 = 10;
 /// The age that a retry passes if none of its earlier tries got as far as having one.
 pub const NEVER_BEGUN: u64 = 0;
 
+/// In [`local::Invoke::tasks`]: one of several parallel tasks that may have no numbers.
+pub const UNNAMED_TASK: u64 = 0;
+
 macro_rules! generated {
     ($(#[$doc:meta])* $visibility:vis $name:ident $(: $export:path)?  $(, $more:path)*) => {
         $(#[$doc])*

@@ -94,7 +94,8 @@ fn call(rng: &mut SmallRng, tag: u64, txn: TxnId, within: Option<u64>) -> Reques
     let mut payload = vec![7; rng.random_range(bytes)];
     (payload[0], payload[1]) = (rng.random_range(0..6), rng.random_range(0..2));
     let (host, service) = (rng.random_range(0..HOSTS), STORES[rng.random_range(0..3) / 2].0.into());
-    Call { tag, txn, host: Some(host), service, payload: payload.into(), within }.into()
+    Call { tag, txn, host: Some(host), service, payload: payload.into(), within, tasks: vec![] }
+        .into()
 }
 
 fn own(rng: &mut SmallRng, owner: &mut Owner, notice: Notice) -> Option<Request> {
@@ -137,7 +138,9 @@ fn own(rng: &mut SmallRng, owner: &mut Owner, notice: Notice) -> Option<Request>
         4..11 => Commit { tag, txn }.into(),
         11 | 12 => Checkpoint { tag, txn, timeout_ms: 500 }.into(),
         13 => HandOver { tag: HAND_OVER, txn, secret }.into(),
-        14 => Issue { tag: ISSUE, returned_tag: tag, txn, secret, within: None }.into(),
+        14 => {
+            Issue { tag: ISSUE, returned_tag: tag, txn, secret, within: None, tasks: vec![] }.into()
+        }
         15 => Confirm { tag, txn, within: None }.into(),
         _ => call(rng, tag, txn, None),
     })

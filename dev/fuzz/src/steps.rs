@@ -185,7 +185,16 @@ impl Heckler {
             0 => {
                 let peer::Call { service, payload, .. } = self.calls.any(rng);
                 let host = rng.random_range(0..HOSTS);
-                local::Call { tag, txn, host: Some(host), service, payload, within: None }.into()
+                local::Call {
+                    tag,
+                    txn,
+                    host: Some(host),
+                    service,
+                    payload,
+                    within: None,
+                    tasks: vec![],
+                }
+                .into()
             }
             1 => local::Commit { tag, txn }.into(),
             2 => local::Checkpoint { tag, txn, timeout_ms: 500 }.into(),

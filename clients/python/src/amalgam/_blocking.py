@@ -11,6 +11,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
+from . import _strands
 from ._bodies import complete
 from ._bridge import Bridge, background
 from ._callbacks import finished, hide_first_parameter, require_plain
@@ -232,6 +233,7 @@ class Host:
     @contextmanager
     def _block(self, request: Opening) -> Iterator[Transaction]:
         bridge = background()
+        _strands.begin()
         tx = bridge.wait(self._host._open(request))
         try:
             yield Transaction(tx)

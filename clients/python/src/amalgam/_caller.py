@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, NoReturn, ParamSpec, TypeVar, cast, overload
 
+from . import _strands
 from ._bodies import complete_async
 from ._built_in import escape
 from ._callbacks import awaited
@@ -21,6 +22,7 @@ from ._errors import (
     is_transient,
 )
 from ._id import TxnId, id_to_wire
+from ._lineage import OneByOne
 from ._link import Link, answer, as_bytes, within_limit
 from ._responses import Received, receive_async
 from ._runtime import ensure_own, running_loop
@@ -101,6 +103,9 @@ class AsyncCaller:
         self._abandoned: list[asyncio.Future[Any]] = []
         #: What its commit, reply or vote has to turn into.
         self._abort: Aborted | None = None
+        #: For the retry of work whose parallel tasks have raced.
+        self._one_by_one: OneByOne | None = None
+        self._last_task: tuple[int, ...] = ()
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
@@ -139,13 +144,27 @@ class AsyncCaller:
             within=self._within,
         )
         self._ensure_open()
+        await self._await_turn()
         self._recall_abandoned()
+        call.tasks.extend(self._tasks())
         returned = self._track(self._link.ask(call))
         try:
             return await self._result(returned)
         except asyncio.CancelledError:
             self._abandoned.append(returned)
             raise
+
+    async def _await_turn(self) -> None:
+        if self._one_by_one and (task := asyncio.current_task()):
+            await self._one_by_one.await_turn(self._operations.root, task)
+            self._ensure_open()
+
+    def _tasks(self) -> list[int]:
+        """Nothing says who has started a thread, so it counts as part of the last task to call."""
+        numbers = _strands.numbers()
+        if not _strands.is_thread():
+            self._last_task = numbers
+        return list(dict.fromkeys(self._last_task + numbers))
 
     @must_start
     async def confirm(self) -> None:
@@ -252,12 +271,14 @@ class AsyncCaller:
 
     async def _issue(self, compares_digest: bool) -> Token:
         self._ensure_open()
+        await self._await_turn()
         self._recall_abandoned()
         txn, secret = id_to_wire(self.id), new_secret(compares_digest)
         tag, returned = self._link.expect()
         token = Token(self._link, local.Recall(txn=txn, secret=secret), self._track(returned))
         returned.add_done_callback(lambda _: self._judge(token))
         issue = local.Issue(returned_tag=tag, txn=txn, secret=secret, within=self._within)
+        issue.tasks.extend(self._tasks())
         try:
             async with self._in_time():
                 token.text = (await answer(self._link.ask(issue))).token

@@ -6,6 +6,9 @@ from typing import ClassVar, NamedTuple
 from ._id import TxnId, id_from_wire
 from ._wire import txn_pb2
 
+#: The words by which such a veto is known, as in the store.
+_RACE = "one of its calls changed a key"
+
 
 class Error(Exception):
     """The base of all that this package raises."""
@@ -129,3 +132,8 @@ def leaves(error: BaseException) -> list[BaseException]:
 
 def is_transient(error: Exception) -> bool:
     return all(isinstance(leaf, Transient) for leaf in leaves(error))
+
+
+def is_race(error: BaseException) -> bool:
+    """Whether a store has vetoed calls that may pass if they are made one after the other."""
+    return all(isinstance(it, Vetoed) and _RACE in str(it) for it in leaves(error))

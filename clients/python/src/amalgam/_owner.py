@@ -17,9 +17,11 @@ from ._errors import (
     Overload,
     Refused,
     abort_from_wire,
+    is_race,
     is_transient,
 )
 from ._id import TxnId, id_to_wire
+from ._lineage import OneByOne
 from ._link import Link, Path, answer, pauses, socket_path
 from ._once import Once, OnceOptions
 from ._runtime import running_loop
@@ -44,7 +46,7 @@ class Retries:
         self._until = time.monotonic() + patience
         self._yields_until = self._until - patience / 2
         self._pauses = pauses()
-        self._has_failed = False
+        self._has_failed = self._has_raced = False
 
     @property
     def age(self) -> int | None:
@@ -58,12 +60,16 @@ class Retries:
 
     def note(self, tx: AsyncTransaction) -> None:
         self.tx, tx._is_retried = tx, True
+        tx._one_by_one = OneByOne() if self._has_raced else None
 
     def pause_after(self, error: Exception) -> float:
         """Raises `error` unless another try is safe, and worth it."""
         self._has_failed = True
         is_safe = self.tx is None or self.tx._can_rerun
-        if not (is_safe and is_transient(error) and time.monotonic() < self._until):
+        is_first_race = not self._has_raced and is_race(error)
+        self._has_raced |= is_first_race
+        may_pass = is_first_race or is_transient(error)
+        if not (is_safe and may_pass and time.monotonic() < self._until):
             raise error
         # The daemon may not know of the error. Its own pause overlaps with this one.
         return next(self._pauses)

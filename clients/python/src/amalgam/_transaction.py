@@ -4,6 +4,7 @@ import asyncio
 import secrets
 from typing import TYPE_CHECKING, Any
 
+from . import _strands
 from ._caller import AsyncCaller
 from ._errors import (
     Disconnected,
@@ -46,6 +47,7 @@ class AsyncTransaction(AsyncCaller):
         self.checkpoints = 0
         self._owner = host
         self._operations.root = asyncio.current_task()
+        _strands.begin()
         #: Set once the owner has made its last request: what another would have to raise.
         self._ending: Error | None = None
         self._is_handed_over = False

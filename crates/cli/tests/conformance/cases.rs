@@ -148,6 +148,10 @@ async fn call_that_comes_back_may_change_what_its_caller_has_read(
         owner.ok("commit").await;
         assert_eq!(suite.get(1, "back").await, "123");
     }
+    owner.begin().await;
+    let request = "call 1 cells get back; put back 4; call 1 cells put back 5";
+    assert_eq!(owner.call(1, request).await, "");
+    owner.ok("commit").await;
 }
 
 async fn calls_after_an_abort_take_no_effect(suite: &Suite<'_>, owner: &mut Owner) {

@@ -138,7 +138,15 @@ impl Txn {
 
     pub fn call(&mut self, host: HostId, service: &str, request: &str) -> Result<String> {
         let (service, payload) = (service.to_owned(), request.to_owned().into());
-        let call = Call { tag: 2, txn: self.id, host: Some(host), service, payload, within: None };
+        let call = Call {
+            tag: 2,
+            txn: self.id,
+            host: Some(host),
+            service,
+            payload,
+            within: None,
+            tasks: vec![],
+        };
         let Notice::Returned(returned) = self.probe.ask(call)? else { panic!("no answer") };
         match returned.result.answer.unwrap() {
             Answer::Reply(reply) => Ok(String::from_utf8(reply.to_vec())?),

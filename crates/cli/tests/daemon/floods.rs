@@ -72,7 +72,7 @@ fn large() -> Bytes {
 }
 
 pub fn call(tag: u64, txn: TxnId, service: &str, payload: Bytes) -> Call {
-    Call { tag, txn, host: Some(0), service: service.into(), payload, within: None }
+    Call { tag, txn, host: Some(0), service: service.into(), payload, within: None, tasks: vec![] }
 }
 
 pub fn answer(probe: &mut Probe) -> Answer {

@@ -40,7 +40,7 @@ fn server(cluster: &Fixture, name: &str) -> Probe {
 }
 
 fn call(tag: u64, txn: TxnId, payload: Bytes) -> Call {
-    Call { tag, txn, host: Some(0), service: "slow".into(), payload, within: None }
+    Call { tag, txn, host: Some(0), service: "slow".into(), payload, within: None, tasks: vec![] }
 }
 
 /// Does `abuse` again and again, for as long as the others need.

@@ -45,9 +45,12 @@ async fn a_guessed_id_neither_joins_nor_ends_a_transaction() {
     for within in (1..8).map(Some).chain([None]) {
         let (service, payload) = ("inventory".into(), "add tea 100".into());
         assert_no_part(
-            probe.ask(Call { tag, txn, host: Some(0), service, payload, within }).unwrap(),
+            probe
+                .ask(Call { tag, txn, host: Some(0), service, payload, within, tasks: vec![] })
+                .unwrap(),
         );
-        let issue = Issue { tag, returned_tag: 3, txn, secret: secret.clone(), within };
+        let issue =
+            Issue { tag, returned_tag: 3, txn, secret: secret.clone(), within, tasks: vec![] };
         let Notice::Issued(issued) = probe.ask(issue).unwrap() else { panic!("no token") };
         assert_no_part(probe.receive().unwrap());
         let redeemed = probe.ask(Redeem { tag, token: issued.token });

@@ -278,6 +278,12 @@ impl Calls {
         self.has(Key::Within(call))
     }
 
+    /// Whether the same owner, handler or voter has made one.
+    pub fn has_any_beside(&self, caller: Caller) -> bool {
+        let Caller::Session { within, .. } = caller else { return false };
+        self.has(within.map_or(Key::by(caller), Key::Within))
+    }
+
     pub fn has_any_by_voter(&self, voter: SessionId) -> bool {
         self.has(Key::BySession(voter, false))
     }

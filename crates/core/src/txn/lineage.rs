@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, iter::successors};
 
-use amalgam_wire::{HostId, peer::Ancestor};
+use amalgam_wire::{HostId, UNNAMED_TASK, peer::Ancestor};
 
 use super::call::Caller;
 
@@ -11,28 +11,50 @@ pub(super) const LINEAGE_SINCE: u32 = 11;
 
 /// Beyond so many ancestors, only the innermost of each host is kept.
 const WHOLE_MAX: usize = 16;
+const TASKS_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Lineages {
-    /// For each outstanding call that has any, its ancestors, outermost first.
-    by_call: BTreeMap<u64, Vec<Ancestor>>,
-    /// That of the call which another host is making just now.
-    pub arriving: Vec<Ancestor>,
+    /// For each outstanding call that has any.
+    by_call: BTreeMap<u64, Lineage>,
+    /// What has come with the call that another host or a process is making just now.
+    arriving: Lineage,
+}
+
+/// Both are outermost first.
+#[derive(Clone, Default)]
+struct Lineage {
+    ancestors: Vec<Ancestor>,
+    tasks: Vec<u64>,
 }
 
 impl Lineages {
-    pub fn add(&mut self, host: HostId, call: u64, caller: Caller) {
-        let lineage = match (caller, caller.within()) {
-            (Caller::Peer { .. }, _) => std::mem::take(&mut self.arriving),
-            (Caller::Token(token), _) => self.of(token.sequence).to_vec(),
+    pub fn expect(&mut self, ancestors: &[Ancestor], tasks: &[u64]) {
+        let tasks = tasks[..tasks.len().min(TASKS_MAX)].to_vec();
+        self.arriving = Lineage { ancestors: ancestors.to_vec(), tasks };
+    }
+
+    /// `is_parallel` says that the same owner or handler has another call outstanding.
+    pub fn add(&mut self, host: HostId, call: u64, caller: Caller, is_parallel: bool) {
+        let arriving = std::mem::take(&mut self.arriving);
+        let mut lineage = match (caller, caller.within()) {
+            (Caller::Token(token), _) => {
+                self.by_call.get(&token.sequence).cloned().unwrap_or_default()
+            }
             (_, Some(call)) => {
                 let (outer, inner) = self.of(call).split_at(self.of(call).len().min(WHOLE_MAX));
                 let kept = outer.iter().chain(inner.iter().filter(|it| it.host != host));
-                kept.copied().chain([Ancestor { host, call }]).collect()
+                let ancestors = kept.copied().chain([Ancestor { host, call }]).collect();
+                Lineage { ancestors, tasks: [self.tasks(call), &arriving.tasks].concat() }
             }
+            (Caller::Peer { .. } | Caller::Session { .. }, None) => arriving,
             (_, None) => return,
         };
-        if !lineage.is_empty() {
+        if is_parallel && !lineage.tasks.contains(&UNNAMED_TASK) {
+            lineage.tasks.push(UNNAMED_TASK);
+        }
+        lineage.tasks.truncate(TASKS_MAX);
+        if !lineage.ancestors.is_empty() || !lineage.tasks.is_empty() {
             self.by_call.insert(call, lineage);
         }
     }
@@ -42,7 +64,11 @@ impl Lineages {
     }
 
     pub fn of(&self, call: u64) -> &[Ancestor] {
-        self.by_call.get(&call).map_or(&[], Vec::as_slice)
+        self.by_call.get(&call).map_or(&[], |it| &it.ancestors)
+    }
+
+    pub fn tasks(&self, call: u64) -> &[u64] {
+        self.by_call.get(&call).map_or(&[], |it| &it.tasks)
     }
 
     /// A number for each of the call's outermost ancestors.

@@ -178,7 +178,7 @@ impl Manager {
     }
 
     pub fn call(&mut self, cx: &mut Context, session: SessionId, call: Call) {
-        let Call { tag, txn, host, service, payload, within } = call;
+        let Call { tag, txn, host, service, payload, within, tasks } = call;
         let Some(host) = host else {
             let why = format!("no service is named {service:?}; see `amalgam service list`");
             return cx.refuse(session, tag, why);
@@ -187,6 +187,7 @@ impl Manager {
             cx.refuse(session, tag, format!("there is no host {host}"));
         } else if let Some(caller) = self.admit_caller(cx, txn, session, tag, within) {
             self.step(cx, txn, |it, cx, shared| {
+                it.expect_call(&tasks);
                 it.call(cx, shared, caller, (host, service), Some(payload))
             });
         }
@@ -267,7 +268,10 @@ impl Manager {
         cx.notify(session, Issued { tag, token: shown.to_string() });
         if let Some(caller) = self.admit_caller(cx, txn, session, returned_tag, within) {
             let callee = Callee::Token(token.secret, Presented::Never);
-            self.step(cx, txn, |it, cx, shared| it.track(cx, shared, caller, callee));
+            self.step(cx, txn, |it, cx, shared| {
+                it.expect_call(&issue.tasks);
+                it.track(cx, shared, caller, callee)
+            });
         }
         Ok(())
     }

@@ -358,7 +358,10 @@ fn a_bearer_at_the_end_of_a_chain_of_proxies_relies_on_the_same() {
         let (txn, mut issuer, mut within) = (scene.txn, scene.reader, None);
         for (byte, bearer) in (0..).zip(proxies.into_iter().chain([scene.y])) {
             let secret = vec![byte; 16].into();
-            scene.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret, within });
+            scene.stage.ask(
+                issuer,
+                Issue { tag: 70, returned_tag: 71, txn, secret, within, tasks: vec![] },
+            );
             let token = hears!(scene.stage, issuer, Issued).token;
             (issuer, within) = (bearer, Some(scene.redeem(txn, bearer, token).unwrap()));
         }

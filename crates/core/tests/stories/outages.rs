@@ -44,7 +44,15 @@ impl Outage {
                 let payload = Default::default();
                 stage.ask(
                     hopeful,
-                    local::Call { tag: 2, txn, host: Some(host), service, payload, within: None },
+                    local::Call {
+                        tag: 2,
+                        txn,
+                        host: Some(host),
+                        service,
+                        payload,
+                        within: None,
+                        tasks: vec![],
+                    },
                 );
                 assert_eq!(stage.returned(hopeful), Err(Reason::Failure));
             }

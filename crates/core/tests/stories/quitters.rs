@@ -90,8 +90,17 @@ fn a_request_that_is_turned_away_after_a_quit_is_no_failure() {
     let (owner, server) = (stage.owner(0), stage.server(4, "desk"));
     let txn = stage.work(owner, &[server], Vote::Recoverable);
     let secret = bytes::Bytes::from_static(&[7; 16]);
-    stage
-        .ask(owner, Issue { tag: 70, returned_tag: 71, txn, secret: secret.clone(), within: None });
+    stage.ask(
+        owner,
+        Issue {
+            tag: 70,
+            returned_tag: 71,
+            txn,
+            secret: secret.clone(),
+            within: None,
+            tasks: vec![],
+        },
+    );
     let token = hears!(stage, owner, Issued).token;
 
     stage.lose(|_, _, message| matches!(message, Message::Call(_) | Message::Objection(_)));
@@ -119,7 +128,14 @@ fn a_request_whose_response_is_lost_aborts_whatever_its_bearer_does() {
         let (owner, server) = (stage.owner(0), stage.server(4, "desk"));
         let txn = stage.begin(owner);
         let secret = bytes::Bytes::from_static(&[7; 16]);
-        let issue = Issue { tag: 70, returned_tag: 71, txn, secret: secret.clone(), within: None };
+        let issue = Issue {
+            tag: 70,
+            returned_tag: 71,
+            txn,
+            secret: secret.clone(),
+            within: None,
+            tasks: vec![],
+        };
         stage.ask(owner, issue);
         let token = hears!(stage, owner, Issued).token;
         stage.ask(server, Redeem { tag: 72, token });

@@ -162,7 +162,10 @@ impl Scene {
     }
 
     pub fn issue(&mut self, txn: TxnId, issuer: Process, within: Option<u64>) -> String {
-        self.stage.ask(issuer, Issue { tag: 70, returned_tag: 71, txn, secret: SECRET, within });
+        self.stage.ask(
+            issuer,
+            Issue { tag: 70, returned_tag: 71, txn, secret: SECRET, within, tasks: vec![] },
+        );
         match self.take(issuer, |it| matches!(it, Notice::Issued(_))) {
             Some(Notice::Issued(issued)) => issued.token,
             _ => panic!("no token is issued"),

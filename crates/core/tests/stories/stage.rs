@@ -560,6 +560,7 @@ impl Stage {
                 service,
                 payload: Default::default(),
                 within,
+                tasks: vec![],
             },
         );
     }

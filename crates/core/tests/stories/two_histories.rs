@@ -105,6 +105,7 @@ impl Play {
             service: "store".into(),
             payload: Default::default(),
             within,
+            tasks: vec![],
         };
         let reply = |call, numbers: Vec<u8>| local::Reply {
             call,

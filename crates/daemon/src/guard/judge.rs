@@ -194,7 +194,7 @@ impl Guard {
 }
 
 pub(super) fn call_bytes(call: &Call) -> usize {
-    call.payload.len() + call.service.len()
+    call.payload.len() + call.service.len() + size_of_val(call.tasks.as_slice())
 }
 
 fn overload(tag: u64, why: String) -> Ruling {

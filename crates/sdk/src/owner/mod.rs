@@ -26,6 +26,7 @@ use crate::{
     Caller, Error, Result,
     backoff::Backoff,
     link::{Link, unexpected},
+    store::RACE,
 };
 
 /// How long the daemon has for an answer that no transaction's deadline covers. An outcome may take
@@ -160,13 +161,21 @@ impl Host {
     {
         let started = Instant::now();
         let mut backoff = Backoff::new();
-        let mut age = None;
+        let (mut age, mut has_raced) = (None, false);
         loop {
             let host = self.with_yielding(started.elapsed() < self.patience / 2);
             let begun = host.begin_aged(age).await;
             // Even if it was refused, the next try is a retry.
             age = begun.as_ref().map(|txn| txn.age()).ok().or(age).or(Some(NEVER_BEGUN));
+            begun.iter().filter(|_| has_raced).for_each(|txn| txn.call_one_by_one());
             match async { self.finish(begun?, &mut work).await }.await {
+                Err(Error::Aborted(abort))
+                    if abort.detail.starts_with(RACE)
+                        && !has_raced
+                        && started.elapsed() < self.patience =>
+                {
+                    has_raced = true;
+                }
                 Err(error) if error.is_transient() && started.elapsed() < self.patience => {
                     if error.reason() == Some(Reason::Overload) {
                         make_room().await;

@@ -54,6 +54,9 @@ use crate::{
     server::{Door, Handlers, Timer, Visitors, keep_connected},
 };
 
+/// Begins the detail of a veto of calls that may pass if they are made one after the other. Python knows it too.
+pub(crate) const RACE: &str = "one of its calls changed a key";
+
 /// `None` deletes.
 type Writes = BTreeMap<Bytes, Option<Bytes>>;
 

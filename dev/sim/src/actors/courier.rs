@@ -86,7 +86,14 @@ impl Courier {
         let secret = cx.draw_secret();
         let recall = Some(Recall { txn, secret: secret.clone(), has_receipt: false });
         self.parcels.insert(tag, Parcel { txn, job, token: None, recall, body: Bytes::new() });
-        cx.send(Issue { tag: tag + BY_TOKEN, returned_tag: tag, txn, secret, within });
+        cx.send(Issue {
+            tag: tag + BY_TOKEN,
+            returned_tag: tag,
+            txn,
+            secret,
+            within,
+            tasks: vec![],
+        });
     }
 
     pub fn handle_issued(&mut self, Issued { tag, token }: Issued, cx: &mut Context) {

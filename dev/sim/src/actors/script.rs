@@ -130,6 +130,7 @@ impl Jobs {
             service: service.name().into(),
             payload: encode(&[id]),
             within,
+            tasks: vec![],
         }
     }
 

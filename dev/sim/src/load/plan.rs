@@ -112,7 +112,15 @@ impl Walk {
             &Kind::Op { host, service, .. } => {
                 let (host, service) = (host.into(), service_name(service));
                 let payload = Bytes::copy_from_slice(&id.to_le_bytes());
-                cx.send(Call { tag, txn, host: Some(host), service, payload, within });
+                cx.send(Call {
+                    tag,
+                    txn,
+                    host: Some(host),
+                    service,
+                    payload,
+                    within,
+                    tasks: vec![],
+                });
             }
         }
     }

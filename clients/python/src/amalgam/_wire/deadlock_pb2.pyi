@@ -323,18 +323,20 @@ class TurnAway(_message.Message):
     def __init__(self, txns: _Optional[_Iterable[_Union[_txn_pb2.TxnId, _Mapping]]] = ...) -> None: ...
 
 class Accusation(_message.Message):
-    __slots__ = ("steps", "cycle_length", "precedence", "detours", "links")
+    __slots__ = ("steps", "cycle_length", "precedence", "detours", "links", "is_polled")
     STEPS_FIELD_NUMBER: _ClassVar[int]
     CYCLE_LENGTH_FIELD_NUMBER: _ClassVar[int]
     PRECEDENCE_FIELD_NUMBER: _ClassVar[int]
     DETOURS_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    IS_POLLED_FIELD_NUMBER: _ClassVar[int]
     steps: _containers.RepeatedCompositeFieldContainer[Step]
     cycle_length: int
     precedence: Precedence
     detours: _containers.RepeatedCompositeFieldContainer[Route]
     links: _containers.RepeatedCompositeFieldContainer[Link]
-    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ...) -> None: ...
+    is_polled: bool
+    def __init__(self, steps: _Optional[_Iterable[_Union[Step, _Mapping]]] = ..., cycle_length: _Optional[int] = ..., precedence: _Optional[_Union[Precedence, _Mapping]] = ..., detours: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., is_polled: _Optional[bool] = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ("caller", "callee")

@@ -198,20 +198,22 @@ class Begun(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "txn", "host", "service", "payload", "within")
+    __slots__ = ("tag", "txn", "host", "service", "payload", "within", "tasks")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     HOST_FIELD_NUMBER: _ClassVar[int]
     SERVICE_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     WITHIN_FIELD_NUMBER: _ClassVar[int]
+    TASKS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     txn: _txn_pb2.TxnId
     host: int
     service: str
     payload: bytes
     within: int
-    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., host: _Optional[int] = ..., service: _Optional[str] = ..., payload: _Optional[bytes] = ..., within: _Optional[int] = ...) -> None: ...
+    tasks: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., host: _Optional[int] = ..., service: _Optional[str] = ..., payload: _Optional[bytes] = ..., within: _Optional[int] = ..., tasks: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Returned(_message.Message):
     __slots__ = ("tag", "result")
@@ -328,18 +330,20 @@ class TakeOver(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., token: _Optional[str] = ...) -> None: ...
 
 class Issue(_message.Message):
-    __slots__ = ("tag", "returned_tag", "txn", "secret", "within")
+    __slots__ = ("tag", "returned_tag", "txn", "secret", "within", "tasks")
     TAG_FIELD_NUMBER: _ClassVar[int]
     RETURNED_TAG_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     SECRET_FIELD_NUMBER: _ClassVar[int]
     WITHIN_FIELD_NUMBER: _ClassVar[int]
+    TASKS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     returned_tag: int
     txn: _txn_pb2.TxnId
     secret: bytes
     within: int
-    def __init__(self, tag: _Optional[int] = ..., returned_tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ..., within: _Optional[int] = ...) -> None: ...
+    tasks: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, tag: _Optional[int] = ..., returned_tag: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., secret: _Optional[bytes] = ..., within: _Optional[int] = ..., tasks: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Issued(_message.Message):
     __slots__ = ("tag", "token")
@@ -430,7 +434,7 @@ class Ready(_message.Message):
     def __init__(self) -> None: ...
 
 class Invoke(_message.Message):
-    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage", "callers")
+    __slots__ = ("call", "txn", "age", "payload", "late", "caution", "timeout_ms", "tag", "marks", "is_last", "traceparent", "parent", "has_lineage", "callers", "tasks")
     CALL_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
@@ -445,6 +449,7 @@ class Invoke(_message.Message):
     PARENT_FIELD_NUMBER: _ClassVar[int]
     HAS_LINEAGE_FIELD_NUMBER: _ClassVar[int]
     CALLERS_FIELD_NUMBER: _ClassVar[int]
+    TASKS_FIELD_NUMBER: _ClassVar[int]
     call: int
     txn: _txn_pb2.TxnId
     age: int
@@ -459,7 +464,8 @@ class Invoke(_message.Message):
     parent: int
     has_lineage: bool
     callers: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ..., callers: _Optional[_Iterable[int]] = ...) -> None: ...
+    tasks: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, call: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnId, _Mapping]] = ..., age: _Optional[int] = ..., payload: _Optional[bytes] = ..., late: _Optional[bool] = ..., caution: _Optional[_Union[Caution, str]] = ..., timeout_ms: _Optional[int] = ..., tag: _Optional[int] = ..., marks: _Optional[int] = ..., is_last: _Optional[bool] = ..., traceparent: _Optional[str] = ..., parent: _Optional[int] = ..., has_lineage: _Optional[bool] = ..., callers: _Optional[_Iterable[int]] = ..., tasks: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ("call", "result", "offer", "locks_are_logged", "has_waited", "live_bytes", "wants_last_call")

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
+from .. import _strands
 from .._errors import (
     Aborted,
     Error,
@@ -170,6 +171,7 @@ class Handlers(abc.ABC):
         try:
             if not call._has_ended:
                 calls[call] = call._operations.root = asyncio.current_task()
+                _strands.begin()
                 if call._within is not None:
                     await self._turns.start(call)
                 if self._endings:

@@ -144,7 +144,15 @@ fn the_service_of_a_host_that_died_before_the_upgrade_is_restored_alone() {
             eventually(|| {
                 let Txn { mut probe, id: txn } = cluster.begin(0)?;
                 let (service, payload) = (name.into(), owner.to_string().into());
-                let call = Call { tag: 2, txn, host: Some(host), service, payload, within: None };
+                let call = Call {
+                    tag: 2,
+                    txn,
+                    host: Some(host),
+                    service,
+                    payload,
+                    within: None,
+                    tasks: vec![],
+                };
                 let Notice::Returned(returned) = probe.ask(call)? else { panic!("no answer") };
                 match returned.result.answer {
                     Some(Answer::Reply(balance)) => Ok(balance),

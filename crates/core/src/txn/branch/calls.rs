@@ -72,11 +72,16 @@ impl Branch {
             return Err(already_ended());
         }
         self.is_late |= call.late;
-        self.calls.lineages.arriving.clone_from(&call.lineage);
+        self.calls.lineages.expect(&call.lineage, &call.tasks);
         if !planted!("calls-rest-on-nothing") {
             call.rests_on.iter().for_each(|&it| self.rest_on(it));
         }
         Ok(())
+    }
+
+    /// The call that a process is about to make comes from these tasks.
+    pub fn expect_call(&mut self, tasks: &[u64]) {
+        self.calls.lineages.expect(&[], tasks);
     }
 
     /// Calls a service by its name, on this host or another.
@@ -160,6 +165,7 @@ impl Branch {
             trace: self.observed.trace(),
             user: Some(self.user).filter(|&it| it != 0),
             lineage: self.calls.lineages.of(stamp.sequence).to_vec(),
+            tasks: self.calls.lineages.tasks(stamp.sequence).to_vec(),
         };
         let digest = self.accounts.make(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
@@ -294,6 +300,7 @@ impl Branch {
             caution: None,
             traceparent: self.traceparent(cx.config.host, call),
             callers: self.calls.lineages.callers(call),
+            tasks: self.calls.lineages.tasks(call).to_vec(),
             has_lineage: (cx.config.placement.protocol() >= LINEAGE_SINCE).then_some(true),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
@@ -343,7 +350,8 @@ impl Branch {
         let is_callers =
             |it: &&CallChain| matches!(caller, Caller::Peer { host, .. } if host == it.host);
         let digest = self.accounts.taken.iter().find(is_callers).map_or(0, |it| it.digest);
-        self.calls.lineages.add(cx.config.host, stamp.sequence, caller);
+        let is_parallel = self.calls.has_any_beside(caller);
+        self.calls.lineages.add(cx.config.host, stamp.sequence, caller, is_parallel);
         self.calls.push(Call {
             stamp,
             caller,

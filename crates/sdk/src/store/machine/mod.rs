@@ -9,6 +9,7 @@ mod operations;
 mod overlaps;
 mod results;
 mod scans;
+mod skew;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -428,7 +429,7 @@ impl Machine {
             part.former_cycle = self.tangled.get(&(invoke.age, invoke.txn.birth)).cloned();
         }
         if invoke.has_lineage() {
-            part.callers.begin(invoke.call, &invoke.callers);
+            part.callers.begin(invoke);
             self.order.begin(invoke.txn, invoke.call, invoke.parent, invoke.timeout_ms);
         }
     }

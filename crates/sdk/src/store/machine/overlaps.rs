@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::{Attempt, Hurdle, Machine, Stop};
 use crate::{
     locks::{Keys, Mode, Turn},
-    store::{Addition, KeyRange, counters::count_of},
+    store::{Addition, KeyRange, RACE, counters::count_of},
 };
 
 /// So many transactions are remembered for their retries.
@@ -153,11 +153,11 @@ impl Attempt<'_> {
         let change = part.overlaps.changed.entry(key.clone()).or_default();
         let others_at = if change.by == self.call { change.others_at } else { change.at };
         *change = Change { by: self.call, at: part.overlaps.changes, others_at, adds: None };
-        if part.callers.note_change(self.call, key) && overwrites
+        if part.callers.note_change(self.call, key, overwrites)
             || others_at > 0 && part.overlaps.is_stale(self.call, key, overwrites, others_at)
         {
             let why = format!(
-                "one of its calls changed {:.100} between another's read and write of that key: \
+                "{RACE} between another's read and its write of {:.100}: \
                  make such calls one after the other",
                 String::from_utf8_lossy(key)
             );

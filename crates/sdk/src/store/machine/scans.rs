@@ -161,6 +161,7 @@ impl Machine {
         let read = KeyRange { end: next.clone().or(rest.end.clone()), ..rest.clone() };
         self.take_turn(now, (txn, call), Keys::Range(&read), Mode::Shared)?;
         self.lock_range(txn, read.edges())?;
+        self.part(txn).callers.note_scan(call, &read);
         self.part(txn).overlaps.note_scan(call, read);
         cursor.rest = next.map(|start| KeyRange { start, end: rest.end.clone() });
         cursor.page_entries = match page.bytes.len() {

@@ -242,7 +242,6 @@ fn a_call_that_may_be_nested_is_not_taken_for_a_parallel_one() {
     assert!(matches!(rig.try_step(2, "put"), Err(Stop::Aborted(_))), "an update is lost");
 }
 
-/// Each step is a call of its own, and begins with the handlers from within which that is made.
 #[test]
 fn handlers_elsewhere_lose_no_update_between_two_of_their_calls() {
     for (steps, vote) in [
@@ -254,20 +253,76 @@ fn handlers_elsewhere_lose_no_update_between_two_of_their_calls() {
         ("1-get 2-put 1-get 1-put", Vote::Recoverable),
         ("1-peek 2-peek 2-add 1-add", Vote::Recoverable),
     ] {
-        let mut rig = Rig::new(Durability::Recoverable);
-        for (call, step) in (1..).zip(steps.split(' ')) {
-            let (callers, step) = step.split_once('-').unwrap();
-            let callers = callers.bytes().map(u64::from).collect();
-            rig.tell(Invoke {
-                txn: id(1),
-                call,
-                callers,
-                has_lineage: Some(true),
-                ..Invoke::default()
-            });
-            _ = rig.try_step(call, step);
-            rig.machine.end_call(id(1), call);
-        }
-        assert_eq!(rig.vote(1), vote, "{steps}");
+        assert_eq!(vote_after_calls(steps), vote, "{steps}");
     }
+}
+
+/// Each step is a call of its own, and begins with the handlers from within which that is made, as digits. A
+/// letter is a task, and `?` one without a name. A comma joins the operations of one call.
+fn vote_after_calls(steps: &str) -> Vote {
+    let mut rig = Rig::new(Durability::Recoverable);
+    for (call, step) in (1..).zip(steps.split(' ')) {
+        let (callers, step) = step.split_once('-').unwrap();
+        let numbers = callers.bytes().map(|it| if it == b'?' { 0 } else { u64::from(it) });
+        let (callers, tasks) = numbers.partition(|&it| (it as u8).is_ascii_digit());
+        let has_lineage = Some(true);
+        rig.tell(Invoke { txn: id(1), call, callers, tasks, has_lineage, ..Invoke::default() });
+        step.split(',').for_each(|it| _ = rig.try_step(call, it));
+        rig.machine.end_call(id(1), call);
+    }
+    rig.vote(1)
+}
+
+fn assert_votes(vetoed: &[&str], passed: &[&str]) {
+    vetoed.iter().for_each(|it| assert_eq!(vote_after_calls(it), Vote::Abort, "{it}"));
+    passed.iter().for_each(|it| assert_eq!(vote_after_calls(it), Vote::Recoverable, "{it}"));
+}
+
+#[test]
+fn a_setter_that_looks_first_hides_no_lost_update() {
+    assert_votes(
+        &["1-get 2-get 2-get,put 1-get,put", "1-get,put 1-get 2-put 1-get,put"],
+        &["1-get,put 2-get,put 1-get,put", "1-get 1-put 2-get,put 1-get,put"],
+    );
+}
+
+#[test]
+fn handlers_elsewhere_lose_no_update_of_a_key_that_they_have_scanned() {
+    assert_votes(
+        &["1-scan 2-scan 2-put 1-put", "1-scan:a 2-add:a1 1-delete:a1"],
+        &["1-scan 2-put 1-get 1-put", "1-get 2-put 1-scan 1-put", "1-scan:a 2-put:b 1-put:b"],
+    );
+    assert_votes(&[&format!("1-scan:a 2-put:a {}1-put:a", "1-scan:b ".repeat(100))], &[]);
+}
+
+#[test]
+fn handlers_elsewhere_cannot_each_overwrite_what_the_next_has_read() {
+    assert_votes(
+        &[
+            "1-peek:a 2-peek:b 1-put:b 2-put:a",
+            "1-scan:a 2-scan:a 1-put:a1 2-put:a2",
+            "415-peek:a 42-peek:b 43-peek:c 416-put:b 42-put:c 43-put:a",
+        ],
+        &[
+            "1-peek:a 1-put:b 2-peek:b 2-put:a",
+            "1-scan:a 1-put:a1 2-scan:a 2-put:a2",
+            "1-peek:a 12-peek:b 12-put:a 1-put:b",
+            "1-get:a,put:a 2-get:b,put:b 1-get:b,put:b 2-get:a,put:a",
+        ],
+    );
+}
+
+#[test]
+fn parallel_tasks_lose_no_update_between_two_of_their_calls() {
+    assert_votes(
+        &["a-get b-get b-put a-put", "-get ?-get -put -put", "?-get -get -put,get -put"],
+        &[
+            "a-get ab-put a-put",
+            "a-scan:a b-scan:a a-put:a1 b-put:a2",
+            "-get -get -put -put",
+            "-get ?-get -put,put",
+            "-get ?-get -put -get -put",
+            "-get ?-get,put -put",
+        ],
+    );
 }
