@@ -1,11 +1,20 @@
-# A helper of a Python server that looks shared, such as a queue's worker or a slow daemon thread, can change its state after an abort
+# A helper of a Python server that looks shared, such as a queue's worker, can change its state after an abort
 
-Found by reading the code. Open.
+Found by reading the code. Fixed for most daemon threads, and otherwise open.
 
-An abort [stops what its handlers have started](task-writes-after-its-abort.md). It spares endless loops, a library's own workers, a framework's background tasks, whatever ran before, and a daemon thread that takes over 10 s more.
+An abort [stops what its handlers have started](task-writes-after-its-abort.md). It used to spare a daemon thread that took over 10 s more.
 
-No rule can close this. Let a handler start a daemon thread that waits for an event. In one program it then writes the aborted transaction's value, and in another it reports metrics until the process ends. Until that event the two are alike, and Python cannot stop a thread. To free the locks is wrong for the first, and to keep them is wrong for the second. Keeping them was tried, and [hung such servers](abort-waits-for-ever-for-a-helper-thread.md). A store is not affected.
+## The fix
+Such a thread now gets `SystemExit` before its next line, unless a function on its stack has a loop. And a two-phase server that has never voted volatile starts over from `recover`, so the thread is left with the old object.
 
-`test_a_slow_daemon_thread_changes_nothing_after_its_abort` is expected to fail.
+## What it costs
+That start aborts the server's running transactions, as `failure`. It also happens for a harmless helper that an aborted handler was the first to start.
 
-A second reader has named [a fix that is left to try](../changed-tests.md#more-arguments-that-no-fix-is-possible).
+## What is open
+- Endless loops, a library's own workers, a framework's background tasks and whatever ran before are spared. A handler puts an item into a queue: in one program it is the aborted transaction's value, and in another a line for a log. Nothing that the package sees differs.
+- A daemon thread that loops goes on in a server with volatile state, or with state that outlasts `recover`. To start over would lose committed data, and so could ending a thread that flushes it. Keeping the locks was tried, and [hung such servers](abort-waits-for-ever-for-a-helper-thread.md).
+
+A store is not affected.
+
+## Tests
+`test_a_slow_daemon_thread_changes_nothing_after_its_abort` and `test_a_recoverable_server_starts_over_if_a_thread_outlives_an_abort`. `test_a_thread_that_loops_changes_no_volatile_state_after_its_abort` is expected to fail.

@@ -33,6 +33,9 @@ class Sign(Server):
         await asyncio.sleep(0.5)
         self.events.append("painted")
 
+    async def paint_twice(self):
+        await asyncio.gather(self.paint_soon(), self.paint_soon())
+
     def paint_slowly(self):
         time.sleep(0.5)
         self.events.append("painted")
@@ -51,6 +54,8 @@ class Sign(Server):
                 threading.Timer(3600, self.paint_slowly).start()
             case b"shield":
                 self.task = asyncio.shield(self.paint_soon())
+            case b"shielded-gather":
+                self.task = asyncio.shield(self.paint_twice())
             case b"map":
                 self.pool.map(Sign.paint_slowly, [self])
             case b"pool":
@@ -75,6 +80,7 @@ class Sign(Server):
         ("thread veto", "painted ended"),
         ("timer veto", "ended"),
         ("shield veto", "painted ended"),
+        ("shielded-gather veto", "painted painted ended"),
         ("map veto", "painted ended"),
         ("pool veto", "painted ended"),
         ("shared veto", "ended painted"),
@@ -225,25 +231,102 @@ async def test_an_abort_leaves_endless_helpers_and_child_processes_alone(cluster
     assert task.cancel()
 
 
+async def test_an_abort_cancels_a_handlers_timers_unless_they_repeat(cluster):
+    loop = asyncio.get_running_loop()
+
+    def tick():
+        loop.call_later(3600, tick)
+
+    async def start(sign):
+        at = loop.call_at(loop.time() + 3600, sign.paint_slowly)
+        return at, loop.call_later(3600, sign.paint_slowly), loop.call_later(3600, tick)
+
+    timers = (await abort_after(cluster, start)).started
+    assert [it.cancelled() for it in timers] == [True, True, False]
+
+
+async def test_a_shielded_task_keeps_no_locks_for_ever(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
+
+    async def start(sign):
+        return asyncio.shield(sign.paint())
+
+    assert (await abort_after(cluster, start)).events == ["ended"]
+
+
+async def events_with_a_daemon_thread(cluster, monkeypatch, work):
+    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
+    may_go_on = threading.Event()
+
+    class Starter(Sign):
+        async def handle(self, call, request):
+            self.thread = threading.Thread(target=work, args=[self, may_go_on], daemon=True)
+            self.thread.start()
+            raise Vetoed("no")
+
+    sign, host = Starter(), AsyncHost(cluster.socket(0))
+    async with host, serving(cluster, 1, "sign", Style.STANDARD, sign):
+        with pytest.raises(Vetoed):
+            await once_async(host, 1, "sign", "")
+        await sign.ended.wait()
+    may_go_on.set()
+    await asyncio.to_thread(sign.thread.join)
+    return sign.events
+
+
+def paint_in_a_loop(sign, may_go_on):
+    while may_go_on.wait() and "painted" not in sign.events:
+        sign.events.append("painted")
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+async def test_a_slow_daemon_thread_changes_nothing_after_its_abort(cluster, monkeypatch):
+    def work(sign, may_go_on):
+        may_go_on.wait()
+        sign.events.append("painted")
+
+    assert await events_with_a_daemon_thread(cluster, monkeypatch, work) == ["ended"]
+
+
+async def test_a_recoverable_server_starts_over_if_a_thread_outlives_an_abort(cluster, monkeypatch):
+    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
+    may_go_on, threads = threading.Event(), []
+
+    class Starter(Sign):
+        async def handle(self, call, request):
+            await self.locks.acquire(call, b"sign", exclusive=True)
+            if request:
+                args = self, may_go_on
+                threads.append(threading.Thread(target=paint_in_a_loop, args=args, daemon=True))
+                threads[0].start()
+                raise Vetoed("no")
+            may_go_on.set()
+            await asyncio.to_thread(threads[0].join)
+            return " ".join(self.events)
+
+    async def recover(start):
+        sign = Starter()
+        sign.locks = start.locks
+        return sign
+
+    server = asyncio.create_task(serve("sign", Style.TWO_PHASE, recover, socket=cluster.socket(1)))
+    await asyncio.to_thread(cluster.await_server, 1, "sign")
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(Vetoed):
+            await once_async(host, 1, "sign", "start")
+        assert "painted" not in await once_async(host, 1, "sign", "")
+    server.cancel()
+
+
 class Stands(Exception):
     pass
 
 
 # Known issue: journal/bugs/shared-helper-writes-after-an-abort.md
 @pytest.mark.xfail(raises=Stands, strict=True)
-async def test_a_slow_daemon_thread_changes_nothing_after_its_abort(cluster, monkeypatch):
-    monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
-    may_go_on = threading.Event()
-
-    async def start(sign):
-        thread = threading.Thread(
-            target=lambda: may_go_on.wait() and sign.paint_slowly(), daemon=True
-        )
-        thread.start()
-        return thread
-
-    sign = await abort_after(cluster, start)
-    may_go_on.set()
-    await asyncio.to_thread(sign.started.join)
-    if sign.events == ["ended", "painted"]:
+async def test_a_thread_that_loops_changes_no_volatile_state_after_its_abort(cluster, monkeypatch):
+    if await events_with_a_daemon_thread(cluster, monkeypatch, paint_in_a_loop) == [
+        "ended",
+        "painted",
+    ]:
         raise Stands

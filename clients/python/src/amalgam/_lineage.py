@@ -18,6 +18,10 @@ def trace(loop: Any) -> None:
         loop.create_task = _Traced(loop.create_task)
 
 
+def parent_of(task: _Task) -> _Task | None:
+    return link() if (link := _parents.get(task)) else None
+
+
 def between(root: _Task | None, task: _Task) -> list[_Task]:
     """The tasks by way of which `root` has started this one. None, if it has not."""
     found: list[_Task] = []

@@ -7,12 +7,14 @@ pool's worker, which other transactions share. So does a loop that has no end.
 """
 
 import asyncio
+import ctypes
 import dis
 import functools
 import logging
 import sys
 import threading
 import time
+import traceback
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -21,14 +23,25 @@ from importlib import import_module
 from types import CodeType, FrameType
 from typing import Any
 
+from .._lineage import parent_of
 from ._call import Call
 
 _POLL_S = 0.005
 #: These start work for whoever has called them.
 _AGENTS = {"anyio", "asyncio", "threading", "uvloop"}
 _KEPT_MIN = 32
-#: After so long, a daemon thread is taken for one that serves the whole process.
+#: How long an abort waits for a daemon thread, or for a task behind a shield.
 _DAEMON_WAIT_S = 10.0
+
+
+class _Timer:
+    """A callback that an event loop has yet to run. Not every loop's handle is asyncio's."""
+
+    def __init__(self, handle: asyncio.TimerHandle) -> None:
+        self.cancel = handle.cancel
+
+
+_CANCELLABLE = (asyncio.Task, _Timer, threading.Timer)
 
 _logger = logging.getLogger("amalgam")
 _shielded: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -65,19 +78,24 @@ class Offspring:
             if any(getattr(it, "__qualname__", "").startswith("shield.") for it, _ in callbacks):
                 _shielded.add(work)
 
-    async def stop(self) -> None:
-        """Cancels the timers and the tasks that have no shield, and waits for all."""
-        seen: set[Any] = set()
+    async def stop(self) -> list[threading.Thread]:
+        """Cancels timers and tasks, and waits for all. Returns the daemon threads that go on."""
+        cancelled: set[Any] = set()
         limit = time.monotonic() + _DAEMON_WAIT_S
         while running := self.running():
-            for work in set(running) - seen:
-                seen.add(work)
-                if isinstance(work, asyncio.Task | threading.Timer) and not _is_shielded(work):
+            is_late = limit < time.monotonic()
+            for work in set(running) - cancelled:
+                if isinstance(work, _CANCELLABLE) and (is_late or not _is_shielded(work)):
                     _logger.info("an abort cancels %r, which its handler has started", work)
+                    cancelled.add(work)
                     work.cancel()
-            if limit < time.monotonic() and all(getattr(it, "daemon", False) for it in running):
-                return _logger.warning("an abort waits no longer for %r", running)
+            if is_late and all(getattr(it, "daemon", False) for it in running):
+                _logger.warning("an abort waits no longer for %r", running)
+                for thread in running:
+                    _end_unless_it_loops(thread)
+                return running
             await asyncio.sleep(_POLL_S)
+        return []
 
     def owns(self, frame: FrameType | None, agent: str = "") -> bool:
         """Whether this code is the application's, or works for code that is."""
@@ -101,6 +119,8 @@ def watch(call: Call, offspring: Offspring) -> None:
     handler.set((call, offspring))
     _wrap(call._link.loop, "run_in_executor", _note_job)
     _wrap(call._link.loop, "create_task", _note_task)
+    _wrap(call._link.loop, "call_at", _note_timer)
+    _wrap(call._link.loop, "call_later", _note_timer)
     _wrap(asyncio, "shield", _note_shield)
     _wrap(ThreadPoolExecutor, "submit", _note_submission)
     _wrap(threading.Thread, "start", _note_thread)
@@ -140,7 +160,7 @@ def _wrap(owner: Any, name: str, note: Callable[[Call, Offspring, Any, Any], Any
     @functools.wraps(start)
     def watched(*args: Any, **kwargs: Any) -> Any:
         started = start(*args, **kwargs)
-        context = kwargs.get("context") if name == "create_task" else None
+        context = kwargs.get("context") if name.startswith(("create_", "call_")) else None
         found = handler.get() if context is None else context.get(handler)
         return note(found[0], found[1], args, started) if found and found[1].is_open else started
 
@@ -165,6 +185,19 @@ def _note_task(_: Call, offspring: Offspring, __: Any, task: asyncio.Task[Any]) 
     if offspring.owns(sys._getframe()) or offspring.owns(code):
         offspring.add(task, task.done)
     return task
+
+
+def _note_timer(call: Call, offspring: Offspring, args: Any, handle: Any) -> Any:
+    """asyncio's own timers end with their tasks, and one that sets itself again is a loop."""
+    starter = sys._getframe(2)
+    if _is_agent(starter) or not offspring.owns(starter) or _is_background(call, offspring):
+        return handle
+    code = getattr(args[1], "__code__", None) if args[1:] else None
+    if not (code and {"call_at", "call_later"} & set(code.co_names)):
+        offspring.add(timer := _Timer(handle), handle.cancelled)
+        if _is_shielded(asyncio.current_task()):
+            _shielded.add(timer)
+    return handle
 
 
 def _note_submission(call: Call, offspring: Offspring, _: Any, job: Any) -> Any:
@@ -194,7 +227,23 @@ def _is_background(call: Call, offspring: Offspring) -> bool:
 
 
 def _is_shielded(work: Any) -> bool:
-    return isinstance(work, asyncio.Task) and (work in _shielded or work.get_coro() in _shielded)
+    """A shield also covers the tasks that are started behind it."""
+    while isinstance(work, asyncio.Task) and work not in _shielded:
+        if work.get_coro() in _shielded:
+            return True
+        work = parent_of(work)
+    return work in _shielded
+
+
+def _end_unless_it_loops(thread: threading.Thread) -> None:
+    """It gets `SystemExit` before its next line. One that loops may serve the whole process."""
+    top = sys._current_frames().get(thread.ident or 0)
+    frames = [it for it, _ in traceback.walk_stack(top)] if top else []
+    codes = [it.f_code for it in frames if _package_of(it) != "threading"]
+    names = {it.opname for code in codes for it in dis.get_instructions(code)}
+    if top and not any("JUMP_BACKWARD" in it and "NO_INTERRUPT" not in it for it in names):
+        ident = ctypes.c_ulong(thread.ident or 0)
+        ctypes.pythonapi.PyThreadState_SetAsyncExc(ident, ctypes.py_object(SystemExit))
 
 
 @functools.lru_cache(1024)

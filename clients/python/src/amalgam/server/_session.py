@@ -9,6 +9,7 @@ from .._built_in import unescape
 from .._callbacks import awaited, finished
 from .._errors import (
     Aborted,
+    Disconnected,
     Rejected,
 )
 from .._id import TxnId, id_from_wire, id_to_wire
@@ -36,6 +37,7 @@ class Session(Handlers):
         self._locks, self.server = locks, server
         self._is_stateless = style is Style.STATELESS
         self._is_immediate = style is Style.IMMEDIATE
+        self._is_two_phase = style is Style.TWO_PHASE
         self._offspring: dict[TxnId, Offspring] = {}
         #: The calls that are voters. The daemon asks again only after a ballot.
         self._voters: dict[TxnId, Call] = {}
@@ -91,7 +93,7 @@ class Session(Handlers):
                     and _has_aborted(notice, offspring)
                     and (stopped or offspring.running())
                 ):
-                    stopped = [self._spawn(_stop_with_handlers(offspring, stopped))]
+                    stopped = [self._spawn(self._stop_with_handlers(offspring, stopped))]
                 if stopped and not notice.committed:
                     self._spawn(self._end_after(stopped, txn))
                 else:
@@ -128,6 +130,18 @@ class Session(Handlers):
     async def _checkpoint(self) -> None:
         await self._await_endings()
         await awaited("checkpoint", self.server.checkpoint())
+
+    async def _stop_with_handlers(
+        self, offspring: Offspring, handlers: list[asyncio.Future[Any]]
+    ) -> None:
+        """The handlers go first, since they cancel and await tasks of their own."""
+        if handlers:
+            await asyncio.wait(handlers)
+        if await offspring.stop() and self._is_two_phase and not self.has_voted_volatile():
+            # Those threads keep the old server, and nothing that is committed is lost with that.
+            why = f'the server "{self._link.server_name}" starts over: a thread outlives its abort'
+            _logger.warning(why)
+            self._link.close(Disconnected(why))
 
     async def _end_after(self, stopped: list[asyncio.Future[Any]], txn: TxnId) -> None:
         """A cancellation takes some turns to reach a handler's own tasks, which go on meanwhile.
@@ -180,10 +194,3 @@ class Session(Handlers):
 
 def _has_aborted(end: local.End, offspring: Offspring) -> bool:
     return not end.committed and (end.HasField("reason") or not offspring.hears_no_commit)
-
-
-async def _stop_with_handlers(offspring: Offspring, handlers: list[asyncio.Future[Any]]) -> None:
-    """The handlers go first, since they cancel and await tasks of their own."""
-    if handlers:
-        await asyncio.wait(handlers)
-    await offspring.stop()
