@@ -4,7 +4,7 @@ Found by an independent check. Fixed.
 
 **Cause.** `Join` took the body's end for success, and can list only Starlette's middleware.
 
-**Fix.** A successful response that is completed while a new exception is being handled is vetoed. If an unknown application ends a body whose length it has not stated, `Join` also waits for it to return, for up to a second, and an exception vetoes. Middleware that swallows the error and ends the body afterwards sends just what a handler would that has recovered, so that counts as success.
+**Fix.** A successful response that is completed while a new exception is being handled is vetoed. If an unknown application ends a body whose length it has not stated, `Join` also waits for it to return, for up to a second, and an exception vetoes. An error that is swallowed [has its own file](middleware-swallows-an-error.md).
 
 **Cost.** In such an application, background work delays a streamed response by up to a second.
 

@@ -90,7 +90,7 @@ async def test_middleware_of_any_framework_cannot_commit_half_an_endpoint(cluste
                 return await send({"type": "http.response.body"})
             errors.append(error)
         await send({"type": "http.response.body"})
-        if errors:
+        if errors and scope["path"] != "/hides":
             raise errors[0]
 
     join = Join(middleware, door)
@@ -102,5 +102,7 @@ async def test_middleware_of_any_framework_cannot_commit_half_an_endpoint(cluste
             with pytest.raises(Vetoed, match="KeyError"):
                 async with host.transaction() as tx:
                     await tx.request(client.post, path)
+        with pytest.raises(Vetoed, match="endpoint` had failed"):
+            await host.transact(lambda tx: tx.request(client.post, "/hides"))
         assert (await host.transact(lambda tx: tx.request(client.post, "/sound"))).text == "half"
     join._serving.cancel()

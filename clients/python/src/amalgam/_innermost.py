@@ -5,7 +5,10 @@ Such middleware can end a body cleanly after the endpoint has failed halfway, as
 inside an application, so these checks know Starlette and FastAPI, and import neither.
 """
 
+import dis
+import gc
 import inspect
+from types import FrameType
 from typing import Any
 
 _ADVICE = "`Join` must be the innermost middleware, so add it before any other"
@@ -28,6 +31,26 @@ def misplacement_of_sender() -> str | None:
             return f"{_ADVICE}. Inside it: a BaseHTTPMiddleware of a mounted application or route"
         frame = frame.f_back
     return None
+
+
+class Senders:
+    """The functions that are running as a response begins, up to the event loop."""
+
+    def __init__(self) -> None:
+        self._frames: list[FrameType] = []
+        frame = inspect.currentframe()
+        while frame and (frame := frame.f_back) and frame.f_code.co_name != "run_app":
+            if frame.f_code.co_flags & inspect.CO_COROUTINE:
+                self._frames.append(frame)
+
+    def failed(self) -> str | None:
+        """The name of one that has ended with an exception, even if that was swallowed."""
+        for frame in self._frames:
+            # The collector tracks a frame only once its function has ended.
+            last = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+            if gc.is_tracked(frame) and not last.startswith("RETURN_"):
+                return frame.f_code.co_qualname
+        return None
 
 
 def is_known(*apps: object) -> bool:

@@ -14,7 +14,7 @@ from typing import Any, TypeGuard, TypeVar
 
 from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
-from ._innermost import is_known, misplacement, misplacement_of_sender
+from ._innermost import Senders, is_known, misplacement, misplacement_of_sender
 from ._runtime import running_loop
 from ._token import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
@@ -128,6 +128,9 @@ class _Visit:
         self._has_returned = asyncio.Event()
         #: The exception that was being handled when the response began.
         self._handled: BaseException | None = None
+        #: For a response whose error was swallowed. One that is raised after all says more.
+        self._failure: Vetoed | None = None
+        self._senders: Senders | None = None
         self._is_streamed = self._is_client_gone = False
 
     async def run(self, door: Door[Any]) -> None:
@@ -142,6 +145,7 @@ class _Visit:
             else:
                 await self._answer_in_its_place()
         finally:
+            self._senders = None
             self._status.cancel()
             for task in filter(None, (self._task, self._sender)):
                 task.cancel()
@@ -205,6 +209,8 @@ class _Visit:
         if head["status"] < 400 and _is_failure(error) and error is not self._handled:
             abort = next((it for it in leaves(error) if isinstance(it, Aborted)), None)
             raise call._doom(abort or Vetoed(f"a response was completed after {error!r}"))
+        if head["status"] < 400 and self._senders and (name := self._senders.failed()):
+            self._failure = Vetoed(f"a response was completed after `{name}` had failed")
         if is_known(self._scope.get("app"), self._app) or self._is_plainly_whole(head):
             return await self._complete(call, head)
         self._sender = asyncio.create_task(self._complete_after_return(call, head))
@@ -217,7 +223,12 @@ class _Visit:
     async def _complete_after_return(self, call: Call, head: _Message) -> None:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._has_returned.wait(), _ERROR_WAIT_S)
-        await self._complete(call, head)
+        try:
+            await self._complete(call, head)
+        except Vetoed:
+            if self._has_returned.is_set():
+                raise
+            self._status.cancel()
 
     async def _complete(self, call: Call, head: _Message) -> None:
         # If another task has fed the stream and failed, its error takes some turns to get here.
@@ -225,6 +236,8 @@ class _Visit:
             await asyncio.sleep(0)
         if self._status.done():
             raise Refused("the response is over")
+        if self._failure:
+            raise call._doom(self._failure)
         # A gateway may pass on the headers of another response, with that one's receipt.
         others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
         others += self._missing_length(head)
@@ -255,6 +268,7 @@ class _Visit:
                 if why := misplacement_of_sender() or (self._head and "a response began twice"):
                     raise Refused(why)
                 self._head, self._handled = message, sys.exception()
+                self._senders = Senders()
                 return False
             case "http.response.body":
                 self._body.add(message.get("body", b""))
