@@ -171,7 +171,7 @@ impl Caller {
         self.parent
     }
 
-    /// Whether [`Self::parent_call`] can be relied on. Until an upgrade from 0.2.0 is finalized, it may miss one.
+    /// Whether [`Self::parent_call`] can be relied on. It cannot if the call has passed a daemon of 0.2.0.
     pub fn has_lineage(&self) -> bool {
         self.has_lineage
     }

@@ -26,12 +26,14 @@ pub(super) struct Lineages {
 struct Lineage {
     ancestors: Vec<Ancestor>,
     tasks: Vec<u64>,
+    /// A host of an earlier release may have dropped some.
+    is_cut: bool,
 }
 
 impl Lineages {
-    pub fn expect(&mut self, ancestors: &[Ancestor], tasks: &[u64]) {
+    pub fn expect(&mut self, ancestors: &[Ancestor], tasks: &[u64], is_cut: bool) {
         let tasks = tasks[..tasks.len().min(TASKS_MAX)].to_vec();
-        self.arriving = Lineage { ancestors: ancestors.to_vec(), tasks };
+        self.arriving = Lineage { ancestors: ancestors.to_vec(), tasks, is_cut };
     }
 
     /// `is_parallel` says that the same owner or handler has another call outstanding.
@@ -45,7 +47,11 @@ impl Lineages {
                 let (outer, inner) = self.of(call).split_at(self.of(call).len().min(WHOLE_MAX));
                 let kept = outer.iter().chain(inner.iter().filter(|it| it.host != host));
                 let ancestors = kept.copied().chain([Ancestor { host, call }]).collect();
-                Lineage { ancestors, tasks: [self.tasks(call), &arriving.tasks].concat() }
+                Lineage {
+                    ancestors,
+                    tasks: [self.tasks(call), &arriving.tasks].concat(),
+                    is_cut: self.is_cut(call),
+                }
             }
             (Caller::Peer { .. } | Caller::Session { .. }, None) => arriving,
             (_, None) => return,
@@ -54,7 +60,7 @@ impl Lineages {
             lineage.tasks.push(UNNAMED_TASK);
         }
         lineage.tasks.truncate(TASKS_MAX);
-        if !lineage.ancestors.is_empty() || !lineage.tasks.is_empty() {
+        if lineage.is_cut || !lineage.ancestors.is_empty() || !lineage.tasks.is_empty() {
             self.by_call.insert(call, lineage);
         }
     }
@@ -65,6 +71,10 @@ impl Lineages {
 
     pub fn of(&self, call: u64) -> &[Ancestor] {
         self.by_call.get(&call).map_or(&[], |it| &it.ancestors)
+    }
+
+    pub fn is_cut(&self, call: u64) -> bool {
+        self.by_call.get(&call).is_some_and(|it| it.is_cut)
     }
 
     pub fn tasks(&self, call: u64) -> &[u64] {

@@ -72,7 +72,8 @@ impl Branch {
             return Err(already_ended());
         }
         self.is_late |= call.late;
-        self.calls.lineages.expect(&call.lineage, &call.tasks);
+        let is_cut = !call.has_lineage() && cx.config.placement.protocol() < LINEAGE_SINCE;
+        self.calls.lineages.expect(&call.lineage, &call.tasks, is_cut);
         if !planted!("calls-rest-on-nothing") {
             call.rests_on.iter().for_each(|&it| self.rest_on(it));
         }
@@ -81,7 +82,7 @@ impl Branch {
 
     /// The call that a process is about to make comes from these tasks.
     pub fn expect_call(&mut self, tasks: &[u64]) {
-        self.calls.lineages.expect(&[], tasks);
+        self.calls.lineages.expect(&[], tasks, false);
     }
 
     /// Calls a service by its name, on this host or another.
@@ -166,6 +167,8 @@ impl Branch {
             user: Some(self.user).filter(|&it| it != 0),
             lineage: self.calls.lineages.of(stamp.sequence).to_vec(),
             tasks: self.calls.lineages.tasks(stamp.sequence).to_vec(),
+            has_lineage: (cx.config.placement.protocol() < LINEAGE_SINCE)
+                .then(|| !self.calls.lineages.is_cut(stamp.sequence)),
         };
         let digest = self.accounts.make(host, &call);
         self.calls.get_mut(stamp.sequence).expect("it was just tracked").digest = digest;
@@ -301,7 +304,7 @@ impl Branch {
             traceparent: self.traceparent(cx.config.host, call),
             callers: self.calls.lineages.callers(call),
             tasks: self.calls.lineages.tasks(call).to_vec(),
-            has_lineage: (cx.config.placement.protocol() >= LINEAGE_SINCE).then_some(true),
+            has_lineage: (!self.calls.lineages.is_cut(call)).then_some(true),
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };

@@ -326,3 +326,15 @@ fn parallel_tasks_lose_no_update_between_two_of_their_calls() {
         ],
     );
 }
+
+// Known issue: journal/bugs/calls-through-an-old-daemon-are-not-ordered.md
+#[test]
+#[should_panic(expected = "they fit no serial order")]
+fn parallel_calls_that_have_passed_an_old_daemon_are_serializable() {
+    let mut rig = Rig::new(Durability::Recoverable);
+    for (call, step) in [(1, "peek:a"), (2, "peek:b"), (2, "put:a"), (1, "put:b")] {
+        rig.tell(Invoke { txn: id(1), call, ..Invoke::default() });
+        _ = rig.insist(call, step);
+    }
+    assert!(rig.vote(1) == Vote::Abort, "they fit no serial order");
+}
