@@ -21,7 +21,6 @@ pub async fn run_all(suite: &mut Suite<'_>) {
     run!(
         commit_takes_effect_on_every_host,
         abort_leaves_no_trace,
-        payloads_arrive_byte_for_byte,
         oversized_call_is_refused_and_the_transaction_goes_on,
         rejection_lets_the_transaction_go_on,
         half_a_call_never_commits,
@@ -37,6 +36,9 @@ pub async fn run_all(suite: &mut Suite<'_>) {
         killed_owner_frees_its_locks,
         commits_survive_killed_stores_and_daemons,
     );
+    if suite.parts.contains(&Part::Bytes) {
+        run!(payloads_arrive_byte_for_byte);
+    }
     if suite.parts.contains(&Part::LongWork) {
         run!(checkpoint_commits_and_keeps_locks, handed_over_transaction_outlives_its_first_owner);
     }

@@ -21,7 +21,7 @@ use self::{
 };
 
 const DRIVERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance/drivers");
-const ALL_PARTS: &[Part] = &[Part::LongWork, Part::Store];
+const ALL_PARTS: &[Part] = &[Part::Bytes, Part::LongWork, Part::Store];
 
 /// `command` starts the driver for a host. It runs in `drivers/`.
 async fn conforms(parts: &[Part], command: impl Fn(u32) -> Command) {
@@ -51,9 +51,19 @@ async fn java_conforms() {
     assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
     let jar = String::from_utf8(built.stdout).unwrap();
     let class_path = format!("{}:/usr/share/java/geronimo-jta-1.2-spec.jar", jar.trim_end());
-    conforms(&[], |_| {
+    conforms(&[Part::Bytes], |_| {
         let mut command = Command::new("java");
         command.args(["-XX:TieredStopAtLevel=1", "-cp", &class_path, "Driver.java"]);
+        command
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn shell_conforms() {
+    conforms(&[], |_| {
+        let mut command = Command::new("python3");
+        command.args(["shell.py", env!("CARGO_BIN_EXE_amalgam")]);
         command
     })
     .await;
@@ -86,5 +96,6 @@ async fn go_client_conforms() {
     let mut build = Command::new("go");
     build.args(["build", "-o", "driver", "driver.go", "gateway.go"]).current_dir(&directory);
     assert!(build.status().await.unwrap().success());
-    conforms_through_gateways(&[Part::Store], &directory.path().join("driver"), &[]).await;
+    conforms_through_gateways(&[Part::Bytes, Part::Store], &directory.path().join("driver"), &[])
+        .await;
 }

@@ -26,6 +26,8 @@ pub const STORE: &str = "cells";
 /// What an SDK may lack.
 #[derive(PartialEq)]
 pub enum Part {
+    /// Without it, a payload is one line of text.
+    Bytes,
     LongWork,
     /// Without it, the cases use Rust's stores.
     Store,
