@@ -1,15 +1,18 @@
-# If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back
+# If busy hosts got SIGTERM more than a second apart, a store could stay closed until another group was back
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test. Fixed.
 
 ## How it showed
-Two guardians of a birth host stop, and its owner then asks to commit. The other hosts stop later. A store at which that transaction has read and written stays closed at its next start, until the birth host's group runs.
+Two guardians of a birth host stop, and its owner then asks to commit. The other hosts stop later. A store at which that transaction has read and written stayed closed at its next start, until the birth host's group ran.
 
 ## The cause
-A stopping guardian [waits only a second for its ward](three-needless-waits.md). The ward then decides nothing, so the store stops in doubt, with read locks that it cannot take again.
+A stopping guardian [waits only a second for its ward](three-needless-waits.md). The ward then decided nothing, so the store stopped in doubt, with read locks that it cannot take again.
 
 ## The fix
-None was tried. A ward that is about to lose its majority could end its transactions first, and begin no more. Until then, stop the owners first.
+A ward counts a guardian as gone once that has waited for 700 ms. If that leaves no majority, it aborts its own transactions while it still can, and begins none until a majority is back.
+
+## What it costs
+Those transactions abort as `failure` 300 ms sooner. A force that takes longer than that still leaves them in doubt, as after a crash.
 
 ## Tests
-`a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart` is expected to fail.
+`a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart` and `a_host_begins_nothing_from_when_its_majority_stops_until_that_is_back`.
