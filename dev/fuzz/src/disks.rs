@@ -177,7 +177,7 @@ fn ledger_images() {
                 NewsRow { host, term: txn.term, dead: vec![3, rng.random_range(0..8)] }.into(),
                 Witnesses { term: txn.term, incarnations, ..Witnesses::default() }.into(),
                 Trust { birth: host, term: rng.random::<bool>().then_some(txn.term) }.into(),
-                Forget { below: txn.stamp() }.into(),
+                Forget { below: txn.stamp(), except: None }.into(),
             ];
             ledger.apply(txn.term, &records);
             ledger.outcome(txn);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use amalgam_wire::{Outcome, Stamp, record::Milestone};
+use amalgam_wire::{Outcome, Stamp, record::{Forget, Milestone, Unforgotten}};
 use roaring::RoaringTreemap;
 
 /// The set of committed ids, and how far back it goes.
@@ -12,6 +12,7 @@ pub struct Decisions {
     pub(super) committed: BTreeMap<u64, RoaringTreemap>,
     pub(super) milestones: Vec<Milestone>,
     pub(super) forgotten_below: Stamp,
+    pub(super) unforgotten: Option<Unforgotten>,
 }
 
 impl Decisions {
@@ -25,8 +26,17 @@ impl Decisions {
         self.milestones.last().map_or(self.forgotten_below, |last| last.below)
     }
 
+    /// What has been forgotten so far.
+    pub fn forgotten(&self) -> Forget {
+        Forget { below: self.forgotten_below, except: self.unforgotten.clone() }
+    }
+
+    pub(super) fn is_forgotten(&self, txn: Stamp) -> bool {
+        txn < self.forgotten_below && !self.exceptions().iter().any(|&[first, end]| (first..end).contains(&txn))
+    }
+
     pub(super) fn outcome(&self, txn: Stamp) -> Option<Outcome> {
-        if txn < self.forgotten_below {
+        if self.is_forgotten(txn) {
             return Some(Outcome::Forgotten);
         }
         self.committed.get(&txn.term)?.contains(txn.sequence).then_some(Outcome::Committed)
@@ -48,12 +58,33 @@ impl Decisions {
         self.milestones.push(milestone);
     }
 
-    pub(super) fn forget(&mut self, below: Stamp) {
-        self.forgotten_below = self.forgotten_below.max(below);
-        self.milestones.retain(|milestone| milestone.below > below);
-        self.committed = self.committed.split_off(&below.term);
-        if let Some(sequences) = self.committed.get_mut(&below.term) {
-            sequences.remove_range(..below.sequence);
+    pub(super) fn forget(&mut self, forget: &Forget) {
+        let below = self.forgotten_below.max(forget.below);
+        (self.forgotten_below, self.unforgotten) = (below, forget.except.clone());
+        self.milestones.retain(|milestone| milestone.below > forget.below);
+        let mut first = Stamp::default();
+        for [end, next] in self.exceptions().to_vec() {
+            self.remove(first, end.min(below));
+            first = first.max(next);
         }
+        self.remove(first, below);
+    }
+
+    fn exceptions(&self) -> &[[Stamp; 2]] {
+        self.unforgotten.as_ref().map_or(&[], |it| it.ranges.as_chunks().0)
+    }
+
+    fn remove(&mut self, first: Stamp, end: Stamp) {
+        self.committed.retain(|&term, sequences| {
+            let from = if term == first.term { first.sequence } else { 0 };
+            if (first.term..end.term).contains(&term) {
+                sequences.remove_range(from..);
+                return !sequences.is_empty();
+            }
+            if term == end.term && first < end {
+                sequences.remove_range(from..end.sequence);
+            }
+            true
+        });
     }
 }

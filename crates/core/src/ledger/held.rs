@@ -3,11 +3,13 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use amalgam_wire::{
-    HostId, Stamp, TxnId,
+    HostId, TxnId,
     record::{Part, Released},
 };
 use bytes::Bytes;
 use prost::Message;
+
+use super::Decisions;
 
 /// Committed parts, by host and then by transaction.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -63,8 +65,8 @@ impl Held {
     }
 
     /// Every host has settled the transactions that are forgotten, or has been removed.
-    pub(super) fn forget(&mut self, below: Stamp) {
-        let forgotten = self.parts.extract_if(.., |(_, txn), _| txn.stamp() < below);
+    pub(super) fn forget(&mut self, decisions: &Decisions) {
+        let forgotten = self.parts.extract_if(.., |(_, txn), _| decisions.is_forgotten(txn.stamp()));
         self.bytes -= forgotten.map(|(_, part)| part.encoded_len()).sum::<usize>();
     }
 

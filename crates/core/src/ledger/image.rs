@@ -53,6 +53,7 @@ impl Ledger {
             committed: committed.collect(),
             milestones: self.decisions.milestones.clone(),
             forgotten_below: self.decisions.forgotten_below,
+            unforgotten: self.decisions.unforgotten.clone(),
             ballots: Some(self.ballots.encode()),
             news: self.news.rows().collect(),
             witnesses: self.witnesses.clone(),
@@ -107,10 +108,16 @@ impl Ledger {
             });
         let mut held = Held::default();
         image.held.into_iter().for_each(|part| held.insert(part));
-        held.forget(image.forgotten_below);
         let mut news = News::default();
         image.news.iter().for_each(|row| _ = news.merge(row));
         let committed = image.committed.into_iter().map(decode_term);
+        let decisions = Decisions {
+            committed: committed.collect::<Option<_>>()?,
+            milestones: image.milestones,
+            forgotten_below: image.forgotten_below,
+            unforgotten: image.unforgotten,
+        };
+        held.forget(&decisions);
         Some(Self {
             term: image.term,
             ballots: image.ballots.map(Ballots::decode).unwrap_or_default(),
@@ -122,11 +129,7 @@ impl Ledger {
             held,
             copies: Copies(image.services),
             watermarks: image.watermarks.map(Watermarks::decode).unwrap_or_default(),
-            decisions: Decisions {
-                committed: committed.collect::<Option<_>>()?,
-                milestones: image.milestones,
-                forgotten_below: image.forgotten_below,
-            },
+            decisions,
         })
     }
 }

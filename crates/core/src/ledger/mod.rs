@@ -109,8 +109,8 @@ impl Ledger {
                 Record::Decided(decided) => self.decide(decided),
                 Record::Milestone(milestone) => self.decisions.mark(*milestone),
                 Record::Forget(forget) => {
-                    self.decisions.forget(forget.below);
-                    self.held.forget(forget.below);
+                    self.decisions.forget(forget);
+                    self.held.forget(&self.decisions);
                 }
                 Record::Enrolled(enrolled) => {
                     let stream = self.streams.entry(enrolled.server.clone()).or_default();

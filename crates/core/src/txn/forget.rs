@@ -17,7 +17,8 @@
 //! dissolves its group.
 //!
 //! A removed host is not asked. But if it is *unsettled*, an operator may have to finish by hand what its
-//! servers had prepared in a database. So that counts as a host that does not answer, until the operator does.
+//! servers had prepared in a database. Until then its estate stays, and so do the outcomes of all transactions that
+//! were born before every host had heard of the removal.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,7 +28,7 @@ use std::{
 use amalgam_wire::{
     HostId, Stamp, TxnId,
     peer::{MayForget, NoDoubts},
-    record::{Forget, Milestone},
+    record::{Forget, Milestone, Unforgotten},
 };
 
 use super::table::Table;
@@ -42,6 +43,8 @@ const MILESTONES: u32 = 8;
 /// Hosts are asked a few at a time, since each may need a new link.
 const CANVASS_HOSTS: u32 = 8;
 const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
+/// Before this protocol, nothing is forgotten while a host is unsettled.
+const EXCEPTIONS_SINCE: u32 = 11;
 
 #[derive(Default)]
 pub(super) struct Forgetter {
@@ -56,6 +59,8 @@ pub(super) struct Forgetter {
     /// This host's own answers wait for a force, and then for a confirmation.
     forces: Awaiting<Consent>,
     confirmations: Awaiting<Consent>,
+    /// The last such record of this run.
+    written: Option<Forget>,
 }
 
 struct Consent {
@@ -123,7 +128,8 @@ impl Forgetter {
         if self.milestone_at.is_some_and(|at| at <= cx.now) {
             self.milestone_at = Some(cx.now + cx.config.outcome_retention / MILESTONES);
             write_milestone(cx, table, self.running(cx.now));
-            self.start_canvasses(cx);
+            self.end_exceptions(cx);
+            self.start_canvasses(cx, table);
         }
         for (&estate, canvass) in &mut self.canvasses {
             if cx.now < canvass.ask_at {
@@ -138,7 +144,7 @@ impl Forgetter {
     }
 
     /// Asks again those that have not answered, or else everybody about what is old enough.
-    fn start_canvasses(&mut self, cx: &mut Context) {
+    fn start_canvasses(&mut self, cx: &mut Context, table: &Table) {
         let (running, retention) = (self.running(cx.now), cx.config.outcome_retention);
         let Self { canvasses, led_since, .. } = self;
         let is_old = |milestone: &&Milestone| running_at(milestone) + retention <= running;
@@ -155,7 +161,7 @@ impl Forgetter {
         }
         for estate in Vec::from_iter(canvasses.keys().copied()) {
             self.canvasses.entry(estate).and_modify(|canvass| canvass.next_host = 0);
-            self.conclude_canvass(cx, estate);
+            self.conclude_canvass(cx, table, estate);
         }
     }
 
@@ -196,7 +202,7 @@ impl Forgetter {
         }
     }
 
-    pub fn handle_no_doubts(&mut self, cx: &mut Context, from: HostId, answer: NoDoubts) {
+    pub fn handle_no_doubts(&mut self, cx: &mut Context, table: &Table, from: HostId, answer: NoDoubts) {
         if let Some(canvass) = self.canvasses.get_mut(&answer.estate)
             && canvass.below == answer.below
             && answer.hosts <= cx.config.placement.hosts()
@@ -204,25 +210,58 @@ impl Forgetter {
             && canvass.awaited.remove(&from)
             && canvass.awaited.is_empty()
         {
-            self.conclude_canvass(cx, answer.estate);
+            self.conclude_canvass(cx, table, answer.estate);
         }
     }
 
     /// Forgets, if every host of the present map has agreed.
-    fn conclude_canvass(&mut self, cx: &mut Context, estate: Option<HostId>) {
+    fn conclude_canvass(&mut self, cx: &mut Context, table: &Table, estate: Option<HostId>) {
         let Some(canvass) = self.canvasses.get_mut(&estate) else { return };
         canvass.follow(&cx.config.placement);
-        if !canvass.awaited.is_empty() || cx.config.placement.is_unsettled() {
+        let is_unsettled = cx.config.placement.is_unsettled();
+        let can_except = estate.is_none() && cx.config.placement.protocol() >= EXCEPTIONS_SINCE;
+        if !canvass.awaited.is_empty() || is_unsettled && !can_except {
             return;
         }
         if let Some(estate) = estate {
             cx.replicas.dissolve(cx.now, estate, &mut cx.out);
             cx.out.count("dissolutions");
         } else {
-            cx.replicas.write(Forget { below: canvass.below }.into());
+            let below = canvass.below;
+            let except = is_unsettled.then(|| exceptions(cx, table, self.forgotten(cx)));
+            self.write(cx, Forget { below: below.max(self.forgotten(cx).below), except });
             cx.out.count("forgettings");
         }
         self.canvasses.remove(&estate);
+    }
+
+    fn end_exceptions(&mut self, cx: &mut Context) {
+        let (Forget { below, except }, map) = (self.forgotten(cx), &cx.config.placement);
+        if except.is_some_and(|it| it.shut_outs <= map.shut_outs()) && !map.is_unsettled() {
+            self.write(cx, Forget { below, except: None });
+        }
+    }
+
+    /// The ledger may lag. An exception for what is forgotten already would turn a commit into an abort.
+    fn forgotten(&self, cx: &Context) -> Forget {
+        self.written.clone().unwrap_or_else(|| cx.replicas.own_ledger().decisions().forgotten())
+    }
+
+    fn write(&mut self, cx: &mut Context, forget: Forget) {
+        cx.replicas.write(self.written.insert(forget).clone().into());
+    }
+}
+
+/// What must be kept for the unsettled hosts, just after all others have shown that they know of their removal.
+fn exceptions(cx: &Context, table: &Table, so_far: Forget) -> Unforgotten {
+    let shut_outs = cx.config.placement.shut_outs();
+    match so_far.except {
+        Some(except) if except.shut_outs >= shut_outs => except,
+        except => {
+            let mut ranges = except.unwrap_or_default().ranges;
+            ranges.extend([so_far.below, table.peek_id(cx.config.host).stamp()]);
+            Unforgotten { shut_outs, ranges }
+        }
     }
 }
 

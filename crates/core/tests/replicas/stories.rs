@@ -376,7 +376,7 @@ fn a_ledger_that_has_forgotten_gives_its_space_back() {
     let used_bytes =
         |world: &World| (0..4).map(|host| world.process(host).storage.used_bytes()).max().unwrap();
     assert!(used_bytes(&world) > 16 * u64::from(SEGMENT_BYTES));
-    world.force_record(Forget { below: below(5000) });
+    world.force_record(Forget { below: below(5000), except: None });
     world.pass(ms(1000));
     assert!(used_bytes(&world) <= 9 * u64::from(SEGMENT_BYTES), "{}", used_bytes(&world));
 }

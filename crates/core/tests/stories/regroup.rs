@@ -784,6 +784,40 @@ fn nothing_is_forgotten_while_a_removed_host_is_unsettled() {
 }
 
 #[test]
+fn what_was_born_after_a_removal_is_forgotten_although_that_host_is_unsettled() {
+    use Outcome::{Committed, Forgotten};
+    let mut stage = Stage::with(12, |config| config.outcome_retention = Duration::from_secs(2));
+    let commit = |stage: &mut Stage| {
+        let (owner, server) = (stage.owner(4), stage.server(5, "s"));
+        let txn = stage.transact(owner, &[server]);
+        stage.kill(server);
+        txn
+    };
+    let (mut sites, mut txns) = (stage.config(1).placement.sites().to_vec(), Vec::new());
+    let mut hosts = Vec::from_iter(0..12);
+    for (shut_outs, removed) in [(1, 0), (2, 8)] {
+        txns.push(commit(&mut stage));
+        stage.crash(removed);
+        hosts.retain(|&it| it != removed);
+        sites[removed as usize].state = State::Removed;
+        let map = Placement::of(sites.clone()).with_seals(shut_outs, Vec::new());
+        stage.give_map(map.with_unsettled(true), &hosts);
+        stage.pass_ms(5000);
+        txns.push(commit(&mut stage));
+        stage.restart(4);
+        stage.pass_ms(15_000);
+    }
+    let outcomes = |stage: &mut Stage| Vec::from_iter(txns.iter().map(|&it| stage.outcome(5, it)));
+    assert_eq!(outcomes(&mut stage), [Committed, Forgotten, Committed, Forgotten]);
+    let ledger = stage.host(4).replicas().own_ledger();
+    assert_eq!(amalgam_core::ledger::Ledger::decode(ledger.encode()).as_ref(), Some(ledger));
+
+    stage.give_map(Placement::of(sites).with_seals(2, Vec::new()), &hosts);
+    stage.pass_ms(1000);
+    assert_eq!(outcomes(&mut stage), [Forgotten; 4]);
+}
+
+#[test]
 fn a_question_is_answered_by_the_news_that_its_group_is_dissolved() {
     let mut stage = Stage::with(8, |config| config.outcome_retention = Duration::from_secs(2));
     let (txn, _) = leave_in_doubt(&mut stage);

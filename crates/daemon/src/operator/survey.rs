@@ -52,7 +52,7 @@ pub struct HostView {
     pub edge: bool,
     /// "active", "draining", "closed" or "removed".
     pub state: String,
-    /// It was removed, and no outcome is forgotten until `amalgam fleet settle` names it.
+    /// It was removed, and the outcomes of that time are kept until `amalgam fleet settle` names it.
     pub unsettled: bool,
     /// Whether it answered. If not, what only it can tell is missing below.
     pub answers: bool,
