@@ -7,7 +7,10 @@
 //! Guardians that have waited for a second leave anyway. If that will cost a ward its majority, it aborts its own
 //! transactions just before, and begins no more. Stores on other hosts would otherwise stay in doubt about them.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use amalgam_wire::{
     HostId,

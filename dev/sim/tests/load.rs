@@ -6,7 +6,7 @@ use amalgam_lab::{
     trace::{Trace, Transaction, ops},
     workload::Workload,
 };
-use amalgam_sim::load::{Conditions, Ending, Story, play};
+use amalgam_sim::load::{Conditions, Ending, Overheads, Story, play};
 use amalgam_wire::Reason;
 
 /// The standard mix, with round trips so long that its hottest keys are at their limit.
@@ -636,4 +636,32 @@ fn a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later() {
     for fault in ["pause@500ms+1s:0-7", "slow_disk@0s+1500ms:0-7/300ms", "cut@500ms+1s:2"] {
         assert_not_held_back(cool_mix(150.0, 7.5, [fault.into()]), 8, 30, 6500);
     }
+}
+
+/// For four seconds every host loses 70% of its time. Before that, the processors have a third to spare.
+#[test]
+fn five_seconds_after_a_slow_spell_the_retries_of_hot_keys_delay_no_other_work() {
+    let pauses = (2000..6000).step_by(100).flat_map(|ms| {
+        [format!("pause@{ms}ms+70ms:0-19"), format!("pause@{}ms+70ms:20-39", ms + 40)]
+    });
+    let faults = pauses.map(|it| it.parse().unwrap()).collect();
+    let workload = Workload { hottest_rate: 40.0, faults, ..Workload::new(40, 6, 500.0, 15.0, 1) };
+    let trace: Trace = workload.trace().collect();
+    let (stories, _) = play(&trace, on_shared_cores(6, 42), 1);
+    let [before, after] = [1..2, 11..15].map(|seconds| {
+        let all = trace.transactions.iter().zip(&stories);
+        let due = all.filter(|(it, _)| seconds.contains(&(it.at_us / 1_000_000)));
+        let mut latencies = Vec::from_iter(due.map(|(it, story)| match story.end {
+            Some((at_us, Ending::Done)) => at_us - it.at_us,
+            _ => u64::MAX,
+        }));
+        latencies.sort_unstable();
+        latencies[latencies.len() / 2]
+    });
+    assert!(after < 3 * before, "the median is {after} µs, and was {before}");
+}
+
+fn on_shared_cores(cores: u32, cpu_us: u64) -> Conditions {
+    let (cpu, overheads) = (Duration::from_micros(cpu_us), Some(Overheads::measured(Some(cores))));
+    Conditions { replicas: 6, cpu, overheads, ..wide(None) }
 }

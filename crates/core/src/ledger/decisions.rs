@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use amalgam_wire::{Outcome, Stamp, record::{Forget, Milestone, Unforgotten}};
+use amalgam_wire::{
+    Outcome, Stamp,
+    record::{Forget, Milestone, Unforgotten},
+};
 use roaring::RoaringTreemap;
 
 /// The set of committed ids, and how far back it goes.
@@ -32,7 +35,8 @@ impl Decisions {
     }
 
     pub(super) fn is_forgotten(&self, txn: Stamp) -> bool {
-        txn < self.forgotten_below && !self.exceptions().iter().any(|&[first, end]| (first..end).contains(&txn))
+        txn < self.forgotten_below
+            && !self.exceptions().iter().any(|&[first, end]| (first..end).contains(&txn))
     }
 
     pub(super) fn outcome(&self, txn: Stamp) -> Option<Outcome> {

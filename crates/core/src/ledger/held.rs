@@ -66,7 +66,8 @@ impl Held {
 
     /// Every host has settled the transactions that are forgotten, or has been removed.
     pub(super) fn forget(&mut self, decisions: &Decisions) {
-        let forgotten = self.parts.extract_if(.., |(_, txn), _| decisions.is_forgotten(txn.stamp()));
+        let forgotten =
+            self.parts.extract_if(.., |(_, txn), _| decisions.is_forgotten(txn.stamp()));
         self.bytes -= forgotten.map(|(_, part)| part.encoded_len()).sum::<usize>();
     }
 

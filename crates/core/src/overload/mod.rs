@@ -40,7 +40,7 @@ use self::{
     limit::{EPOCH, Limit},
     pings::Pings,
     queue::{Queue, Request},
-    retries::Retries,
+    retries::{Pause, Retries},
     slow_start::SlowStart,
     window::Window,
 };
@@ -119,21 +119,22 @@ impl Admission {
         config: &Config,
         out: &mut Outbox,
     ) {
-        let pause = self.retries.take(now, config.host, &begin);
+        let Pause { until, lost_host, was_turned_away } =
+            self.retries.take(now, config.host, &begin);
         if begin.age.is_none() {
             self.brake.note_first_try(now);
         }
-        let request = Request { session, begin, since: now, lost_host: pause.lost_host };
+        let request = Request { session, begin, since: now, lost_host, was_turned_away };
         let is_full = self.queue.len() >= config.transactions_max.max(QUEUE_LENGTH_MIN);
         if is_full && !self.shed(now, None, too_busy(), out) {
             return refuse(request, too_busy(), out);
         }
-        if pause.until > now {
+        if until > now {
             out.count("retries_paused");
         } else if !self.has_room(now) {
             out.count("begins_delayed");
         }
-        self.queue.push(pause.until.clamp(now, request.pause_ends_by()), request);
+        self.queue.push(until.clamp(now, request.pause_ends_by()), request);
     }
 
     /// Refuses the oldest of the backlog, of one session or of any, to make way for a newcomer. False if
@@ -226,6 +227,11 @@ impl Admission {
             // A young retry pauses again, or it would wait behind the whole backlog of a rush that is over.
             if (is_doomed || needs_budget && !can_pay && !is_old) && now < request.pause_ends_by() {
                 self.queue.push(self.retries.again(now).min(request.pause_ends_by()), request);
+            } else if is_old
+                && request.was_turned_away
+                && let Some(until) = self.retries.rest(now)
+            {
+                self.queue.push(until, request);
             } else if needs_budget && (is_old || !can_pay) {
                 self.queue.push_backlog(now, request);
             } else if is_paced && !self.window(user).has_room(now) && now < request.pause_ends_by()
@@ -273,6 +279,7 @@ impl Admission {
         take_answers: impl FnOnce() -> Answers,
         out: &mut Outbox,
     ) {
+        self.retries.note_lateness(signals.lateness, signals.hosts);
         self.brake.note_lateness(signals.lateness, signals.hosts);
         let round_trip = signals.round_trip.or(self.pings.take_round_trip());
         self.slow_start.note_round_trip(now, round_trip, signals.awaited_since, signals.hosts);
@@ -293,6 +300,9 @@ impl Admission {
                     }
                     false => too_busy(),
                 };
+                if let Some(age) = request.begin.age.filter(|_| request.was_turned_away) {
+                    self.retries.note_refusal(now, age, &abort);
+                }
                 refuse(request, abort, out);
             }
         }
@@ -356,7 +366,10 @@ mod tests {
                 Begin { timeout_ms: 10_000, can_yield, ..Begin::default() },
             );
             admission.note_user(session, user);
-            admission.queue.push(now, Request { session, begin, since: now, lost_host: None });
+            admission.queue.push(
+                now,
+                Request { session, begin, since: now, lost_host: None, was_turned_away: false },
+            );
             let admitted = admission.poll(now, |_| false);
             admitted.map(|it| admission.handle_begun(now, TxnId::none_at(user), &it)).is_some()
         };

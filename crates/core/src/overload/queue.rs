@@ -31,6 +31,8 @@ pub(crate) struct Request {
     pub since: Time,
     /// The host whose loss ended the last try. A retry pauses while it is away.
     pub(super) lost_host: Option<HostId>,
+    /// The last try that began was aborted as `overload`.
+    pub(super) was_turned_away: bool,
 }
 
 #[derive(Default)]
@@ -175,7 +177,10 @@ mod tests {
         for (tag, due_ms) in (0..100).map(|tag| (tag, 10 * tag)) {
             let begin = Begin { tag, age: (tag != 80).then_some(at(0).0), ..Begin::default() };
             let (session, since) = (SessionId(1), at(due_ms));
-            queue.push(since, Request { session, begin, since, lost_host: None });
+            queue.push(
+                since,
+                Request { session, begin, since, lost_host: None, was_turned_away: false },
+            );
         }
         assert_eq!(queue.pop(at(2000), false, false).unwrap().0.begin.tag, 0);
         queue.backlog_begun = 1;

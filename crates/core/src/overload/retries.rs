@@ -3,6 +3,10 @@
 //!
 //! A try that fails has used processors and locks almost like one that commits, so a crowd of retries
 //! could keep each other failing for ever. They therefore have a *budget*, which commits pay into.
+//!
+//! Without budget the backlog still gets turns, so that it does not starve. But what every host has left after a slow
+//! spell wants the same few keys. Those tries would take the processors, locks would be held for longer, and the keys
+//! would stay past their limit. So the busy hosts of a fleet share one failure of such a try in each epoch.
 
 use std::time::Duration;
 
@@ -10,7 +14,7 @@ use amalgam_wire::{Abort, HostId, NEVER_BEGUN, Reason, TxnId, local::Begin};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::queue::FRESH;
+use super::{limit::EPOCH, queue::FRESH};
 use crate::Time;
 
 /// A pause lasts for up to so many times the transaction's age, and so grows with each try.
@@ -23,18 +27,23 @@ const TROUBLE_TIME: Duration = Duration::from_millis(250);
 const EARNED_BY_COMMIT: f64 = 0.1;
 /// The backlog leaves half of it to fresh retries.
 const BUDGET_MAX: f64 = 16.0;
+/// While timers are no later than this, the processors have room for tries that fail.
+const LATENESS_MAX: Duration = Duration::from_micros(500);
+/// However wide the fleet, no host waits longer for its share.
+const REST_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pause {
     pub until: Time,
     /// It goes on while this host is away.
     pub lost_host: Option<HostId>,
+    pub was_turned_away: bool,
 }
 
 /// The abort of a try that may be repeated.
 struct Setback {
     at: Time,
-    is_failure: bool,
+    reason: Reason,
     lost_host: Option<HostId>,
 }
 
@@ -47,13 +56,24 @@ pub(super) struct Retries {
     budget: f64,
     /// The retries under way that it has paid for.
     paid: FxHashSet<TxnId>,
+    /// When an old try was last turned away, and how long the others then rest.
+    turned_away_at: Time,
+    rest: Duration,
 }
 
 impl Retries {
     pub fn new(seed: u64) -> Self {
-        let (pauses, older_end_by, paid) = Default::default();
+        let (pauses, older_end_by, paid, turned_away_at) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self { random, pauses, older_end_by, budget: BUDGET_MAX, paid }
+        Self {
+            random,
+            pauses,
+            older_end_by,
+            budget: BUDGET_MAX,
+            paid,
+            turned_away_at,
+            rest: Duration::ZERO,
+        }
     }
 
     pub fn can_afford(&self, is_backlog: bool) -> bool {
@@ -75,14 +95,23 @@ impl Retries {
         };
         self.budget = BUDGET_MAX.min(self.budget + earned);
         if let Some(abort) = abort {
+            if abort.reason() == Reason::Overload && now.since(Time(age)) >= PAUSE_MAX {
+                self.turned_away_at = now;
+            }
+            self.note_abort(now, age, abort);
+        }
+    }
+
+    /// A retry that was turned away has waited in vain. The next one must rest like it.
+    pub fn note_refusal(&mut self, now: Time, age: u64, abort: &Abort) {
+        if !self.rest.is_zero() {
             self.note_abort(now, age, abort);
         }
     }
 
     fn note_abort(&mut self, now: Time, age: u64, abort: &Abort) {
-        let is_failure = match abort.reason() {
-            Reason::Failure => true,
-            Reason::Conflict | Reason::Overload => false,
+        let reason = match abort.reason() {
+            it @ (Reason::Failure | Reason::Conflict | Reason::Overload) => it,
             // What stopped a victim or a late one is over, and the others are not tried again.
             Reason::Deadlock | Reason::Timeout | Reason::Requested | Reason::Vetoed => return,
         };
@@ -90,25 +119,37 @@ impl Retries {
             self.pauses[1] = std::mem::take(&mut self.pauses[0]);
             self.older_end_by = now + PAUSE_MAX;
         }
-        self.pauses[0].insert(age, Setback { at: now, is_failure, lost_host: abort.lost_host });
+        self.pauses[0].insert(age, Setback { at: now, reason, lost_host: abort.lost_host });
     }
 
     /// The pause of a try that asks to begin on host `here`.
     pub fn take(&mut self, now: Time, here: HostId, begin: &Begin) -> Pause {
         let Some(age) = begin.age else { return Pause::default() };
         if age == NEVER_BEGUN {
-            return Pause { until: self.again(now), lost_host: Some(here) };
+            return Pause { until: self.again(now), lost_host: Some(here), was_turned_away: false };
         }
         let setback = self.pauses.iter_mut().find_map(|it| it.remove(&age));
-        let Some(Setback { at, is_failure, lost_host }) = setback else { return Pause::default() };
+        let Some(Setback { at, reason, lost_host }) = setback else { return Pause::default() };
         let age = at.since(Time(age));
-        let longest = match is_failure {
+        let longest = match reason == Reason::Failure {
             true => (AGES * age).clamp(TROUBLE_TIME, PAUSE_MAX),
             // A healthy hot lock has room again after one turn. An owner with few tries must not risk one on that.
             false if begin.can_yield() && age < FRESH => age / 2,
             false => (AGES * age).clamp(QUEUE_TIME, PAUSE_MAX),
         };
-        Pause { until: at + self.random.random_range(Duration::ZERO..=longest), lost_host }
+        let until = at + self.random.random_range(Duration::ZERO..=longest);
+        Pause { until, lost_host, was_turned_away: reason == Reason::Overload }
+    }
+
+    pub fn note_lateness(&mut self, lateness: Duration, hosts: u32) {
+        self.rest =
+            if lateness > LATENESS_MAX { REST_MAX.min(EPOCH * hosts) } else { Duration::ZERO };
+    }
+
+    /// Until when an old retry that was turned away pauses once more, if it must.
+    pub fn rest(&mut self, now: Time) -> Option<Time> {
+        let must_rest = now.since(self.turned_away_at) < self.rest && !self.can_afford(true);
+        must_rest.then(|| now + self.random.random_range(EPOCH..=PAUSE_MAX))
     }
 
     /// When to look again whether a lost host is back, or there is budget.

@@ -14,7 +14,10 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{HostId, record::{Births, Pledge, Witnesses}};
+use amalgam_wire::{
+    HostId,
+    record::{Births, Pledge, Witnesses},
+};
 
 use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};

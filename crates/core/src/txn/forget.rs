@@ -202,7 +202,13 @@ impl Forgetter {
         }
     }
 
-    pub fn handle_no_doubts(&mut self, cx: &mut Context, table: &Table, from: HostId, answer: NoDoubts) {
+    pub fn handle_no_doubts(
+        &mut self,
+        cx: &mut Context,
+        table: &Table,
+        from: HostId,
+        answer: NoDoubts,
+    ) {
         if let Some(canvass) = self.canvasses.get_mut(&answer.estate)
             && canvass.below == answer.below
             && answer.hosts <= cx.config.placement.hosts()

@@ -93,7 +93,9 @@ impl Manager {
             Message::MayForget(ask) if self.admit(cx, Intake::Nothing, false).is_ok() => {
                 self.forgetter.handle_may_forget(cx, &self.table, from, ask);
             }
-            Message::NoDoubts(answer) => self.forgetter.handle_no_doubts(cx, &self.table, from, answer),
+            Message::NoDoubts(answer) => {
+                self.forgetter.handle_no_doubts(cx, &self.table, from, answer)
+            }
             _ => {}
         }
     }
