@@ -12,4 +12,4 @@ Admission took any call that was slower than usual for a lack of processors.
 A call counts as slow only if its callee has said that it is short of processors, and the limit falls only if half of the calls are such. The rule that took over 25 ms in a server for a queue is gone. So a queue at one server no longer delays begins: its own callers are refused or time out.
 
 ## Tests
-`a_slow_server_or_a_far_one_holds_nobody_back`. [An uneven network still holds owners back](uneven-network-holds-back-owners.md).
+`a_slow_server_or_a_far_one_holds_nobody_back`. [An uneven network had a second cause](uneven-network-holds-back-owners.md).

@@ -1,17 +1,15 @@
-# An uneven network holds owners back
+# An uneven network held owners back
 
-Found in the simulator. Open.
+Found in the simulator. Fixed.
 
 ## How it showed
-Eight hosts get 2,400 transactions a second, over a network whose round trips take 16 ms, with a tail of 60. All of them commit. But with four seeds, 3 to 28% of the begins are delayed, and their 99th percentile is 0.6 to 2.7 s.
+Eight hosts get 2,400 transactions a second, over a network whose round trips take 16 ms, with a tail of 60. All of them commit. But with four seeds, 3 to 28% of the begins were delayed, and their 99th percentile was 0.6 to 2.7 s.
 
 ## The cause
-Admission took any slow call for a lack of processors. [That part is fixed](slow-service-holds-back-all-owners.md), and the test passed with its one seed. It failed again after other changes had landed, and so do other seeds. We did not bisect it, so a regression is not ruled out.
-
-The slow start is active in these runs. Probably it takes single slow round trips for a queue (`note_round_trip` in `crates/core/src/overload/slow_start.rs`).
+Admission [took any slow call for a lack of processors](slow-service-holds-back-all-owners.md). And the slow start took two slow round trips in a row for a queue, and then needed seconds to speed up.
 
 ## The fix
-One that passed with five seeds [was built and undone](../proved-ids-and-rechecks.md) together with others, and has yet to be tried alone.
+No round trip gets past a queue. So one that is within 10 ms of the quickest ends the pacing, unless there has lately been a jam or loss. After a jam [that made things worse](retries-of-hot-keys-kept-a-jam-up.md).
 
 ## Tests
-`a_slow_and_uneven_network_holds_nobody_back` is an expected failure.
+`a_slow_and_uneven_network_holds_nobody_back`, now with four seeds.

@@ -613,11 +613,11 @@ fn assert_not_held_back(workload: Workload, round_trip_ms: u64, tail_ms: u64, fr
     );
 }
 
-// Known issue: journal/bugs/uneven-network-holds-back-owners.md
 #[test]
-#[should_panic(expected = "owners are held back")]
 fn a_slow_and_uneven_network_holds_nobody_back() {
-    assert_not_held_back(cool_mix(300.0, 3.0, []), 16, 60, 1000);
+    for seed in 7..=10 {
+        assert_not_held_back(Workload { seed, ..cool_mix(300.0, 3.0, []) }, 16, 60, 1000);
+    }
 }
 
 // Known issue: journal/bugs/wide-fleet-jams-on-slow-machines.md

@@ -113,6 +113,11 @@ impl SlowStart {
         let delay = (latest - base).min(RISE_MAX * self.last_delay);
         if took.is_some() {
             self.last_delay = latest - base;
+            // No round trip gets past a queue. So the slow ones before were chance, as on an uneven network.
+            if self.last_delay <= DELAY_TARGET && self.jammed_until <= now && self.lossy_rounds == 0
+            {
+                self.interval = Duration::ZERO;
+            }
             self.queueing = (self.queueing * (SMOOTHING - 1) + delay) / SMOOTHING;
             self.standing_delay = Some(self.standing_delay.map_or(delay, |it| it.min(delay)));
             (self.round_trip, self.awaited_until) = (Duration::ZERO, now + 2 * delay);
