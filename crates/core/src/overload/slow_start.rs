@@ -11,6 +11,7 @@
 //!
 //! A late transaction takes several times the packets of a prompt one, so a standing queue keeps itself up. After
 //! a *jam* the interval therefore grows in each round until the queue has gone, as in TCP Vegas.
+//! A queue also grows or drains while hosts hold back. A delay that does neither is distance, and counts no longer.
 //!
 //! A network with short queues drops packets instead. That shows as many peers that answer late, round after
 //! round. Dead hosts never answer, and those that return are late only once, so neither holds anybody back.
@@ -40,6 +41,10 @@ const SMOOTHING: u32 = 32;
 const WIDE_FLEET_HOSTS: u32 = 32;
 /// The base round trip is the quickest of this window and the one before, so a lasting change becomes usual.
 const BASE_WINDOW: Duration = Duration::from_secs(10);
+/// A delay of at least this is distance, once it has changed by under this fraction in so many rounds.
+const DISTANCE_MIN: Duration = Duration::from_millis(40);
+const STEADY_DIVISOR: u32 = 20;
+const STEADY_ROUNDS: u32 = 4;
 /// A round shows loss if one in so many of the peers that answer is late, and so many have been of late.
 const LATE_ONE_IN: usize = 4;
 const LATE_PEERS_MIN: usize = 6;
@@ -63,6 +68,8 @@ pub(super) struct SlowStart {
     /// The least delay of this round.
     standing_delay: Option<Duration>,
     jammed_until: Time,
+    /// A standing delay, and in how many rounds it has been about the same.
+    steady: (Duration, u32),
     /// The next round trip may take until then. Rounds in which none ends meanwhile are no good news.
     awaited_until: Time,
     /// One bit for each of the last rounds, the latest lowest: whether many peers were late.
@@ -143,6 +150,7 @@ impl SlowStart {
         let is_lossy = late > 1 && late >= all / LATE_ONE_IN;
         self.lossy_rounds = self.lossy_rounds.unbounded_shl(rounds as u32) | u8::from(is_lossy);
         let is_lasting = self.lossy_rounds.count_ones() >= LOSSY_ROUNDS_MIN;
+        self.allow_for_distance();
         let has_queue = self.standing_delay.take().is_some_and(|it| it > DELAY_TARGET);
         let interval = mem::take(&mut self.interval).as_secs_f64();
         self.slow_down_to(if is_lossy && is_lasting && late_peers >= LATE_PEERS_MIN {
@@ -156,6 +164,19 @@ impl SlowStart {
             1.0 / (STEP.powf(rounds) / interval + 1.0)
         });
         true
+    }
+
+    fn allow_for_distance(&mut self) {
+        let Some(delay) = self.standing_delay else { return };
+        let (first, rounds) = self.steady;
+        let is_same = delay.abs_diff(first) <= first / STEADY_DIVISOR;
+        self.steady = if is_same { (first, rounds.saturating_add(1)) } else { (delay, 1) };
+        if self.steady.1 >= STEADY_ROUNDS && (DISTANCE_MIN..4 * DELAY_SCALE).contains(&delay) {
+            let base = self.quickest.into_iter().flatten().min();
+            self.quickest = [base.map(|it| it + delay), None];
+            (self.standing_delay, self.steady, self.last_delay) = Default::default();
+            self.call_off();
+        }
     }
 
     fn slow_down_to(&mut self, seconds: f64) {
@@ -252,6 +273,15 @@ mod tests {
             let mut host = Host::calm();
             host.begun(2, CALM, Some(peak_ms));
             assert_eq!(host.begun(20, CALM, Some(30)) < 10, is_held);
+        }
+    }
+
+    #[test]
+    fn a_majority_that_is_suddenly_far_away_holds_nobody_back_two_seconds_later() {
+        for ms in [80, 140, 200] {
+            let mut host = Host::calm();
+            (0..8).for_each(|round| _ = host.begun(1, CALM, Some(ms + round % 3)));
+            assert_eq!(host.begun(120, CALM, Some(ms)), 3000, "at {ms} ms");
         }
     }
 
