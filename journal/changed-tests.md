@@ -420,7 +420,7 @@ A second reader found it as strict, and so [the tests that two fixes outdated](#
 | The lab: a fault on a standby | It excuses a wait only after a move, a fault on the service's first host, or a loss of that host's majority | Every standby counts from then on |
 | The audit: the same | A service counts as being where it began or was last moved to, while faults strike only one other host. That places 0, 12 and 15% of its calls in three recorded runs, whose counts of findings stay the same | All other times, and runs with fleet changes or restores |
 | The SDK's costs | `most_commits_have_no_late_proof`: fewer than half of 400, in both styles. One run had 20 and 11 | The costs are still measured again after a late proof |
-| Admission's rate is back in 3 s | **Not restored.** It demands 4 s | By arithmetic the rate is 58% of the demand after 3 s |
+| Admission's rate is back in 3 s | Restored. The rate now grows by 35% in each round, not by 25% | |
 | The models | `ballots` is back, and [`forgetting` is new](commit-model.md#what-other-models-cover) | |
 | Six replicas on real processes | Kills of every kind, an old disk, a silent host and an old copy also run on six | Most of the daemon's and the SDK's tests, and the audit's default, keep four |
 

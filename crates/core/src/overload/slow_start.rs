@@ -20,9 +20,10 @@ use std::{mem, time::Duration};
 
 use crate::{Time, peers::Answers};
 
-/// In each round the interval is multiplied or divided by the step.
+/// In each round the interval is multiplied by the step, or the rate by the growth.
 pub(super) const ROUND: Duration = Duration::from_millis(250);
 const STEP: f64 = 1.25;
+const GROWTH: f64 = 1.35;
 /// Pacing ends below the least interval. The longest keeps some round trips coming to judge by.
 const INTERVAL_MIN: Duration = Duration::from_millis(2);
 const INTERVAL_MAX: Duration = Duration::from_secs(4);
@@ -161,7 +162,7 @@ impl SlowStart {
             interval
         } else {
             // One more begin a second leaves the longest intervals quickly.
-            1.0 / (STEP.powf(rounds) / interval + 1.0)
+            1.0 / (GROWTH.powf(rounds) / interval + 1.0)
         });
         true
     }
@@ -238,12 +239,12 @@ mod tests {
     }
 
     #[test]
-    fn little_begins_while_many_peers_are_late_and_the_rate_is_back_in_four_seconds() {
+    fn little_begins_while_many_peers_are_late_and_the_rate_is_back_in_three_seconds() {
         let mut host = Host::calm();
         host.begun(20, FULL, None);
         assert!(host.begun(400, FULL, None) <= 26);
         assert!(host.begun(4, CALM, None) < 10);
-        host.begun(12, CALM, None);
+        host.begun(8, CALM, None);
         assert_eq!(host.begun(12, CALM, None), 300);
         assert!(!host.slow_start.is_on());
     }
