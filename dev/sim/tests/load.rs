@@ -620,9 +620,7 @@ fn a_slow_and_uneven_network_holds_nobody_back() {
     }
 }
 
-// Known issue: journal/bugs/wide-fleet-jams-on-slow-machines.md
 #[test]
-#[should_panic(expected = "owners are held back")]
 fn hosts_that_are_paused_most_of_the_time_hold_nobody_back() {
     let slices = [(0, 5), (7, 18), (27, 10), (39, 50), (92, 15)];
     let pauses = (500..4000).step_by(110).flat_map(|start_ms| {

@@ -250,7 +250,7 @@ impl Host {
                     let marks = Marks::from(returned.marks);
                     cx.marks.add(txn, marks);
                     if !marks.contains(Marks::WAITED) {
-                        admission.handle_return(cx.now.since(sent_at), returned.served_us);
+                        admission.handle_return(cx.now.since(sent_at), returned);
                     }
                     if !cx.replicas.has_guardians() && from != cx.config.host {
                         admission.time_round_trip(cx.now, from, &mut cx.out);

@@ -2,7 +2,7 @@
 //!
 //! Both act on delay. But a host that is merely slow works mostly for other hosts' transactions, so it would keep
 //! its own owners waiting for seconds to save them milliseconds. The floor gives way only when the delay does *harm*:
-//! most calls or round trips are slow, or full lock queues turn many tries away.
+//! most calls, less their servers' own time, or most round trips are slow, or full lock queues turn many tries away.
 
 use std::{mem, time::Duration};
 
@@ -11,7 +11,7 @@ use amalgam_wire::{Abort, Reason};
 use super::{limit::FEW, queue::FRESH};
 use crate::Time;
 
-/// The floor has a place for each commit of this time, and so many at most.
+/// The floor has a place for each commit of this time, and so many at most. A host that is far behind adds its lull.
 const SPAN: Duration = Duration::from_millis(200);
 const PLACES_MAX: usize = 64;
 /// About how far the averages look back: that of commits, and those of the signs of harm.
@@ -64,7 +64,7 @@ impl Floor {
     }
 
     /// Ends an epoch of the limit. The round trip is the latest to the guardians.
-    pub fn tick(&mut self, now: Time, round_trip: Duration) {
+    pub fn tick(&mut self, now: Time, round_trip: Duration, lull: Duration) {
         let passed = now.since(mem::replace(&mut self.ticked_at, now));
         let decay = |over| (-passed.div_duration_f64(over)).exp();
         self.commits *= decay(LONG);
@@ -80,7 +80,7 @@ impl Floor {
             }
             *share = Share { some: share.some * decay(SHORT), all: share.all * decay(SHORT) };
         }
-        let places = (self.usual_commits * SPAN.div_duration_f64(LONG)) as usize;
+        let places = (self.usual_commits * (SPAN + lull).div_duration_f64(LONG)) as usize;
         let applies = places > FEW && now >= self.harmful_until;
         self.places = if applies { places.min(PLACES_MAX) } else { 0 };
     }

@@ -30,7 +30,7 @@ use std::time::Duration;
 use amalgam_wire::{
     Abort, HostId, Marks, Outcome, Reason, TxnId,
     local::{Begin, Finished},
-    peer::Pong,
+    peer::{Pong, Return},
 };
 use rustc_hash::FxHashMap;
 
@@ -150,10 +150,13 @@ impl Admission {
     }
 
     /// Another host has answered a call of a transaction that has met no lock wait.
-    pub fn handle_return(&mut self, took: Duration, served_us: Option<u32>) {
-        // A host that is short of processors does not give its server's time.
-        self.floor.note_call(took, self.brake.is_short_of_cpu && served_us > Some(0));
-        self.limit.note_call(took, served_us.map(|it| Duration::from_micros(it.into())));
+    pub fn handle_return(&mut self, took: Duration, returned: &Return) {
+        let [served, strained] = [returned.served_us, returned.strained_served_us]
+            .map(|us| us.map(|it| Duration::from_micros(it.into())));
+        let is_own_delay = self.brake.is_short_of_cpu && served > Some(Duration::ZERO);
+        let delay = took.saturating_sub(served.or(strained).unwrap_or_default());
+        self.floor.note_call(delay, is_own_delay);
+        self.limit.note_call(took, served);
     }
 
     /// A peer has answered a host that has no guardians, and so must time its round trips with pings.
@@ -287,7 +290,7 @@ impl Admission {
             out.count("slow_start_rounds");
         }
         if self.limit.tick(now, signals.is_strained, signals.lull, self.queue.is_crowded(now)) {
-            self.floor.tick(now, self.slow_start.round_trip);
+            self.floor.tick(now, self.slow_start.round_trip, signals.lull);
             if self.floor.places() > 0 {
                 self.slow_start.call_off();
             }
@@ -355,7 +358,41 @@ fn too_busy() -> Abort {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
+
+    #[test]
+    fn a_service_that_sleeps_holds_nobody_back_while_other_programs_make_the_timers_late() {
+        let (mut admission, mut out) = (Admission::new(1), Outbox::default());
+        let (ms, mut sleeping) = (Duration::from_millis, VecDeque::new());
+        let signals = Signals {
+            hosts: 4,
+            is_strained: true,
+            lateness: ms(4),
+            lull: Duration::ZERO,
+            round_trip: Some(ms(8)),
+            awaited_since: None,
+        };
+        let returned = Return { strained_served_us: Some(200_000), ..Return::default() };
+        let mut ids = (0..).map(|sequence| TxnId { birth: 0, term: 1, sequence });
+        for now in (0..3000).map(|step| Time(1 << 30) + ms(4) * step) {
+            while let Some((_, txn)) = sleeping.pop_front_if(|(until, _)| *until <= now) {
+                admission.handle_return(ms(210), &returned);
+                admission.handle_ended(now, txn, now.0, None);
+            }
+            let (session, begin) = (SessionId(1), Begin { timeout_ms: 10_000, ..Begin::default() });
+            let request =
+                Request { session, begin, since: now, lost_host: None, was_turned_away: false };
+            admission.queue.push(now, request);
+            admission.flush(now, &signals, Answers::default, &mut out);
+            while let Some((admitted, txn)) = admission.poll(now, |_| false).zip(ids.next()) {
+                admission.handle_begun(now, txn, &admitted);
+                sleeping.push_back((now + ms(210), txn));
+            }
+        }
+        assert_eq!(admission.len(), 0, "owners still wait to begin");
+    }
 
     #[test]
     fn a_crowded_try_holds_back_only_its_own_users_tries_that_cannot_yield() {

@@ -77,7 +77,7 @@ pub(super) struct Branch {
     arrived_at: Time,
     /// When it last made progress.
     moved_at: Time,
-    /// How long a server took over its last call, for the next return. `None` if it may have waited for a processor.
+    /// How long a server took over its last call, for the next return.
     served_us: Option<u32>,
     /// The last round of Prepare that it has seen.
     round: u32,

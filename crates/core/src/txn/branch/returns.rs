@@ -68,8 +68,7 @@ impl Branch {
         else {
             return;
         };
-        let served_us = cx.now.since(since).as_micros().try_into().ok();
-        self.served_us = served_us.filter(|_| cx.strain.has_spare_cpu());
+        self.served_us = cx.now.since(since).as_micros().try_into().ok();
         if reply.wants_last_call() {
             self.participants.note_last_call(server);
         }
@@ -282,7 +281,10 @@ impl Branch {
         let basis;
         (returned.ballots, basis) = self.cast(cx, shared, vote, digest);
         returned.marks = cx.marks.of(self.txn);
-        returned.served_us = self.served_us.take();
+        match cx.strain.has_spare_cpu() {
+            true => returned.served_us = self.served_us.take(),
+            false => returned.strained_served_us = self.served_us.take(),
+        }
         shared.proofs.send(cx, to, returned.into(), basis);
     }
 
