@@ -12,4 +12,4 @@ A host that had passed a confirmation on returned it as soon as it was cancelled
 It waits for all the calls that it has made for the confirmation, also if one of them brought the abort.
 
 ## Tests
-`owners_hear_the_true_reason_when_servers_veto_beside_many_calls` showed it only with the recheck, which is [undone](../proved-ids-and-rechecks.md). `confirm` takes the same path, but no test shows that.
+`a_veto_keeps_its_reason_while_a_confirmation_is_on_its_way_back`, through `confirm`. The recheck itself is [undone](../proved-ids-and-rechecks.md).

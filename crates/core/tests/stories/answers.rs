@@ -267,3 +267,22 @@ fn parallel_calls_need_only_their_own_links() {
     stage.reply(slow, call);
     assert_eq!(stage.returned(owner), Ok(()));
 }
+
+#[test]
+fn a_veto_keeps_its_reason_while_a_confirmation_is_on_its_way_back() {
+    let mut stage = Stage::new(12);
+    let (owner, plain) = (stage.owner(0), stage.server(8, "plain"));
+    let relay = stage.styled_server(4, "relay", Style::Stateless);
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, relay, plain]);
+    stage.lose(|from, to, it| (from, to) == (8, 4) && matches!(it, Message::Return(_)));
+    stage.ask(owner, amalgam_wire::local::Confirm { tag: 73, txn, within: None });
+    stage.send_call(owner, None, txn, plain);
+    let (call, result) = (hears!(stage, plain, Invoke).call, Abort::new(Reason::Vetoed, "").into());
+    stage.ask(plain, Reply { call, result, ..Reply::default() });
+    stage.deliver_lost();
+    for _ in 0..2 {
+        let answer = hears!(stage, owner, Returned).result.answer;
+        assert_eq!(answer, Some(amalgam_wire::Answer::Aborted(Abort::new(Reason::Vetoed, ""))));
+    }
+}
