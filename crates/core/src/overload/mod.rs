@@ -248,6 +248,10 @@ impl Admission {
                 }
                 let mut marks = request.marks(now);
                 marks.set(Marks::PACED, is_paced);
+                // A lock has one place for the backlog. That is too few for its last stragglers, and is wasted on the doomed.
+                if is_doomed || has_spare && !self.queue.is_crowded(now) {
+                    marks.remove(Marks::BACKLOG);
+                }
                 return Some(Admitted { request, marks, spends_budget: must_pay && can_pay });
             }
         }
