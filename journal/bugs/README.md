@@ -473,7 +473,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A rolled-back host agreed to forget a commit that it had yet to collect](consent-to-forget-outlived-its-term.md) | fixed |
 |  | [A server that restarted during a checkpoint never heard its end](restart-during-a-checkpoint-hears-no-end.md) | fixed |
 |  | [Three needless waits: after a stop, for a rebuilding host, and for a hung log](three-needless-waits.md) | fixed |
-|  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | **open** |
+|  | [Guardians that hold two branches of a log cannot take over without their ward](forked-guardians-wait-for-their-ward.md) | fixed |
 |  | [A host whose log had gone back could commit nothing, because others remembered a later term](old-news-doomed-a-restored-host.md) | fixed |
 |  | [`rescue` served copies of different times as one state](rescue-shows-a-mix.md) | fixed |
 |  | [A full network stayed full, because the slow start had nothing left to time](slow-start-lost-its-signal.md) | fixed |
@@ -804,7 +804,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
 |  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | fixed |
 |  | [A slow service or an uneven network held back all owners of a host](slow-service-holds-back-all-owners.md) | fixed |
-|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
+|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | fixed |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | fixed |
 |  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | fixed |
@@ -839,7 +839,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | fixed |
 |  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
-|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | **open** |
+|  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | fixed |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
 |  | [`amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector](outcome-refuses-a-plain-client.md) | fixed |
 |  | [If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start](drill-takes-a-promoted-live-database.md) | fixed |
@@ -900,7 +900,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a planned switchover, a Java pool keeps watching the former primary, and its transactions abort without end](java-pool-watches-the-former-primary.md) | fixed |
 |  | [After a planned switchover of MariaDB, a Java pool's read goes to the former primary, and misses an acknowledged commit](java-read-stays-on-a-demoted-primary.md) | fixed |
 |  | [A Java transaction commits although a call that was still under way is rejected](java-rejection-during-a-commit-is-lost.md) | fixed |
-|  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | **open** |
+|  | [A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource](java-suspension-is-not-reported.md) | fixed |
 |  | [A Java transaction waits for its own turn in PostgreSQL, or shares that of one which another thread has resumed](java-turn-is-shared-wrongly.md) | fixed |
 |  | [After a relay is killed, its slow delivery runs on, and lands after later events](killed-relays-delivery-lands-after-later-events.md) | fixed |
 |  | [A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date](parallel-insert-by-a-date-is-overwritten.md) | fixed |
@@ -924,10 +924,10 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Through the PostgreSQL proxy, a session setting that dynamic SQL makes ends with its transaction if no statement or code spells its name](postgres-setting-that-nothing-spells.md) | **open** |
 |  | [A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database](postgres-sharer-of-an-unknown-row.md) | **open** |
 |  | [A PostgreSQL table was served half loaded while a data-only script filled it, or after the load of a table without keys was interrupted](postgres-table-is-served-before-its-rows.md) | fixed |
-|  | [Without `amalgam.unjoined_writes = refused`, a request that goes on after its abort can commit a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool](postgres-write-long-after-an-abort.md) | **open** |
+|  | [Without `amalgam.unjoined_writes = refused`, a request that goes on after its abort can commit a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool](postgres-write-long-after-an-abort.md) | fixed |
 |  | [A Java read outside a transaction misses a commit if PostgreSQL's driver does not list other roles' prepared branches](java-driver-hides-other-roles-branches.md) | fixed |
 |  | [A Java pool serves a database whose receipts are whole although another table is not, as after a restore of one table, or while a dump's load stalls in MariaDB](java-restored-table-is-served.md) | **open** |
-|  | [A Java transaction that then aborts can see half of a commit, through a full-text search that its pool had no cause to expect](java-unforeseen-search-is-caught-late.md) | **open** |
+|  | [A Java transaction that then aborts can see half of a commit, through a full-text search that its pool had no cause to expect](java-unforeseen-search-is-caught-late.md) | fixed |
 |  | [A FastAPI background task keeps its aborted transaction's locks for as long as it runs](background-task-holds-an-aborts-locks.md) | fixed |
 |  | [After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut](cut-link-after-a-reboot-fails-nested-calls.md) | fixed |
 |  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | fixed |
@@ -964,6 +964,43 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | fixed |
 |  | [An owner that is rolled back to before its first call is told that its new write has committed, and loses it](rolled-back-owner-is-told-of-anothers-commit.md) | fixed |
 |  | [In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`](recheck-through-an-old-host-hides-a-veto.md) | fixed |
+|  | [A Python handler's `loop.call_later` outlives its abort, and overwrites a later commit](call-later-writes-after-its-abort.md) | fixed |
+|  | [Parallel calls that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | **open** |
+|  | [After the last resort from a busy host's whole log, its guardians falsely say that commits may be lost](false-alert-after-a-last-resort.md) | fixed |
+|  | [A Java pool that starts beside an ordinary bulk writer on MariaDB refuses all work while that goes on](java-bulk-writer-is-taken-for-a-dump.md) | fixed |
+|  | [A Java pool's check for searches erases a statement's warnings, and FOUND_ROWS() after a comment with a semicolon](java-check-erases-warnings-and-counts.md) | fixed |
+|  | [A checkpoint drops the counter that an earlier jar has logged, so a restored database is accepted](java-checkpoint-drops-an-earlier-counter.md) | fixed |
+|  | [Closing a Java program just after a switchover can leave a branch of the pool's own prepared](java-close-leaves-the-pools-own-branch.md) | fixed |
+|  | [Beside a synchronous standby, a Java transaction that asks PostgreSQL for its debugging lines never commits](java-debug-lines-fail-a-commit.md) | fixed |
+|  | [A MariaDB or PostgreSQL connection that a Java program enlists itself can lose a commit, and its database is used on](java-enlisted-database-is-not-watched.md) | fixed |
+|  | [The receipts of enlisted MariaDB connections abort transactions beside a dump, and all with a statement binlog](java-enlisted-receipts-abort-sound-work.md) | fixed |
+|  | [A PostgreSQL table with the commits of enlisted connections is served after a restore of that table alone](java-enlisted-restored-table-is-served.md) | fixed |
+|  | [A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run](java-hidden-search-takes-anothers-place.md) | **open** |
+|  | [A Java transaction can see half of a commit if the proxy writes its table through a function in C that borrows another's rights](java-pool-cannot-read-functions-in-c.md) | **open** |
+|  | [A Java pool takes a restore for its program's migration, or the reverse](java-pool-mistakes-who-replaced-a-table.md) | fixed |
+|  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | **open** |
+|  | [A Java pool serves a PostgreSQL table that was restored alone, without its later commits](java-replaced-postgres-table-is-served.md) | fixed |
+|  | [After a power loss, the last few retries could be turned away from a busy key for seconds](last-retries-starved-at-a-busy-key.md) | fixed |
+|  | [A birth host that can poll a majority, but not force on one, keeps the lead](leader-that-cannot-force-keeps-the-lead.md) | fixed |
+|  | [When the round trip to a majority rose by 125 ms, almost nothing began for 20 s](longer-round-trip-stops-all-begins.md) | fixed |
+|  | [In Python, middleware inside `Join` that swallows an error can commit half of a handler's work](middleware-swallows-an-error.md) | **open** |
+|  | [Parallel handlers lose an update one hop away if the store's setter looks at the key before it writes](parallel-handlers-lose-an-update-if-the-setter-looks-first.md) | fixed |
+|  | [asyncpg's `cursor.forward()` failed through the PostgreSQL proxy](postgres-cursor-cannot-go-forward.md) | fixed |
+|  | [A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog](postgres-doubt-holds-up-a-snapshot.md) | **open** |
+|  | [A transaction in doubt held up unlocked PostgreSQL statements with a function, and all statements after a restart](postgres-doubt-holds-up-other-tables.md) | fixed |
+|  | [Overlapping calls lost an update of a PostgreSQL row that a write had read `FOR UPDATE` through a view](postgres-for-update-through-a-view-is-no-read.md) | fixed |
+|  | [Overlapping calls of one transaction lost an update of a PostgreSQL row whose key was generated](postgres-generated-key-hides-a-lost-update.md) | fixed |
+|  | [The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`](postgres-orm-read-after-commit-is-refused.md) | **open** |
+|  | [A PostgreSQL reader saw a function from before a migration, and rows from after it](postgres-reader-sees-half-of-a-migration.md) | fixed |
+|  | [An unlocked PostgreSQL statement missed a commit in an inheriting table, or one that a partition's trigger reads](postgres-unlocked-read-misses-an-heir.md) | fixed |
+|  | [Reads that you choose to leave unlocked can see half of a transaction, and so can a session that bypasses Amalgam](postgres-unlocked-read-sees-half-a-commit.md) | **open** |
+|  | [Through the PostgreSQL adapter, a setting of your own that only another client has made reads as empty, not as null](postgres-unset-setting-reads-as-empty.md) | **open** |
+|  | [Without `amalgam.unjoined_writes = refused`, a request that goes on after an error, or a restart of the PostgreSQL proxy, can commit a write by itself](postgres-write-after-a-failed-join.md) | **open** |
+|  | [The retries of hot keys kept a jam up long after its cause](retries-of-hot-keys-kept-a-jam-up.md) | fixed |
+|  | [A shielded task that waits for a cancelled one keeps its aborted transaction's locks for ever](shielded-task-keeps-an-aborts-locks.md) | fixed |
+|  | [On a machine that was short of CPU, a slow service or long pauses held back all owners](starved-host-holds-back-its-owners.md) | fixed |
+|  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | **open** |
+|  | [While a removed host awaited `fleet settle`, no host forgot any outcome](unsettled-host-lets-outcomes-pile-up.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -1,6 +1,6 @@
 # In Python, middleware inside `Join` that swallows an error can commit half of a handler's work
 
-Found by reading the code. Fixed if the function that began the response has failed. The rest is open.
+Found by reading the code. Fixed if the function that began the response has failed. Open.
 
 **Cause.** `Join` [saw an error](inner-middleware-commits-half-an-endpoint.md) only if it was raised, or was being handled as the body ended.
 
