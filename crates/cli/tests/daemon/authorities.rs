@@ -45,7 +45,26 @@ fn a_rotation_that_another_has_overtaken_does_not_overwrite_its_key() {
 
 #[test]
 fn the_old_key_makes_no_good_certificate_while_a_host_is_down() {
+    rotate_and_forge(Fixture::plain(4));
+}
+
+#[test]
+fn the_old_key_makes_no_good_certificate_before_an_upgrade_is_finalized() {
     let cluster = Fixture::plain(4);
+    cluster.during(Fault::Kill, &cluster.hosts(), || crate::upgrade::forget_protocol(&cluster));
+    let cluster = rotate_and_forge(cluster);
+    // The previous release knows only this field, and would lock host 0 out.
+    let file = fs::read(cluster.directory().join("cluster.changes")).unwrap();
+    let decrees = Decrees::decode(&file[b"amalgam changes 1\n".len() + 4..]).unwrap();
+    for signed in decrees.signed {
+        let decree = DecreeFrame::decode(signed.decree).unwrap().decree;
+        assert!(!matches!(decree, Some(Decree::Retire(it)) if it.generation > 0));
+    }
+    assert_eq!(fleet(cluster.directory(), "rotate 0")["authorities"].to_string(), "[1]");
+}
+
+/// Host 0 misses a new authority, and a thief makes a certificate for it with the old key.
+fn rotate_and_forge(cluster: Fixture) -> Fixture {
     let forged = copy(&cluster.layout().host(0), &["host.pem", "host.key"]);
     let issuer = first_authority(&cluster);
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
@@ -61,6 +80,7 @@ fn the_old_key_makes_no_good_certificate_while_a_host_is_down() {
         assert!(is_turned_away(&cluster, forged.path()));
     });
     cluster.deposit(0, &[0, 1]);
+    cluster
 }
 
 fn authority_key(cluster: &Fixture) -> rcgen::KeyPair {
@@ -148,14 +168,4 @@ fn replacing_a_silent_host_lets_any_operator_end_the_old_key() {
     refused(second.path(), "rotate 0 1 2", "STILL GOOD");
     fleet(first.path(), "replace 3");
     assert_eq!(fleet(second.path(), "rotate 0")["authorities"].to_string(), "[1]");
-}
-
-#[test]
-fn no_certificate_is_spared_while_a_host_may_go_back_to_a_release_that_would_refuse_it() {
-    let cluster = Fixture::plain(4);
-    cluster.during(Fault::Kill, &cluster.hosts(), || crate::upgrade::forget_protocol(&cluster));
-    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
-    refused(cluster.directory(), "rotate --authority", "STILL GOOD");
-    fleet(cluster.directory(), "replace 3");
-    assert_eq!(fleet(cluster.directory(), "rotate 0")["authorities"].to_string(), "[1]");
 }

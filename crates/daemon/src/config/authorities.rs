@@ -28,13 +28,13 @@ impl Cluster {
 
     /// The generation of the oldest authority that may still sign.
     pub(crate) fn oldest_signer(&self) -> u32 {
-        self.retirements().map(|it| it.generation).max().unwrap_or(0)
+        self.retirements().map(first_kept).max().unwrap_or(0)
     }
 
     /// The certificates of earlier authorities that are still good.
     pub(crate) fn spared(&self) -> Vec<Spared> {
         let generation = self.oldest_signer();
-        let mut lists = self.retirements().filter(|it| it.generation == generation);
+        let mut lists = self.retirements().filter(|it| first_kept(it) == generation);
         let mut spared = lists.next().map_or(Vec::new(), |it| it.spared.clone());
         lists.for_each(|other| spared.retain(|it| other.spared.contains(it)));
         spared
@@ -53,4 +53,8 @@ impl Cluster {
             _ => None,
         })
     }
+}
+
+fn first_kept(retirement: &Retire) -> u32 {
+    retirement.sparing_generation.unwrap_or(retirement.generation)
 }

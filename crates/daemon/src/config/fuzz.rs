@@ -47,7 +47,7 @@ fn samples(authority: &Authority) -> Vec<Signed> {
         Restate { host: 2, state: State::Removed.into(), clock: 3, is_unsettled: None }.into(),
         Revoke { hosts: vec![revocation] }.into(),
         authority.beget().unwrap().0.into(),
-        Retire { generation: 1, spared: Vec::new() }.into(),
+        Retire { generation: 1, ..Retire::default() }.into(),
     ];
     decrees.into_iter().map(|decree| authority.sign(decree).unwrap()).collect()
 }

@@ -102,9 +102,12 @@ impl Fleet {
         Ok(())
     }
 
-    /// Whether the key of an earlier authority can still sign.
+    /// Whether the key of an earlier authority can still sign. The previous release takes it while any certificate is spared.
     pub fn is_old_key_good(&self) -> bool {
+        let runs_previous_release =
+            self.hosts_beyond(SPARING_SINCE - 1).len() < self.answering().count();
         self.cluster.oldest_signer() < self.authority.generation
+            || runs_previous_release && !self.cluster.spared().is_empty()
     }
 
     /// Notes a certificate that a host has or is about to get, so that a new authority can spare it while the host is down.
@@ -190,14 +193,12 @@ impl Fleet {
         } else if let Err(why) = self.ensure_certificates_are_known(behind()) {
             (self.narrate)(&format!("the old authority is not retired: {why}"));
             return Ok(());
-        } else if !spared.is_empty() && self.protocol() < SPARING_SINCE {
-            (self.narrate)(
-                "the old authority is not retired: the previous release would shut out the hosts that \
-                 were missed. Bring those back or replace them, or finalize the upgrade",
-            );
-            return Ok(());
         }
-        self.decree(Retire { generation, spared })
+        self.decree(if spared.is_empty() || self.protocol() >= SPARING_SINCE {
+            Retire { generation, spared, sparing_generation: None }
+        } else {
+            Retire { generation: 0, spared, sparing_generation: Some(generation) }
+        })
     }
 
     /// Gives these hosts, or else all, new keys and certificates, and voids the old. Returns those

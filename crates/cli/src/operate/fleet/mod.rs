@@ -338,7 +338,9 @@ fn rotate(fleet: &mut Fleet, hosts: &[HostId], authority: bool, days: u32) -> Re
     }
     if fleet.is_old_key_good() {
         lines.push(
-            "The old authority's key is STILL GOOD. Run `amalgam fleet rotate` again.".into(),
+            "The old authority's key is STILL GOOD. Bring back or replace the hosts that are down, and \
+             run `amalgam fleet rotate` again."
+                .into(),
         );
     } else if survey.authorities.len() > 1 {
         lines.push(
