@@ -6,7 +6,7 @@ Found while S4, which an independent review had reported, was being fixed and ch
 ## How it showed
 A host has missed the removal or replacement of two of its three guardians, or three members of another group, and whoever has all those keys reaches it before any true peer. Until one does, that host can be stopped, lose its own replicas, or give its services wrong answers.
 
-`remove` and `replace` name the hosts that have not heard. Copy `cluster.changes` to them before they start, which also lets one start again that was told that it had been removed.
+`remove` and `replace` name the hosts that have not heard. Copy `cluster.changes` to them before they start.
 One key does the same where several hosts of one group have all missed a `replace`, or were restored to before a removal.
 
 ## The cause
@@ -27,11 +27,13 @@ Host 6 is switched off at time T. Two of its three guardians are G and H.
 Host 6 has the same disk and clock in both, and gets the same bytes under the same keys. Let the three be paused in place of switched off, and they are a majority with sound disks in A, which must decide within 5 s. So host 6 acts on their word in B too.
 Certificates that expire would bound how long B can last. But a cut that outlasts them would then stop A.
 
-## Left to try
-That covers wrong answers. A second reader points out that no promise makes a host stop, or drop a replica, on a roster alone. It could wait for the signed decree, and set the replica aside. That was not built.
+## What is fixed
+A forged roster that left a ward out of its own group stopped that host for good, as removed. One with no members made a host answer for a group as if it were dissolved. No host now takes either until it has the signed decree of that removal. That costs nothing, since a true sender passes the decree on too.
+
+The other harm stays. In history A the two guardians may take a seat from host 6, replace its replica with a later snapshot, or tell it of a newer instance of itself, and none of those has a decree. Setting each dropped replica aside was weighed, and would not stop the snapshot. The true members still have the log, so host 6 counts as one lost disk.
 
 ## Tests
-`a_host_that_reaches_only_removed_keys_does_not_act_on_their_word` is expected to fail.
+`a_host_that_reaches_only_removed_keys_does_not_act_on_their_word` is expected to fail. `a_host_that_reaches_only_removed_keys_does_not_stop_on_their_roster` passes.
 
 ## An independent check
 By reasoning only, the proof holds. The keys can replay what their hosts would have sent had they never been removed, and the stale host's disk is the same in both histories. Only its clock could

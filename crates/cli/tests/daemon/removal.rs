@@ -231,11 +231,11 @@ fn a_drain_after_a_removal_that_gave_up_lets_calls_in_again() {
 
 /// Links to a higher host with another's key, and tells it that the log of host 0 was founded anew.
 fn forge_roster(cluster: &Fixture, from: HostId, to: HostId) -> anyhow::Result<impl Write + use<>> {
-    forge_roster_of(0, cluster, from, to)
+    forge_roster_of((0, 0), cluster, from, to)
 }
 
 fn forge_roster_of(
-    group: HostId,
+    (group, first_member): (HostId, HostId),
     cluster: &Fixture,
     from: HostId,
     to: HostId,
@@ -255,7 +255,7 @@ fn forge_roster_of(
         Cluster::load(&cluster.layout().cluster_file())?.hosts[to as usize].address.look_up()?[0];
     let mut line = StreamOwned::new(tls, TcpStream::connect(address)?);
 
-    let (members, incarnations) = (vec![0, 1, 2, 3], vec![0; 4]);
+    let (members, incarnations) = (vec![first_member, 1, 2, 3], vec![0; 4]);
     let roster = Roster { group, epoch: 9, founded: 9, members, incarnations, ..Roster::default() };
     let forged = GroupMessage { epoch: Some(9), body: Some(roster.into()), ..Default::default() };
     let mut greeting_and_more = bytes::BytesMut::from(&[1; 16][..]);
@@ -371,7 +371,7 @@ fn the_sealed_rosters_are_shown_while_only_a_host_that_missed_a_removal_answers(
 }
 
 /// Host 6 starts alone, and two guardians that were removed meanwhile forge a roster of this group.
-fn deceive_host_6(group: HostId) -> (Fixture, impl FnOnce(&Fixture)) {
+fn deceive_host_6(group: HostId, first_member: HostId) -> (Fixture, impl FnOnce(&Fixture)) {
     let cluster = Fixture::plain(7);
     cluster.deposit(0, &[0]);
     let guardians = members(&fleet(cluster.directory(), "show --wait"), 6)[1..3].to_vec();
@@ -383,7 +383,8 @@ fn deceive_host_6(group: HostId) -> (Fixture, impl FnOnce(&Fixture)) {
     let away = cluster.apply(Fault::Kill, &others).unwrap();
     cluster.heal(asleep).unwrap();
 
-    let link = |&host: &HostId| eventually(|| forge_roster_of(group, &cluster, host, 6));
+    let link =
+        |&host: &HostId| eventually(|| forge_roster_of((group, first_member), &cluster, host, 6));
     let mut lines = Vec::from_iter(guardians.iter().map(link));
     let mut no_news = bytes::BytesMut::new();
     Message::from(Gossip { news: Some(Decrees::default().into()) }).write(&mut no_news).unwrap();
@@ -396,19 +397,29 @@ fn deceive_host_6(group: HostId) -> (Fixture, impl FnOnce(&Fixture)) {
 
 #[test]
 fn what_removed_keys_have_told_a_stale_host_costs_no_log_its_replicas() {
-    let (cluster, bring_the_rest_back) = deceive_host_6(0);
+    let (cluster, bring_the_rest_back) = deceive_host_6(0, 0);
     bring_the_rest_back(&cluster);
     cluster.deposit(6, &[6]);
     assert_ne!(fleet(cluster.directory(), "show --wait")["groups"][0]["epoch"], 9);
     assert_eq!(cluster.balance(0), 1);
 }
 
+#[test]
+fn a_host_that_reaches_only_removed_keys_does_not_stop_on_their_roster() {
+    let (cluster, bring_the_rest_back) = deceive_host_6(6, 0);
+    assert!(cluster.status(6).is_ok(), "it has stopped on the word of removed keys");
+    bring_the_rest_back(&cluster);
+    cluster.deposit(6, &[6]);
+}
+
 // Known issue: journal/bugs/stale-host-believes-removed-keys.md
 #[test]
-#[should_panic(expected = "it has stopped on the word of removed keys")]
+#[should_panic(expected = "it has believed the removed keys")]
 fn a_host_that_reaches_only_removed_keys_does_not_act_on_their_word() {
-    let (cluster, _) = deceive_host_6(6);
-    assert!(cluster.status(6).is_ok(), "it has stopped on the word of removed keys");
+    let (cluster, _) = deceive_host_6(6, 6);
+    let counters = cluster.status(6).unwrap().counters;
+    let is_loss = |it: &String| it == "replicas_dropped" || it.starts_with("copies_set_aside");
+    assert!(!counters.keys().any(is_loss), "it has believed the removed keys");
 }
 
 #[test]

@@ -143,13 +143,16 @@ impl Directory {
 
     /// Whether it may take this from a peer. An honest one that knows of more shut-outs is about to tell
     /// of them. No group shrinks, since a deceived host that took itself for a whole group could
-    /// commit rosters of its own.
+    /// commit rosters of its own. A ward loses its seat only by a decree, so that must come first.
     pub fn may_hear(&self, roster: &Roster) -> bool {
         let at_first = 1 + self.map.guardians(roster.group).len();
         let grown = if at_first < copysets::GROWS_FROM { 0 } else { copysets::GROWS_TO };
         let size = roster.members.len();
         let has_fit_size = size == 0 || (at_first..=at_first.max(grown)).contains(&size);
+        let is_decreed = roster.members.contains(&roster.group)
+            || self.map.state(roster.group) == Some(State::Removed);
         roster.shut_outs() <= self.map.shut_outs()
+            && is_decreed
             && (self.map.state(roster.group).is_none() || has_fit_size)
     }
 
