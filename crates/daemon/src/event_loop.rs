@@ -3,6 +3,7 @@
 //! system call carries, and nothing ever waits for a batch to fill.
 
 use std::{
+    collections::VecDeque,
     fs::File,
     io, thread,
     time::{Duration, Instant},
@@ -13,7 +14,7 @@ use amalgam_core::{
     log::{FORMAT, Storage, format_of},
 };
 use amalgam_wire::fleet::State;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mio::{Events, event::Event};
 use nix::{
     fcntl::{FcntlArg, fcntl},
@@ -43,6 +44,8 @@ const DIAL_TIME_MIN: Duration = Duration::from_millis(250);
 const DIAL_TIME_UPGRADING: Duration = Duration::from_secs(1);
 /// A disk that hangs delays a stop by no more than this.
 const REST_TIME_MAX: Duration = Duration::from_secs(2);
+/// So many outputs may wait for the file `machine`.
+const HELD_MAX: usize = 1 << 16;
 const FILES_EXPECTED: u64 = 4096;
 const REMOVED: &str = "this host has been removed from the cluster, and stops";
 
@@ -101,11 +104,14 @@ fn serve<S: Storage + Clone + Send + 'static>(
     let (storage, bare) = open(files);
     let mut daemon = Daemon::start(config, storage, bare, tap, files_max, turn, stop)?;
     let mut events = Events::with_capacity(1024);
-    let mut supervisor = Supervisor::default();
+    let mut supervisor = Supervisor::start()?;
     loop {
         daemon.turn(&events)?;
         if daemon.is_done()? {
-            return Ok(daemon.come_to_rest()?);
+            if daemon.held.is_empty() {
+                daemon.come_to_rest()?;
+            }
+            return daemon.machine.finish(daemon.turn.now, daemon.host.replicas(), REST_TIME_MAX);
         }
         supervisor.tell(daemon.host.replicas().standing());
         daemon.wreck.watch(daemon.turn.now, &mut daemon.host);
@@ -131,6 +137,8 @@ struct Daemon {
     disk: Disk,
     wreck: Wreck,
     machine: Machine,
+    /// See [`Machine::store`].
+    held: VecDeque<Output>,
     steward: Steward,
     traces: Exporter,
     stop: Stop,
@@ -170,14 +178,27 @@ impl Daemon {
         }
         let traces = Exporter::start(config.host, config.traces.clone())?;
         tracing::info!(host = config.host, address = %config.listen, "started");
-        let wreck = Wreck::new(&config.log);
+        let wreck = Wreck::new(&config.log, &mut host);
         let steward = Steward::new(config, first_authority);
-        Ok(Self { host, turn, clock, sessions, links, disk, wreck, machine, steward, traces, stop })
+        Ok(Self {
+            host,
+            turn,
+            clock,
+            sessions,
+            links,
+            disk,
+            wreck,
+            machine,
+            held: VecDeque::new(),
+            steward,
+            traces,
+            stop,
+        })
     }
 
     fn turn(&mut self, events: &Events) -> Result<()> {
         self.turn.now = self.clock.now();
-        self.disk.collect(&mut self.turn.inputs);
+        self.disk.collect(&mut self.turn.inputs)?;
         for event in events {
             self.read(event)?;
         }
@@ -191,11 +212,13 @@ impl Daemon {
         }
         self.sessions.serve(&mut self.host, &self.turn);
         self.host.flush(self.turn.now);
-        self.machine.store(self.host.replicas())?;
-        match self.route_outputs() {
-            stop @ Err(_) if self.host.replicas().is_superseded() => stop.context(Superseded)?,
-            other => other?,
+        let is_stored = self.machine.store(self.turn.now, self.host.replicas())?;
+        if let Err(fatal) = self.route_outputs(is_stored) {
+            self.machine.finish(self.turn.now, self.host.replicas(), REST_TIME_MAX)?;
+            let is_superseded = self.host.replicas().is_superseded();
+            return if is_superseded { Err(fatal).context(Superseded) } else { Err(fatal.into()) };
         }
+        ensure!(self.held.len() <= HELD_MAX, "the disk of the host's directory does not answer");
         self.steward.share_config(self.sessions.reloaded.take(), &self.host, &mut self.links);
         Steward::answer_backups(&mut self.host, &mut self.links);
         let packets = self.links.flush(&mut self.turn);
@@ -235,7 +258,7 @@ impl Daemon {
                 }
             }
             thread::sleep(Duration::from_millis(1));
-            self.disk.collect(&mut replies);
+            self.disk.collect(&mut replies)?;
             replies.drain(..).for_each(|reply| self.host.handle(self.clock.now(), reply));
         }
         Ok(())
@@ -254,9 +277,14 @@ impl Daemon {
         Ok(())
     }
 
-    fn route_outputs(&mut self) -> Result<(), Fatal> {
-        while let Some(output) = self.host.outbox().poll() {
+    fn route_outputs(&mut self, is_machine_stored: bool) -> Result<(), Fatal> {
+        let mut freed =
+            if is_machine_stored { std::mem::take(&mut self.held) } else { VecDeque::new() };
+        while let Some(output) = freed.pop_front().or_else(|| self.host.outbox().poll()) {
             match output {
+                Output::Message(..) | Output::Disk(_) if !is_machine_stored => {
+                    self.held.push_back(output)
+                }
                 Output::Notice(session, notice) => self.sessions.send(session, &notice),
                 Output::Close(session) => self.sessions.close(session),
                 Output::Message(to, message) => self.links.send(to, message, &mut self.turn),
@@ -276,6 +304,7 @@ impl Daemon {
             self.sessions.wake_at(),
             self.stop.deadline,
             self.wreck.look_at,
+            self.machine.wake_at(self.turn.now),
         ];
         let due = times.into_iter().flatten().fold(self.steward.wake_at(), Ord::min);
         hurry |= self.clock.wake_by(due)? == Wait::Over;

@@ -6,6 +6,7 @@
 
 pub mod backup;
 mod certificate;
+mod chore;
 mod clock;
 mod config;
 mod disk;

@@ -17,10 +17,11 @@ use std::{
         fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, symlink},
     },
     path::{Path, PathBuf},
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
-use amalgam_core::{Host, replica::Replicas};
+use amalgam_core::{Host, Time, replica::Replicas};
 use amalgam_wire::{HostId, replica::Marker};
 use anyhow::{Context, Result, ensure};
 use nix::{
@@ -30,7 +31,9 @@ use nix::{
 use prost::Message;
 
 use crate::{
-    HostConfig, certificate, clock,
+    HostConfig, certificate,
+    chore::Chore,
+    clock,
     durably::{self, SECRET},
     generation::Generation,
 };
@@ -53,6 +56,8 @@ pub(crate) struct Machine {
     /// What that file holds, unless the host is a replacement.
     name: String,
     is_replacement: bool,
+    /// The change of that file that is under way.
+    changing: Option<Chore<()>>,
 }
 
 impl Machine {
@@ -82,11 +87,20 @@ impl Machine {
         let found = marker.as_ref().ok().and_then(|_| decode(&fs::read(&path).ok()?));
         host.recall(found.as_ref(), is_replacement)
             .with_context(|| format!("the marker is {}", path.display()))?;
-        Ok(Self { marker: marker.ok(), stored: None, generation, file, name, is_replacement })
+        Ok(Self {
+            marker: marker.ok(),
+            stored: None,
+            generation,
+            file,
+            name,
+            is_replacement,
+            changing: None,
+        })
     }
 
-    /// To be called after each turn, before any of its outputs is carried out.
-    pub fn store(&mut self, replicas: &Replicas) -> Result<()> {
+    /// To be called after each turn, before any of its outputs is carried out. False while the disk has yet
+    /// to say that the host is a replacement. Nothing may reach a peer or the log until it does.
+    pub fn store(&mut self, now: Time, replicas: &Replicas) -> Result<bool> {
         self.generation.as_ref().map_or(Ok(()), Generation::check)?;
         if let Some(file) = &self.marker {
             let marker = replicas.marker();
@@ -97,18 +111,37 @@ impl Machine {
                 self.stored = Some(marker);
             }
         }
-        if self.is_replacement == replicas.is_replacement() {
-            return Ok(());
+        self.changing.take_if(|it| it.is_done()).map_or(Ok(()), Chore::finish)?;
+        if self.changing.is_none() && self.is_replacement != replicas.is_replacement() {
+            self.is_replacement = !self.is_replacement;
+            let (file, name) =
+                (self.file.clone(), (!self.is_replacement).then(|| self.name.clone()));
+            self.changing = Some(Chore::start(now, move || change_file(&file, name))?);
         }
-        self.is_replacement = !self.is_replacement;
-        if self.is_replacement {
-            return Ok(remove_durably(&self.file)?);
-        }
-        if let Err(error) = durably::write(&self.file, &self.name, SECRET) {
-            tracing::warn!("after a reboot this host will count as a replacement: {error:#}");
+        Ok(self.changing.is_none() || !replicas.is_replacement())
+    }
+
+    /// Before a stop. A disk that hangs delays that by no more than `limit`.
+    pub fn finish(&mut self, now: Time, replicas: &Replicas, limit: Duration) -> Result<()> {
+        let began = Instant::now();
+        while self.changing.is_some() && began.elapsed() < limit {
+            thread::sleep(Duration::from_millis(1));
+            self.store(now, replicas)?;
         }
         Ok(())
     }
+
+    pub fn wake_at(&self, now: Time) -> Option<Time> {
+        self.changing.as_ref().map(|it| it.look_at(now))
+    }
+}
+
+fn change_file(file: &Path, name: Option<String>) -> Result<()> {
+    let Some(name) = name else { return Ok(remove_durably(file)?) };
+    if let Err(error) = durably::write(file, &name, SECRET) {
+        tracing::warn!("after a reboot this host will count as a replacement: {error:#}");
+    }
+    Ok(())
 }
 
 /// Where a host's marker is, if its daemon has this user and this environment.

@@ -161,3 +161,22 @@ fn systemd_starts_a_daemon_again_that_any_signal_has_killed() {
     let forced = unit.lines().find_map(|it| it.strip_prefix("RestartForceExitStatus="));
     ["SIGHUP", "SIGINT", "SIGPIPE"].iter().for_each(|it| assert_says(forced.unwrap_or(""), it));
 }
+
+#[test]
+fn a_service_manager_that_does_not_read_holds_no_daemon_up() {
+    use std::os::unix::net::UnixDatagram;
+
+    let directory = tempfile::tempdir().unwrap();
+    let (directory, path) = (directory.path(), directory.path().join("notify"));
+    assert!(amalgam(directory, &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0);
+    let _manager = UnixDatagram::bind(&path).unwrap();
+    let send = || {
+        let sender = UnixDatagram::unbound()?;
+        sender.set_nonblocking(true).and_then(|()| sender.send_to(b"STATUS=", &path))
+    };
+    while send().is_ok() {}
+    let mut daemon = std::process::Command::new(BINARY);
+    daemon.args(["daemon", "host-0/amalgam.toml"]).current_dir(directory);
+    let _daemon = crate::access::Process(daemon.env("NOTIFY_SOCKET", &path).spawn().unwrap());
+    eventually(|| Txn::begin(&directory.join("host-0/socket"))?.commit());
+}

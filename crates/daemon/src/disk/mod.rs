@@ -79,12 +79,12 @@ impl Disk {
         bare: Option<Files>,
         poller: &Poller,
     ) -> io::Result<Self> {
+        let waker = Arc::new(poller.waker()?);
         let ring = bare.and_then(|files| {
             let note =
                 |error: &_| tracing::info!(%error, "no direct writes by io_uring; using threads");
-            Ring::new(files, poller).inspect_err(note).ok()
+            Ring::new(files, poller, waker.clone()).inspect_err(note).ok()
         });
-        let waker = Arc::new(poller.waker()?);
         let hire: Hire = Box::new(move |name| Worker::start(name, storage.clone(), waker.clone()));
         Ok(Self { ring, forcers: vec![hire("force")?], background: hire("disk")?, hire })
     }
@@ -120,7 +120,8 @@ impl Disk {
         idlest.expect("there is always one")
     }
 
-    pub fn collect(&mut self, inputs: &mut Vec<Input>) {
+    pub fn collect(&mut self, inputs: &mut Vec<Input>) -> io::Result<()> {
+        self.ring.as_mut().map_or(Ok(()), Ring::resume)?;
         while let Some(reply) = self.ring.as_mut().and_then(Ring::poll_reply) {
             inputs.push(Input::Disk(reply));
         }
@@ -130,6 +131,7 @@ impl Disk {
                 inputs.push(Input::Disk(reply));
             }
         }
+        Ok(())
     }
 }
 

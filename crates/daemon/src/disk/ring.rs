@@ -5,6 +5,7 @@
 //! as the page cache would do, so whichever sectors a power loss lets through, they stay.
 
 use std::{
+    collections::VecDeque,
     fs::File,
     io::{self, ErrorKind},
     mem::ManuallyDrop,
@@ -12,10 +13,16 @@ use std::{
         fd::{AsRawFd, BorrowedFd},
         unix::fs::FileExt,
     },
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender},
+    },
+    thread,
 };
 
 use amalgam_core::log::{DiskReply, Force, PAGE_BYTES, Storage};
 use io_uring::{IoUring, Probe, opcode::Write, types::Fd};
+use mio::Waker;
 use rustc_hash::FxHashMap;
 
 use super::Files;
@@ -25,9 +32,13 @@ const PAGE: usize = PAGE_BYTES as usize;
 
 pub struct Ring {
     ring: IoUring,
-    files: Files,
     /// By lane.
     tails: [Option<Tail>; 2],
+    /// By lane, the forces that wait until the first of them has its tail.
+    waiting: [VecDeque<Force>; 2],
+    /// To open a file and read its last page may block, so a thread does that.
+    to_open: Sender<(Lane, u64, u64)>,
+    opened: Receiver<(Lane, io::Result<Tail>)>,
     /// By offset and lane. Never dropped, since the kernel would then write freed memory over good frames.
     under_way: ManuallyDrop<FxHashMap<u64, (Force, Pages)>>,
 }
@@ -48,6 +59,15 @@ struct Tail {
     page: Vec<u8>,
 }
 
+impl Tail {
+    /// Once for each segment.
+    fn open(files: &mut Files, file: u64, end: u64) -> io::Result<Self> {
+        let mut page = vec![0; end as usize % PAGE];
+        files.read(file, end - page.len() as u64, &mut page)?;
+        Ok(Self { file, handle: files.open_direct(file)?, end, page })
+    }
+}
+
 /// Whole pages, at an address that direct I/O accepts.
 struct Pages(Vec<u8>);
 
@@ -64,7 +84,7 @@ impl Pages {
 
 impl Ring {
     /// Fails where the kernel, its sandbox or the file system does not allow this.
-    pub fn new(mut files: Files, poller: &Poller) -> io::Result<Self> {
+    pub fn new(mut files: Files, poller: &Poller, waker: Arc<Waker>) -> io::Result<Self> {
         let (ring, mut operations) = (IoUring::new(8)?, Probe::new());
         ring.submitter().register_probe(&mut operations)?;
         let &(file, len) = files.list()?.first().ok_or(ErrorKind::NotFound)?;
@@ -75,19 +95,29 @@ impl Ring {
         // SAFETY: the ring is open for the whole call.
         #[allow(unsafe_code)]
         poller.watch(unsafe { BorrowedFd::borrow_raw(ring.as_raw_fd()) }, Source::Wake)?;
-        Ok(Self { ring, files, tails: [None, None], under_way: ManuallyDrop::default() })
+        let ((to_open, wanted), (done, opened)) = (mpsc::channel(), mpsc::channel());
+        thread::Builder::new().name("open".into()).spawn(move || {
+            for (lane, file, end) in wanted {
+                if done.send((lane, Tail::open(&mut files, file, end))).is_ok() {
+                    waker.wake().expect("an eventfd can be written");
+                }
+            }
+        })?;
+        let (tails, waiting, under_way) = Default::default();
+        Ok(Self { ring, tails, waiting, to_open, opened, under_way })
     }
 
     pub fn submit(&mut self, lane: Lane, force: Force) -> io::Result<()> {
         let (file, offset) = (force.file, u64::from(force.offset));
-        let tail = match self.tails[lane as usize]
-            .take()
-            .filter(|tail| (tail.file, tail.end) == (file, offset))
-        {
-            Some(tail) => tail,
-            None => self.open(file, offset)?,
+        let (tail, waiting) = (&mut self.tails[lane as usize], &mut self.waiting[lane as usize]);
+        tail.take_if(|tail| (tail.file, tail.end) != (file, offset));
+        let Some(Tail { handle, end, page, .. }) = tail else {
+            if waiting.is_empty() {
+                self.to_open.send((lane, file, offset)).map_err(io::Error::other)?;
+            }
+            waiting.push_back(force);
+            return Ok(());
         };
-        let Tail { handle, end, page, .. } = self.tails[lane as usize].insert(tail);
         let (start, len) = (offset - page.len() as u64, page.len() + force.bytes.len());
         let mut pages = Pages::zeroed(len);
         let bytes = pages.bytes();
@@ -108,11 +138,15 @@ impl Ring {
         self.ring.submit().map(drop)
     }
 
-    /// Once for each segment. As a rule that page is in the cache, from the label or the force before.
-    fn open(&mut self, file: u64, end: u64) -> io::Result<Tail> {
-        let mut page = vec![0; end as usize % PAGE];
-        self.files.read(file, end - page.len() as u64, &mut page)?;
-        Ok(Tail { file, handle: self.files.open_direct(file)?, end, page })
+    /// Submits the forces whose files are open by now.
+    pub fn resume(&mut self) -> io::Result<()> {
+        while let Ok((lane, tail)) = self.opened.try_recv() {
+            self.tails[lane as usize] = Some(tail?);
+            for force in std::mem::take(&mut self.waiting[lane as usize]) {
+                self.submit(lane, force)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn poll_reply(&mut self) -> Option<DiskReply> {
@@ -133,13 +167,54 @@ mod tests {
 
     use super::*;
 
+    fn ring_for(files: &Files) -> io::Result<Ring> {
+        let poller = Poller::new()?;
+        Ring::new(files.clone(), &poller, poller.waker()?.into())
+    }
+
+    fn next_reply(ring: &mut Ring) -> Option<DiskReply> {
+        let poll = || ring.resume().map(|()| ring.poll_reply()).unwrap();
+        std::iter::repeat_with(poll).flatten().next()
+    }
+
+    #[test]
+    fn a_segment_that_does_not_open_holds_up_only_its_forces() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = Files::open(directory.path()).unwrap();
+        files.create(1, PAGE as u64).unwrap();
+        let Ok(mut ring) = ring_for(&files) else {
+            return eprintln!("skipped: no io_uring, or no direct I/O");
+        };
+        let obstacle = File::open(crate::disk::path(directory.path(), 1)).unwrap();
+        obstacle.lock().unwrap();
+        let (submitted, has_returned) = mpsc::channel();
+        let remover = thread::spawn(move || {
+            let is_prompt = has_returned.recv_timeout(std::time::Duration::from_secs(30)).is_ok();
+            drop(obstacle);
+            is_prompt
+        });
+        for (offset, bytes) in [(0, "one"), (3, "two")] {
+            let force =
+                Force { file: 1, offset, bytes: bytes.into(), frame_bytes: 3, mirror: None };
+            ring.submit(Lane::Log, force).unwrap();
+            if offset == 0 {
+                _ = submitted.send(());
+            }
+            next_reply(&mut ring);
+        }
+        assert!(remover.join().unwrap(), "the event loop has waited for the file");
+        let mut found = [0; 6];
+        files.read(1, 0, &mut found).unwrap();
+        assert_eq!(&found, b"onetwo");
+    }
+
     #[test]
     fn forces_of_any_size_leave_all_earlier_bytes_as_they_were_also_for_the_page_cache() {
         const LEN: usize = 64 * PAGE;
         let directory = tempfile::tempdir().unwrap();
         let mut files = Files::open(directory.path()).unwrap();
         (1..=2).for_each(|file| files.create(file, LEN as u64).unwrap());
-        let Ok(mut ring) = Ring::new(files.clone(), &Poller::new().unwrap()) else {
+        let Ok(mut ring) = ring_for(&files) else {
             return eprintln!("skipped: no io_uring, or no direct I/O");
         };
         let mut rng = SmallRng::seed_from_u64(0);
@@ -156,7 +231,7 @@ mod tests {
                 let force =
                     Force { file, offset: offset as u32, bytes, frame_bytes: len, mirror: None };
                 ring.submit(Lane::Log, force).unwrap();
-                let reply = std::iter::repeat_with(|| ring.poll_reply()).flatten().next();
+                let reply = next_reply(&mut ring);
                 let mut found = vec![0; expected.len()];
                 files.read(file, 0, &mut found).unwrap();
                 assert!(found == expected, "after {reply:?}");

@@ -5,11 +5,12 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    thread,
     time::Duration,
 };
 
 use amalgam_core::{Host, Time};
+
+use crate::chore::Chore;
 
 const EXTENSION: &str = "damaged-";
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,12 +25,17 @@ pub struct Wreck {
     pub look_at: Option<Time>,
     caught_up_since: Option<Time>,
     is_being_cleared: bool,
+    /// It gives the size of the files that are left.
+    looking: Option<Chore<u64>>,
 }
 
 impl Wreck {
-    pub fn new(directory: &Path) -> Self {
-        let (directory, look_at) = (directory.to_owned(), Some(Time::default()));
-        Self { directory, look_at, caught_up_since: None, is_being_cleared: false }
+    /// For a start, which may wait for the disk.
+    pub fn new(directory: &Path, host: &mut Host) -> Self {
+        let bytes = bytes(directory);
+        host.note_kept_bytes(bytes);
+        let (directory, look_at) = (directory.to_owned(), (bytes > 0).then(Time::default));
+        Self { directory, look_at, caught_up_since: None, is_being_cleared: false, looking: None }
     }
 
     pub fn watch(&mut self, now: Time, host: &mut Host) {
@@ -41,14 +47,26 @@ impl Wreck {
         if look_at > now {
             return;
         }
-        let bytes = bytes(&self.directory);
-        host.note_kept_bytes(bytes);
-        self.look_at = (bytes > 0).then(|| now + LOOK_INTERVAL);
-        let may_go = self.caught_up_since.is_some_and(|since| now.since(since) >= CAUGHT_UP_FOR);
-        if may_go && !std::mem::replace(&mut self.is_being_cleared, true) {
-            let files = list(&self.directory);
-            thread::spawn(|| files.into_iter().try_for_each(fs::remove_file));
+        if let Some(Ok(bytes)) = self.looking.take_if(|it| it.is_done()).map(Chore::finish) {
+            host.note_kept_bytes(bytes);
+            self.look_at = (bytes > 0).then(|| now + LOOK_INTERVAL);
+            return;
         }
+        if self.looking.is_none() {
+            let may_go =
+                self.caught_up_since.is_some_and(|since| now.since(since) >= CAUGHT_UP_FOR);
+            let clears = may_go && !std::mem::replace(&mut self.is_being_cleared, true);
+            let directory = self.directory.clone();
+            let look = move || {
+                if clears {
+                    _ = list(&directory).into_iter().try_for_each(fs::remove_file);
+                }
+                Ok(bytes(&directory))
+            };
+            self.looking = Chore::start(now, look).ok();
+        }
+        self.look_at =
+            Some(self.looking.as_ref().map_or(now + LOOK_INTERVAL, |it| it.look_at(now)));
     }
 }
 
@@ -93,7 +111,7 @@ mod tests {
             if is_refounded {
                 host.refound(Time(0), 0, vec![0]).unwrap();
             }
-            let mut wreck = Wreck::new(directory.path());
+            let mut wreck = Wreck::new(directory.path(), &mut host);
             for now in (0..1000).map(|step| Time(step * 10_000)) {
                 host.flush(now);
                 while let Some(output) = host.outbox().poll() {

@@ -1,47 +1,21 @@
-//! Work that may block, such as a write to a disk that hangs. Each has a thread, so that the event loop goes on.
+//! Keeps the map's file up to date.
 
 use std::{
     path::{Path, PathBuf},
-    thread::{self, JoinHandle},
+    thread,
     time::{Duration, Instant},
 };
 
 use amalgam_core::Time;
 use anyhow::{Result, anyhow};
 
-use crate::Cluster;
+use crate::{Cluster, chore::Chore};
 
 /// After this the operator is told of a write that has not finished. It is less than the operator's own patience.
 const HUNG: Duration = Duration::from_millis(2500);
 /// So long after the map could not be stored, that is tried again.
 const RETRY: Duration = Duration::from_secs(1);
 
-pub struct Chore<T> {
-    thread: JoinHandle<Result<T>>,
-    began: Time,
-}
-
-impl<T: Send + 'static> Chore<T> {
-    pub fn start(now: Time, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<Self> {
-        Ok(Self { thread: thread::Builder::new().name("chore".into()).spawn(work)?, began: now })
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.thread.is_finished()
-    }
-
-    pub fn finish(self) -> Result<T> {
-        self.thread.join().unwrap_or_else(|_| Err(anyhow!("its thread has panicked")))
-    }
-
-    /// The longer it has taken, the less often it is looked at.
-    pub fn look_at(&self, now: Time) -> Time {
-        now + (now.since(self.began) / 4)
-            .clamp(Duration::from_millis(1), Duration::from_millis(100))
-    }
-}
-
-/// Keeps the map's file up to date.
 pub struct MapFile {
     path: PathBuf,
     /// How many decrees are on the disk.

@@ -3,7 +3,7 @@
 //! A host goes by a new map at once, since its peers may listen to no host that lacks it. But it answers an
 //! operator only while all of its map is on the disk.
 
-mod chores;
+mod map_file;
 mod report;
 mod ward_configs;
 
@@ -17,13 +17,11 @@ use amalgam_wire::{
 use anyhow::{Error, Result, anyhow, ensure};
 use rustls::time_provider::DefaultTimeProvider;
 
-use self::{
-    chores::{Chore, MapFile},
-    ward_configs::WardConfigs,
-};
+use self::{map_file::MapFile, ward_configs::WardConfigs};
 use crate::{
     Address, HostConfig,
     certificate::{Der, Holder, WARNING_DAYS},
+    chore::Chore,
     disk,
     durably::{self, PUBLIC, SECRET},
     links::{ConnectionId, Credentials, Links, Mail},

@@ -9,9 +9,9 @@ use std::{
 use amalgam_core::Time;
 use amalgam_wire::{HostId, fleet::ConfigCopy};
 
-use super::chores::Chore;
 use crate::{
     HostConfig,
+    chore::Chore,
     durably::{self, SECRET},
     links::{ConnectionId, Links},
     setup::host_name,
