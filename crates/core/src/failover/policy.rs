@@ -119,7 +119,7 @@ impl Policy {
     /// Whether this host could take calls soon. A process that has gone gets a moment to start again.
     pub fn is_able(&self, cx: &Context) -> bool {
         !self.is_stopping
-            && !self.watchdog.is_hung(cx.now)
+            && !self.watchdog.is_alarmed(cx.now)
             && self.vacant_since.is_none_or(|it| cx.now.since(it) < cx.config.patience)
             && (cx.replicas.standing() == Standing::Open || cx.is_reopening())
     }

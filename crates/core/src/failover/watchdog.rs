@@ -1,16 +1,23 @@
-//! Notices that a service's process hangs, so that a standby may take over.
+//! Notices that a service's process hangs or keeps dying, or that its disk stays full, so that a standby may take over.
 //!
 //! A call may wait for a lock until its deadline, so a late reply alone shows nothing. But a process that works answers
 //! once it hears that the transaction has ended, or at least answers other calls.
 
 use std::time::Duration;
 
-use crate::{Time, context::Context, servers::ServerId, txn::Table};
+use crate::{
+    Time,
+    context::Context,
+    servers::{Duty, Server, ServerId},
+    txn::Table,
+};
 
 /// A process hangs if it owes such an answer, and gives none at all for so long.
 const HUNG_TIME: Duration = Duration::from_secs(5);
 /// One that starts has that long between reads of its records. It may be only slow, so each further try gets twice as long.
 const DOUBLINGS_MAX: u32 = 16;
+/// So many processes in a row make a crash loop, if each has died within `HUNG_TIME`.
+const SHORT_LIVES_MAX: u32 = 3;
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// It needs no timer, since each standby that could take over keeps asking for this host's role.
@@ -22,11 +29,21 @@ pub(super) struct Watchdog {
     is_starting: bool,
     /// How many starts have taken too long.
     late_starts: u32,
+    /// The server's count of exits, when that last grew, and how often in a row it has grown soon again.
+    exits: u64,
+    exited_at: Option<Time>,
+    short_lives: u32,
+    full_since: Option<Time>,
+    /// How often it has given the service up while the disk was full. The standby may have had no room either, and a
+    /// checkpoint needs time, so each doubles the wait.
+    full_yields: u32,
 }
 
 impl Watchdog {
     pub fn look(&mut self, cx: &Context, txns: &Table, id: ServerId) {
         let server = &cx.servers[id];
+        self.look_for_crashes(cx.now, server);
+        self.look_at_disk(cx.now, server, cx.replicas.is_short_of_space());
         if self.is_starting != (server.has_started() && server.ready().is_none()) {
             self.late_starts += u32::from(self.is_starting && self.is_hung(cx.now));
             (self.is_starting, self.overdue_since) = (!self.is_starting, None);
@@ -42,7 +59,32 @@ impl Watchdog {
         }
     }
 
-    pub fn is_hung(&self, now: Time) -> bool {
+    fn look_for_crashes(&mut self, now: Time, server: &Server) {
+        let has_lasted = self.exited_at.is_some_and(|it| now.since(it) >= HUNG_TIME);
+        if has_lasted || server.has_volatile_data || server.duty != Duty::Serving {
+            (self.exited_at, self.short_lives) = (None, 0);
+        }
+        if std::mem::replace(&mut self.exits, server.exits) != server.exits {
+            self.short_lives += u32::from(self.exited_at.replace(now).is_some());
+        }
+    }
+
+    fn look_at_disk(&mut self, now: Time, server: &Server, is_full: bool) {
+        let is_stuck = is_full && server.duty == Duty::Serving && !server.has_volatile_data;
+        let has_yielded = !is_stuck && self.full_since.is_some();
+        self.full_yields = if is_full { self.full_yields + u32::from(has_yielded) } else { 0 };
+        self.full_since = self.full_since.or(Some(now)).filter(|_| is_stuck);
+    }
+
+    /// Whether a standby had better take over.
+    pub fn is_alarmed(&self, now: Time) -> bool {
+        let full_time_max = HUNG_TIME * (1 << self.full_yields.min(DOUBLINGS_MAX));
+        self.is_hung(now)
+            || self.short_lives >= SHORT_LIVES_MAX
+            || self.full_since.is_some_and(|it| now.since(it) >= full_time_max)
+    }
+
+    fn is_hung(&self, now: Time) -> bool {
         let doublings = if self.is_starting { self.late_starts.min(DOUBLINGS_MAX) } else { 0 };
         self.overdue_since.is_some_and(|it| now.since(it) >= HUNG_TIME * (1 << doublings))
     }

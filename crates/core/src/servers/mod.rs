@@ -54,6 +54,8 @@ pub(crate) struct Server {
     unanswered_bytes: usize,
     /// How many its present process has answered, and how often it has read its records.
     pub steps: u64,
+    /// How many processes have let go of its name.
+    pub exits: u64,
     /// The ends that it has yet to hear.
     ends: Vec<End>,
     /// When it must hear them at the latest.
@@ -291,7 +293,14 @@ impl Servers {
         let server = &mut self.servers[id.0];
         let (name, closures) = (std::mem::take(&mut server.name), server.closures);
         let pauses = std::mem::take(&mut server.pauses);
-        *server = Server { name, closures, pauses, duty: server.duty, ..Server::default() };
+        *server = Server {
+            name,
+            closures,
+            pauses,
+            duty: server.duty,
+            exits: server.exits + 1,
+            ..Server::default()
+        };
         self.vacant.extend(server.name.is_empty().then_some(id));
         Some(id)
     }

@@ -684,3 +684,39 @@ fn a_standby_whose_process_hangs_as_it_starts_gives_way_to_the_next() {
     play.stage.pass_ms(6000);
     assert_eq!(play.serving(), [12]);
 }
+
+#[test]
+fn a_service_whose_process_keeps_dying_fails_over() {
+    let mut play = Play::new();
+    let txn = play.commit_at(4);
+    for restarts in 1..=5 {
+        play.stage.kill(play.stores[&4]);
+        play.stage.pass_ms(100);
+        play.start(4);
+        play.stage.pass_ms(400);
+        assert!(restarts > 3 || play.serving() == [4]);
+    }
+    assert_eq!(play.serving(), [8]);
+    assert_eq!(play.open(8), [txn]);
+}
+
+#[test]
+fn a_service_whose_disk_stays_full_fails_over() {
+    let mut play = Play::new();
+    let txn = play.commit_at(4);
+    let hog = play.stage.server(4, "hog");
+    play.stage.resize_disk(4, 0);
+    for lsn in 0..100 {
+        if play.stage.host(4).replicas().is_short_of_space() {
+            break;
+        }
+        play.stage.ask(hog, Write { lsn, txn: None, data: vec![7; 10_000].into() });
+        play.stage.ask(hog, Force::default());
+        play.stage.pass_ms(10);
+        while play.stage.next(hog).is_some() {}
+    }
+    play.stage.pass_ms(4000);
+    assert_eq!(play.serving(), [4]);
+    assert_eq!(play.open(8), [txn]);
+    play.commit_at(8);
+}
