@@ -1,6 +1,6 @@
 # A host that restarts in the middle of an upgrade passes for moved until its next restart
 
-New. Open.
+New. Fixed.
 Found by an independent tester who attacked [an earlier fix](upgraded-hosts-passed-for-moved.md), on real processes.
 
 ## How it showed
@@ -11,7 +11,11 @@ If a daemon is restarted while it waits for the last hosts of an upgrade, and is
 A start knows an upgrade by a log that names no machine. The first run has noted those of its peers at the gate, but has not lived to write the file `machine`.
 
 ## The fix
-None was built. Any log without that file could count as upgraded, but so would a `log/` that was copied alone to a new machine, and that must be heard by all.
+That run now also notes its own machine, in its own seat, which is otherwise blank. A start on the same machine reads that as an upgrade under way. The note goes once the host has passed its gates, or has heard of another instance.
+Any log without the file could have counted as upgraded, but so would a `log/` that was copied alone to a new machine.
+
+## What it costs
+One more write in an upgrade.
 
 ## Tests
-`and_one_that_was_restarted_while_it_waited_for_the_last_upgraded_host` is expected to fail.
+`a_host_that_restarted_during_its_upgrade_takes_a_seat_beside_a_dead_ward`.

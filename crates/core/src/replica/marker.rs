@@ -151,6 +151,7 @@ impl Replicas {
 
     fn start_replicas(&mut self, now: Time, recalled: Recalled, out: &mut Outbox) {
         let turn = &mut self.shared.turn(now, out);
+        let is_being_upgraded = self.groups[OWN].is_being_upgraded(turn);
         for group in self.groups.iter_mut().filter(|it| !it.is_halted()) {
             let mut marks = recalled.marker.iter().flat_map(|it| &it.current);
             if recalled.old.contains(&group.store.group) {
@@ -162,7 +163,9 @@ impl Replicas {
                 group.begin_as_replacement(turn);
             }
         }
-        self.groups[OWN].note_if_upgraded(turn);
+        if is_being_upgraded {
+            self.groups[OWN].note_upgrade(turn);
+        }
     }
 
     /// What the driver must store before it carries out this turn's outputs.

@@ -365,6 +365,9 @@ impl Replicas {
         self.dismiss_learners(now, out);
         self.drop_needless_copies();
         self.outbid_rivals(now, out);
+        if self.groups[OWN].run.is_upgraded && !self.is_replacement() {
+            self.groups[OWN].end_upgrade(&mut self.shared.turn(now, out));
+        }
         std::mem::take(&mut self.stalled_reads).into_iter().for_each(|read| self.start_read(read));
         let turn = &mut self.shared.turn(now, out);
         self.witnessing.flush(self.forced, &mut self.writer, &mut self.groups[OWN], turn);

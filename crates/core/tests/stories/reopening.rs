@@ -1185,10 +1185,8 @@ fn a_host_that_was_only_upgraded_takes_a_seat_beside_a_dead_ward() {
     assert_eq!(stall_of_a_newcomer_after_an_upgrade(false, false), None);
 }
 
-// Known issue: journal/bugs/restart-during-an-upgrade.md
 #[test]
-#[should_panic(expected = "--old-machines-are-off")]
-fn and_one_that_was_restarted_while_it_waited_for_the_last_upgraded_host() {
+fn a_host_that_restarted_during_its_upgrade_takes_a_seat_beside_a_dead_ward() {
     assert_eq!(stall_of_a_newcomer_after_an_upgrade(false, true), None);
 }
 

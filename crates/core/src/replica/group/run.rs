@@ -103,14 +103,36 @@ impl Group {
         }
     }
 
-    /// For the start of a replacement. A log that has been in service and names no machine is of an earlier format.
-    pub fn note_if_upgraded(&mut self, turn: &Turn) {
-        let promises = &self.store.promises;
-        self.run.is_upgraded = self.run.is_replacement()
-            && turn.directory.machine != 0
-            && promises.machines.iter().all(|&machine| machine == 0)
+    /// For a start. A log that has been in service and names no machine is of an earlier format. So was one that names
+    /// this machine in its own seat, which it does only until the host has passed its gates.
+    pub fn is_being_upgraded(&self, turn: &Turn) -> bool {
+        let (promises, machine) = (&self.store.promises, turn.directory.machine);
+        machine != 0
+            && (promises.machines.iter().all(|&it| it == 0)
+                || self.machine_in(self.seat) == Some(machine))
             && !promises.rebuilding
-            && self.node.last().index > 0;
+            && self.node.last().index > 0
+    }
+
+    /// The note reaches the disk together with the first machine of a peer.
+    pub fn note_upgrade(&mut self, turn: &Turn) {
+        self.run.is_upgraded = self.run.is_replacement() && !self.store.promises.rebuilding;
+        if self.run.is_upgraded {
+            self.store.promises.machines.resize(self.quorums.replicas, 0);
+            self.store.promises.machines[self.seat] = turn.directory.machine;
+        }
+    }
+
+    /// True if it had such a note.
+    fn forget_upgrade(&mut self) -> bool {
+        self.store.promises.machines.get_mut(self.seat).is_some_and(|it| std::mem::take(it) != 0)
+    }
+
+    /// Its next start as a replacement is no longer part of the upgrade.
+    pub fn end_upgrade(&mut self, turn: &mut Turn) {
+        if self.forget_upgrade() {
+            self.write_promises(turn);
+        }
     }
 
     /// To copy a host's directory is to restore it, so a site that never restores a disk has no replacements.
@@ -119,6 +141,7 @@ impl Group {
             !turn.directory.disks_are_never_restored && !planted!("replacement-hears-two");
         self.run.old_instance = if may_run { OldInstance::MayRun } else { OldInstance::NoneKnown };
         self.run.is_upgraded = false;
+        self.forget_upgrade();
         self.earlier_runs.found.take_if(|_| !self.store.promises.founding);
     }
 
@@ -150,6 +173,7 @@ impl Group {
         }
         if std::mem::take(&mut self.run.is_upgraded) {
             self.run.end_replacement();
+            self.end_upgrade(turn);
         }
         if !self.is_recovering() || self.run.old_instance != OldInstance::NoneKnown {
             return false;
