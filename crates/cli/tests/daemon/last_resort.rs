@@ -214,8 +214,8 @@ fn a_regrouping_waits_for_a_replica_that_is_catching_up() {
     assert_eq!(fleet(cluster.directory(), "regroup")["misplaced"], 0);
 }
 
-#[test]
-fn the_last_resort_says_that_hosts_which_were_replaced_earlier_need_the_operators_word() {
+/// Only hosts that have been replaced in their present runs are free to take seats.
+fn mend_with_replaced_hosts(dead: &[u32], command: &str) {
     let cluster = Fixture::plain(8);
     let directory = cluster.directory();
     for host in 4..8 {
@@ -223,10 +223,18 @@ fn the_last_resort_says_that_hosts_which_were_replaced_earlier_need_the_operator
         cluster.during(Fault::Kill, &[host], || fleet(directory, &format!("replace {host}")));
     }
     fleet(directory, "show --wait");
-    let _dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
-    let command = "fleet refound 1 --machines-off 1,2,3 --accept-data-loss --dir . --timeout 25";
-    let said = amalgam(directory, &Vec::from_iter(command.split(' '))).1;
-    assert_says(said, "vouch --old-machines-are-off");
+    let _dead = cluster.apply(Fault::Kill, dead).unwrap();
+    fleet(directory, command);
+}
+
+#[test]
+fn the_last_resort_gives_seats_to_hosts_that_were_replaced_earlier() {
+    mend_with_replaced_hosts(&[1, 2, 3], "refound 1 --machines-off 1,2,3 --accept-data-loss");
+}
+
+#[test]
+fn a_reopening_gives_seats_to_hosts_that_were_replaced_earlier() {
+    mend_with_replaced_hosts(&[2, 3], "reopen --no-disk-was-restored --machines-off 2,3");
 }
 
 #[test]

@@ -203,6 +203,11 @@ impl Host {
         self.cx.replicas.assure_refounded(now, group, epoch, &mut self.cx.out);
     }
 
+    /// See [`Replicas::note_members_off`].
+    pub fn note_members_off(&mut self, now: Time, group: HostId, hosts: &[HostId]) {
+        self.cx.replicas.note_members_off(now, group, hosts, &mut self.cx.out);
+    }
+
     /// What comes before the last resort: see [`Replicas::sound_out`].
     pub fn sound_out(&mut self, now: Time, group: HostId) -> bool {
         self.cx.replicas.sound_out(now, group, &mut self.cx.out)

@@ -178,6 +178,19 @@ impl Replicas {
         }
     }
 
+    /// The operator has shut these members of a group out, and says that their machines are off.
+    pub fn note_members_off(
+        &mut self,
+        now: Time,
+        group: HostId,
+        hosts: &[HostId],
+        out: &mut Outbox,
+    ) {
+        if let Some(group) = find(&mut self.groups, group) {
+            group.do_without(hosts, &self.shared.turn(now, out));
+        }
+    }
+
     /// What a [reopening](super::reopening) must know of this host's replica, if it has a seat.
     pub fn state(&self, group: HostId) -> Option<ReplicaState> {
         let group = self.groups.iter().find(|it| it.store.group == group && !it.is_learner())?;

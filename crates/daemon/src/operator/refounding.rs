@@ -99,6 +99,7 @@ impl Fleet {
         self.wait(|fleet| {
             let group = fleet.group(ward).ok().filter(|it| it.epoch > before);
             if let Some(group) = group.as_ref().filter(|it| !it.has_majority()) {
+                fleet.tell_of_members_off(ward);
                 let word = Refounded { group: ward, epoch: group.epoch };
                 let members = group.members.iter().filter(|&&host| fleet.reply(host).is_some());
                 fleet.tell(members.map(|&host| (host, Some(word.into()))));

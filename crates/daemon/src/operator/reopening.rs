@@ -47,9 +47,10 @@ impl Fleet {
     pub fn wait_for_majorities(&mut self, wards: &[HostId]) -> Result<()> {
         self.wait(|fleet| {
             let ward = fleet.stalled().into_iter().find(|ward| wards.contains(ward))?;
+            fleet.tell_of_members_off(ward);
             if let Some(stall) = fleet.stall_of(ward) {
-return Some(stall);
-}
+                return Some(stall);
+            }
             let states = fleet.states(ward);
             let silent = fleet.group(ward).ok()?.members.into_iter().find(|it| !states.contains_key(it));
             Some(match silent.filter(|_| states.values().all(|state| state.at_gate)) {

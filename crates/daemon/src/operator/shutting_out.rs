@@ -11,7 +11,7 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    fleet::{Hail, SoundOut},
+    fleet::{Hail, MembersOff, SoundOut},
 };
 use anyhow::{Result, bail, ensure};
 
@@ -52,6 +52,15 @@ impl Fleet {
     /// The hosts that this operator has shut out. Each needs [`Self::replace`] or [`Self::remove`].
     pub fn shut_out_hosts(&self) -> Vec<HostId> {
         self.shut_out.iter().copied().collect()
+    }
+
+    /// Members that have been replaced since their last restart would otherwise wait to be heard by those hosts.
+    pub(super) fn tell_of_members_off(&self, ward: HostId) {
+        let hosts = self.said_to_be_off.iter().copied().filter(|&it| !self.is_running(it));
+        let word = MembersOff { group: ward, hosts: hosts.collect() };
+        let members = self.group(ward).into_iter().flat_map(|it| it.members);
+        let members = members.filter(|&host| self.reply(host).is_some());
+        self.tell(members.map(|host| (host, Some(word.clone().into()))));
     }
 
     /// The members of this host's group that do not answer, and have not been removed.

@@ -339,6 +339,7 @@ impl Steward {
                 }
             }
             Some(Action::Refounded(it)) => host.assure_refounded(now, it.group, it.epoch),
+            Some(Action::MembersOff(it)) => host.note_members_off(now, it.group, &it.hosts),
             Some(Action::SoundOut(it)) => ensure_no_majority(host, now, it.group)?,
             Some(Action::Refound(it)) => {
                 let state = host.replicas().state(it.group);

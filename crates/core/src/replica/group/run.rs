@@ -8,6 +8,7 @@
 //! claimed each seat, and tells whoever recovers there.
 
 use amalgam_wire::{
+    HostId,
     fleet::Assurance,
     replica::{Mark, Whereabouts},
 };
@@ -222,6 +223,14 @@ impl Group {
         }
         turn.out.add("assurances_taken", is_news.into());
         is_news
+    }
+
+    /// A replacement need not be heard by members that are off and shut out. Whatever takes their seats must first
+    /// recover, and then learns of it from those that have heard it.
+    pub fn do_without(&mut self, off: &[HostId], turn: &Turn) {
+        if self.has_heard_all_but(off, turn.directory) {
+            self.run.end_replacement();
+        }
     }
 
     /// The word covers no disk that is known to be bad, nor one whose old instance may still be acknowledging.

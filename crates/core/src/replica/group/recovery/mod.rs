@@ -20,7 +20,10 @@ mod tally;
 
 use std::time::Duration;
 
-use amalgam_wire::replica::{CaughtUp, Holding, Knock, Position};
+use amalgam_wire::{
+    HostId,
+    replica::{CaughtUp, Holding, Knock, Position},
+};
 
 pub use self::{
     evidence::EarlierRuns,
@@ -283,7 +286,13 @@ impl Group {
     }
 
     pub(super) fn has_heard_all(&self, directory: &Directory) -> bool {
-        let is_complete = |it: &Recovery| it.tally.silent(&self.asker(it, directory)).is_empty();
+        self.has_heard_all_but(&[], directory)
+    }
+
+    pub(super) fn has_heard_all_but(&self, hosts: &[HostId], directory: &Directory) -> bool {
+        let is_excused = |&seat: &Seat| hosts.contains(&self.roster().members[seat]);
+        let is_complete =
+            |it: &Recovery| it.tally.silent(&self.asker(it, directory)).iter().all(is_excused);
         self.role.recovery().is_some_and(is_complete)
     }
 
