@@ -1,6 +1,6 @@
 # `fleet add` cannot be run again for a host that never started, once one of its guardians has restarted
 
-New. Open.
+New. Fixed.
 
 Found by an independent tester of the operator's commands, on real processes.
 
@@ -11,8 +11,13 @@ A host was added, its directory was lost before it had started, and a guardian r
 A guardian that starts makes an empty replica, whether or not it has lost one, and its knocks make the others do so. The guardians then look as they would if the host had run, and they had all lost their disks.
 
 ## The fix
-A second `add` would then found anew a log whose only copy is on the host, so it must refuse. Both commands now do, and name the way out: `fleet remove --dead`, and `add` as a new host. That costs one id.
-To tell the two apart, a guardian would have to keep on its disk that it had no replica while it was current. That changes the format, and was not built. It would not help after a reboot.
+A guardian notes in such a replica whether its disk had lost nothing when that was made. A disk that is wiped makes its replicas without the note. `add` goes ahead if every guardian has the note, or no replica. Otherwise it still names the way out: `fleet remove --dead`, and `add` as a new host.
+
+The same cause stopped all backups of a cluster with two or three replicas, and [kept such a host closed once it had lost its disk](added-host-has-one-copy.md).
+A repeated `add` also took a guardian that missed one answer for a sign that the host had just started. It now waits for that answer. That has no test.
+
+## What it costs
+One optional field in a replica's promises, which 0.2.0 skips. A guardian that is restored to before the host's first start has the note too, and counts as a bad disk.
 
 ## Tests
-`a_host_that_never_started_can_be_added_again_after_a_guardian_has_restarted` is expected to fail. `until_then_the_commands_name_the_way_out_and_it_works` passes.
+`a_host_that_never_started_can_be_added_again_after_a_guardian_has_restarted`, `add_names_the_way_out_if_a_guardian_of_an_unstarted_host_has_lost_its_disk` and `a_host_that_never_started_holds_up_no_backup_after_its_few_guardians_have_restarted`.

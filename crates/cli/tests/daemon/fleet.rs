@@ -300,31 +300,32 @@ fn a_guardian_moves_to_a_host_that_runs_and_one_that_never_did_can_be_removed() 
     assert_eq!(cluster.balance(0), 1);
 }
 
-/// A host is added and never started, and then one of its guardians restarts. Returns its address.
-fn add_and_restart_a_guardian(cluster: &Fixture) -> String {
+/// A host is added and never started, and then one of its guardians has a fault. Returns its address.
+fn add_and_strike_a_guardian(cluster: &Fixture, fault: Fault) -> String {
     let address = free_address();
     fleet(cluster.directory(), &format!("add {address}"));
     let map = Cluster::load(&cluster.directory().join("cluster.toml")).unwrap();
     let guardian = map.hosts[4].guardians[0].trim_start_matches("host-").parse().unwrap();
-    cluster.during(Fault::Kill, &[guardian], || ());
+    cluster.during(fault, &[guardian], || ());
     (0..4).for_each(|host| _ = cluster.deposit(host, &[0, 1, 2, 3]));
     address
 }
 
-// Known issue: journal/bugs/add-cannot-be-repeated.md
 #[test]
-#[should_panic(expected = "the command cannot be run again")]
 fn a_host_that_never_started_can_be_added_again_after_a_guardian_has_restarted() {
     let cluster = Fixture::plain(4);
-    let address = add_and_restart_a_guardian(&cluster);
+    let address = add_and_strike_a_guardian(&cluster, Fault::Kill);
     let (succeeded, said) = try_fleet(cluster.directory(), &format!("add {address}"));
     assert!(succeeded, "the command cannot be run again: {said}");
+    let _added = start(cluster.directory(), 4);
+    cluster.deposit(0, &[4]);
 }
 
 #[test]
-fn until_then_the_commands_name_the_way_out_and_it_works() {
+fn add_names_the_way_out_if_a_guardian_of_an_unstarted_host_has_lost_its_disk() {
     let cluster = Fixture::plain(4);
-    let (directory, address) = (cluster.directory(), add_and_restart_a_guardian(&cluster));
+    let (directory, address) =
+        (cluster.directory(), add_and_strike_a_guardian(&cluster, Fault::Wipe));
     refused(directory, &format!("add {address}"), "`amalgam fleet remove 4 --dead`");
     refused(directory, "replace 4", "`amalgam fleet remove 4 --dead`");
     fleet(directory, "remove 4 --dead --yes");

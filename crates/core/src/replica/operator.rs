@@ -39,6 +39,8 @@ pub struct Report {
     pub incomplete_servers: Vec<String>,
     /// The followers that still owe something for the last [`Replicas::check`].
     pub unanswered: Vec<HostId>,
+    /// It has never had an entry, unless its disk is an old one.
+    pub is_untouched: bool,
     /// Where its log ends.
     pub last: Position,
     /// It leads, and has committed in its term.
@@ -72,6 +74,7 @@ impl Replicas {
             records_lacking: group.store.records_lacking(),
             incomplete_servers: group.store.incomplete_servers().into_keys().collect(),
             unanswered: group.unanswered().map(|seat| group.roster().members[seat]).collect(),
+            is_untouched: group.is_untouched(),
             last: group.last(),
             leads: group.open_term().is_some(),
             moving: group.moving().map(|it| it.newcomer),

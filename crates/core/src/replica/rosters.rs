@@ -326,7 +326,9 @@ impl Replicas {
         let (host, turn) = (self.shared.directory.host, &mut self.shared.turn(now, out));
         let (is_member, is_own) = (roster.members.contains(&host), roster.group == host);
         let ticket = if is_member { 0 } else { turn.rng.random_range(1..u64::MAX) };
+        let has_kept_disk = self.groups.get(OWN).is_some_and(Group::seems_intact);
         let promises = Promises {
+            is_first: (is_member && !is_own && roster.epoch == 0 && has_kept_disk).then_some(true),
             rebuilding: is_member && !planted!("late-replica-vouches"),
             ticket,
             ..Store::first_promises(host, roster)

@@ -138,16 +138,12 @@ fn two_old_disks_in_each_group_lose_nothing_while_some_hosts_have_missed_a_move(
     }
 }
 
-// Known issue: journal/bugs/added-host-has-one-copy.md
 #[test]
-#[should_panic(expected = "one lost disk keeps it closed")]
 fn an_added_host_that_loses_its_disk_before_it_has_opened_needs_no_last_resort() {
     let opens = |loses_disk: bool| {
         let mut stage = Stage::new(4);
         stage.lose(|from, to, _| from == 4 || to == 4);
-        let site = Site { guardians: vec![0, 1, 2], domain: 4, edge: false, state: State::Active };
-        stage
-            .change_map(|sites| sites.push(site), |config, disk| Host::join(config, disk).unwrap());
+        add_host_4(&mut stage);
         if loses_disk {
             stage.swap_disk(4, MemoryStorage::new());
         }
@@ -157,6 +153,39 @@ fn an_added_host_that_loses_its_disk_before_it_has_opened_needs_no_last_resort()
     };
     assert!(opens(false));
     assert!(opens(true), "one lost disk keeps it closed");
+}
+
+fn add_host_4(stage: &mut Stage) {
+    let site = Site { guardians: vec![0, 1, 2], domain: 4, edge: false, state: State::Active };
+    stage.change_map(|sites| sites.push(site), |config, disk| Host::join(config, disk).unwrap());
+}
+
+#[test]
+fn an_added_host_that_loses_its_disk_after_meeting_one_guardian_opens() {
+    let mut stage = Stage::new(4);
+    stage.lose(|from, to, _| from.max(to) == 4 && from.min(to) > 0);
+    add_host_4(&mut stage);
+    stage.pass_ms(1000);
+    stage.swap_disk(4, MemoryStorage::new());
+    stage.heal();
+    stage.pass_ms(30_000);
+    assert!(stage.status(4).open);
+}
+
+#[test]
+fn an_added_host_does_not_found_its_group_again_after_all_its_disks_were_lost() {
+    let mut stage = Stage::new(4);
+    add_host_4(&mut stage);
+    stage.pass_ms(5000);
+    assert!(stage.status(4).open);
+    stage.lose(|_, _, it| matches!(it, amalgam_wire::peer::Message::Replica(it) if it.group == 4));
+    for host in [4, 0, 1, 2] {
+        stage.swap_disk(host, MemoryStorage::new());
+        stage.pass_ms(5000);
+    }
+    stage.heal();
+    stage.pass_ms(30_000);
+    assert!(stage.status(0).open && !stage.status(4).open);
 }
 
 #[test]

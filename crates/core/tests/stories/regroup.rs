@@ -913,10 +913,14 @@ fn an_added_host_does_without_a_dead_guardian_after_the_grace() {
 }
 
 #[test]
-fn an_added_host_founds_its_group_only_from_a_disk_that_was_made_for_that() {
+fn an_added_host_with_an_empty_disk_founds_no_group_if_a_guardian_has_lost_its_disk_too() {
     let mut stage = Stage::new(4);
     stage.change_map(|sites| sites.push(site(4)), |config, disk| Host::join(config, disk).unwrap());
+    stage.lose(|from, to, _| from == 5 || to == 5);
     stage.change_map(|sites| sites.push(site(5)), |_, _| {});
+    stage.pass_ms(5000);
+    stage.swap_disk(site(5).guardians[0], MemoryStorage::new());
+    stage.heal();
     stage.pass_ms(5000);
     assert!(stage.status(4).open && !stage.status(5).open);
 

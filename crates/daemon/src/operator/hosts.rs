@@ -57,6 +57,11 @@ impl Fleet {
                     "host {host} has never run; its earlier directory is void"
                 ));
                 let serial = self.revoke(&[(host, site.address.clone())])?;
+                let guardians = self.cluster.placement().guardians(host).to_vec();
+                self.wait(|fleet| {
+                    let silent = guardians.iter().find(|&&it| fleet.reply(it).is_none())?;
+                    Some(format!("host {silent} does not answer, and is a guardian of host {host}"))
+                })?;
                 // Its guardians refuse the earlier directory now, so this cannot change any more.
                 ensure!(self.has_left_no_trace(host), "host {host} has just started; replace it");
                 ensure!(self.has_surely_never_started(host), without_a_trace(host));
@@ -237,9 +242,10 @@ impl Fleet {
             && self.replicas().all(|(at, it)| it.group != host || at != host && it.index == 0)
     }
 
-    /// A guardian that starts makes an empty replica, whether or not it has lost one.
+    /// The same, and none of them has lost its disk.
     pub(super) fn has_surely_never_started(&self, host: HostId) -> bool {
-        self.has_left_no_trace(host) && self.replicas().all(|(_, it)| it.group != host)
+        self.has_left_no_trace(host)
+            && self.replicas().all(|(_, it)| it.group != host || it.is_untouched())
     }
 
     /// The decree that puts a host into this state.

@@ -84,6 +84,7 @@ fn replicas(host: &Host) -> Vec<Replica> {
         group: report.roster.group,
         epoch: report.roster.epoch,
         members: report.roster.members,
+        is_untouched: Some(report.is_untouched),
         caught_up: report.caught_up,
         leads: report.leads,
         term: report.last.term,

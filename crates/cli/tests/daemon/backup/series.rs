@@ -126,6 +126,18 @@ fn a_host_that_never_started_holds_up_no_backup_while_one_of_its_five_guardians_
 }
 
 #[test]
+fn a_host_that_never_started_holds_up_no_backup_after_its_few_guardians_have_restarted() {
+    for replicas in [2, 3] {
+        let hosts = amalgam_lab::cluster::Hosts::New { count: 4, replicas: Some(replicas) };
+        let cluster = Fixture::start(4, |spec| amalgam_lab::cluster::Spec { hosts, ..spec });
+        cluster.deposit(0, &[1]);
+        add(cluster.directory());
+        cluster.during(Fault::Kill, &[0, 1, 2, 3], || ());
+        run(cluster.directory(), &format!("{BACK_UP} --timeout 20"));
+    }
+}
+
+#[test]
 fn an_added_host_whose_guardian_has_lost_its_disk_does_not_pass_for_empty() {
     let pairs = amalgam_lab::cluster::Hosts::New { count: 4, replicas: Some(2) };
     let cluster = Fixture::start(4, |spec| amalgam_lab::cluster::Spec { hosts: pairs, ..spec });

@@ -39,11 +39,16 @@ impl Group {
 
     pub(super) fn tell_rebuilding(&mut self, to: Seat, turn: &mut Turn) {
         let salvaged = self.is_salvaged().then(|| self.node.last());
-        self.send(to, Rebuilding { salvaged }, turn);
+        self.send(
+            to,
+            Rebuilding { salvaged, is_untouched: self.is_untouched().then_some(true) },
+            turn,
+        );
     }
 
     pub(super) fn handle_rebuilding(&mut self, from: Seat, told: Rebuilding, turn: &mut Turn) {
         self.note_answer(from, Answer::Empty);
+        self.note_untouched(from, told.is_untouched(), turn);
         if self.is_salvaged() && told.salvaged > Some(self.node.last()) {
             self.start_pull(from, turn);
         }

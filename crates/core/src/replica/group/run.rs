@@ -90,6 +90,7 @@ impl Group {
     /// The log is known to be old. It stays, in case all better ones are gone, but is not shown.
     pub fn give_up_disk(&mut self, turn: &mut Turn) {
         (self.store.promises.rebuilding, self.store.promises.founding) = (true, false);
+        self.store.promises.is_first = None;
         self.store.promises.salvage.iter_mut().for_each(|it| it.end = None);
         self.write_promises(turn);
     }

@@ -335,8 +335,8 @@ fn is_unborn(fleet: &Fleet, host: HostId) -> bool {
     let guardians = fleet.cluster.placement().guardians(host).to_vec();
     let answering = guardians.iter().filter(|&&it| fleet.reply(it).is_some()).count();
     let replicas = Vec::from_iter(fleet.replicas().filter(|(_, it)| it.group == host));
-    // A guardian that restarts makes an empty replica, whether or not it has lost one.
-    let may_have_lost = replicas.len().min(LOST_DISKS_MAX);
+    let may_have_lost =
+        replicas.iter().filter(|(_, it)| !it.is_untouched()).count().min(LOST_DISKS_MAX);
     let seats = guardians.len() + 1;
     !fleet.is_running(host)
         && !fleet.cluster.is_founder(host)

@@ -28,6 +28,8 @@ pub struct Evidence {
     /// The latest committed entry that any has named.
     applied: Option<Position>,
     has_met_founder: bool,
+    /// By seat. See [`Group::is_untouched`].
+    pub(super) are_untouched: Vec<bool>,
     /// The seats that are known to have been in no later epoch.
     are_before_next_epoch: Vec<bool>,
     /// By seat, the earliest incarnation that a survivor of a reopening has answered.
@@ -40,6 +42,7 @@ impl Evidence {
             said: vec![Holding::default(); seats],
             applied: None,
             has_met_founder: false,
+            are_untouched: vec![false; seats],
             are_before_next_epoch: vec![false; seats],
             first_answered: vec![u64::MAX; seats],
         }
@@ -202,6 +205,7 @@ impl Group {
         self.earlier_runs.found = None;
         // This can wait for the next write, since it only ever makes a recovery stricter.
         promises.skipped.clear();
+        promises.is_first = None;
         std::mem::take(&mut promises.founding)
             | promises.believed_founder.take().is_some()
             | promises.was_behind.take().is_some()

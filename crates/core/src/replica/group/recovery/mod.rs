@@ -17,6 +17,7 @@
 mod evidence;
 mod stall;
 mod tally;
+mod unstarted;
 
 use std::time::Duration;
 
