@@ -12,8 +12,9 @@ Found by an independent check. Fixed.
 
 **Cause:** `Remains::fill` (`crates/daemon/src/setup/rescue.rs`) keeps all earlier namings, and the other ledgers keep their copies. The blank host's claim (`ask` and `choose` in `crates/core/src/failover/claim.rs`) asks every host that was ever listed, and imports the highest number that is left. `rescue` looks only at logs, and says nothing of named services. If that copy had been discarded, the service would never open, which is a known case.
 
-**The fix:** `rescue` names each service whose copy may be outdated, and its host. It keeps that copy, since it is the last of that data.
+**The fix:** at first `rescue` only named such a service. But a host leaves a list only once another has a later copy, so this copy is known to be outdated. The new map says so, and no host serves it until `service move --accept-data-loss`. It is kept, since it is the last of that data.
+A copy on a host that is still listed opens as before, and `rescue` names it. Like a log of which under half is left, it may or may not lack commits.
 
-**What it costs:** nothing.
+**What it costs:** one more command after such a rescue, and a field in the map.
 
-**Test:** `a_rescue_names_a_service_whose_copy_may_be_outdated_and_a_store_whose_caller_is_lost`.
+**Tests:** `a_rescued_service_serves_a_superseded_copy_only_at_the_operators_word` and `a_rescue_names_a_service_whose_copy_may_be_outdated_and_a_store_whose_caller_is_lost`.

@@ -52,6 +52,8 @@ pub struct Service {
     pub hosts: Vec<HostId>,
     /// Any copy with a higher number is lost, and the operator has accepted that.
     pub given_up_after: Option<u64>,
+    /// The number of a copy that is known to have been superseded by one that is lost.
+    pub outdated: Option<u64>,
 }
 
 /// The authority's word that the map has every true roster which was made before some keys were shut out.

@@ -63,13 +63,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let cluster = remains.place(&sites, replicas)?;
     let logs = remains.logs();
     let mut lines = Vec::from_iter(logs.iter().map(|(host, log)| describe(*host, log.as_ref())));
-    lines.extend(remains.outdated_services().into_iter().map(|(name, host)| match host {
-        Some(host) => format!(
-            "The service {name} does not begin empty. It opens with its copy on host {host}, which MAY BE \
-             OUTDATED by any length of time."
-        ),
-        None => format!("The newest copy of the service {name} is LOST, so it begins empty."),
-    }));
+    for (service, host) in remains.outdated_services() {
+        let name = &service.name;
+        lines.push(match host {
+            Some(host) if service.candidates.contains(&host) => format!(
+                "The service {name} does not begin empty. It opens with its copy on host {host}, \
+                 which MAY BE OUTDATED by any length of time."
+            ),
+            Some(host) => format!(
+                "The newest copy of the service {name} is LOST, and that on host {host} is OUTDATED. \
+                 It stays closed until `amalgam service move --accept-data-loss` opens it with that."
+            ),
+            None => format!("The newest copy of the service {name} is LOST, so it begins empty."),
+        });
+    }
     if !logs.iter().all(|(_, log)| log.as_ref().is_some_and(has_every_commit)) {
         lines.push(
             "Transactions that were told \"committed\" may vanish from those hosts, and stay on the \

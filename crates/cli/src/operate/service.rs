@@ -46,7 +46,7 @@ enum Command {
         /// It becomes a standby first, if it is none. A process of the service must run there
         #[arg(long, value_name = "HOST")]
         to: HostId,
-        /// If its newest copy was lost with a log, let it begin empty
+        /// If its newest copy was lost with a log, let it open with an older one, or empty
         #[arg(long)]
         accept_data_loss: bool,
     },

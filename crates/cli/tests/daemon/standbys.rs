@@ -219,6 +219,25 @@ fn a_service_whose_newest_copy_is_lost_begins_empty_after_a_rescue() {
 }
 
 #[test]
+fn a_rescued_service_serves_a_superseded_copy_only_at_the_operators_word() {
+    let old = Fixture::plain(8);
+    let left = members(&fleet(old.directory(), "show --wait"), 0);
+    old.deposit(0, &[0]);
+    run(old.directory(), "service add money --is billing@0 --standby 7 --dir .");
+    // With no process there, host 0 keeps its copy.
+    let _stopped = old.apply(Fault::KillService(0), &[0]).unwrap();
+    await_server(&old, 7, "billing", true);
+    run(old.directory(), "service add money --is billing@7 --dir .");
+    old.deposit(7, &[7]);
+    let _lost = old.apply(Fault::Kill, &old.hosts()).unwrap();
+    let (new, said) = rescue_without_waiting(&old, &left, "");
+    assert_says(said, "that on host 0 is OUTDATED");
+    eventually_fails(&new, "service list --dir .", "opens it with an outdated one");
+    run(new.directory(), "service move money --to 7 --accept-data-loss --dir .");
+    assert_eq!(new.balance(7), 1);
+}
+
+#[test]
 fn a_host_that_is_being_removed_is_put_on_no_list() {
     let cluster = Fixture::plain(5);
     let _other = start_store(&cluster, 1, "shelf");

@@ -313,10 +313,19 @@ impl Candidate {
         let is_heir = service_of(cx, &self.server).is_some_and(|it| {
             it.given_up_after >= Some(copy.number) && it.candidates.contains(&host)
         });
+        let is_outdated = service_of(cx, &self.server).is_some_and(|it| {
+            it.outdated >= Some(copy.number) && it.given_up_after < Some(copy.number)
+        });
         if !is_ours {
             self.give_up(cx);
         } else if !copy.is_whole {
             self.begin_empty(cx, origin.epoch, copy.number);
+        } else if is_outdated {
+            self.setback = Some(
+                "the service's newest copy was lost with a log; `amalgam service move \
+                 --accept-data-loss` opens it with an outdated one",
+            );
+            self.give_up(cx);
         } else if !copy.candidates.contains(&host) && !is_heir {
             self.setback = Some("the host that last ran the service never logged it as a standby");
             self.give_up(cx);

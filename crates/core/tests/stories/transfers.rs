@@ -34,6 +34,7 @@ impl Plot {
             candidates: hosts.clone(),
             hosts,
             given_up_after: None,
+            outdated: None,
         };
         let map = stage.config(0).placement.clone().with_services(vec![service]);
         stage.give_map(map, &Vec::from_iter(0..HOSTS));

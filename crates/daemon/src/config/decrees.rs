@@ -113,11 +113,13 @@ impl Cluster {
                 candidates: Vec::new(),
                 hosts: vec![decree.first],
                 given_up_after: None,
+                outdated: None,
             });
             if (&service.server, service.first) == (&decree.server, decree.first) {
                 service.candidates.clone_from(&decree.candidates);
                 service.candidates.retain(|&it| self.hosts[it as usize].state != State::Removed);
                 service.given_up_after = service.given_up_after.max(decree.given_up_after);
+                service.outdated = service.outdated.max(decree.outdated);
                 service.hosts.extend(&decree.candidates);
                 service.hosts.sort_unstable();
                 service.hosts.dedup();

@@ -53,6 +53,7 @@ impl Fleet {
                     candidates: Vec::new(),
                     hosts: Vec::new(),
                     given_up_after: None,
+                    outdated: None,
                 },
             };
             Ok((service, [&[host], standbys].concat()))
@@ -103,7 +104,7 @@ impl Fleet {
         }))
     }
 
-    /// Lets a service begin empty, if its newest copy was lost with a log. No copy that is whole is given up.
+    /// Lets a service open with what is left, if its newest copy was lost with a log. No copy that is whole is given up.
     pub fn give_up_lost_copy(&mut self, name: &str, to: HostId) -> Result<()> {
         self.ensure_destination(to)?;
         self.change(|fleet| {
@@ -122,7 +123,9 @@ impl Fleet {
             let newest = fleet.newest_copy(&service).map(|(_, it)| it);
             // The operator's consent stays in the map, where it must not cover a later loss.
             if newest.is_some_and(|it| {
-                it.is_whole() && service.candidates.iter().all(|host| it.candidates.contains(host))
+                it.is_whole()
+                    && it.number > service.outdated
+                    && service.candidates.iter().all(|host| it.candidates.contains(host))
             }) {
                 return Ok(None);
             }
@@ -246,6 +249,7 @@ impl Fleet {
             candidates,
             clock: self.next_number(),
             given_up_after: None,
+            outdated: None,
         }
     }
 

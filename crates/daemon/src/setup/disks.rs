@@ -9,7 +9,7 @@ use std::{
 };
 
 use amalgam_core::{
-    Config,
+    Config, Service,
     replica::{Rescue, Rescued},
 };
 use amalgam_wire::{
@@ -69,6 +69,11 @@ impl Logs for Disks {
             return Some(0);
         };
         self.may_be_outdated(copy).then_some(copy.number)
+    }
+
+    fn is_superseded(&self, service: &Service) -> bool {
+        let newest = self.newest_copy(&service.server, service.first);
+        newest.is_some_and(|(host, copy)| copy.is_whole && !service.candidates.contains(&host))
     }
 
     fn has(&self, host: HostId) -> bool {
@@ -135,10 +140,10 @@ impl Remains {
     }
 
     /// The named services whose newest copy may be lost, each with the host that has an older one, if any does.
-    pub fn outdated_services(&self) -> Vec<(String, Option<HostId>)> {
+    pub fn outdated_services(&self) -> Vec<(Service, Option<HostId>)> {
         let outdated = self.cluster.services().into_iter().filter_map(|service| {
             let (host, copy) = self.logs.newest_copy(&service.server, service.first)?;
-            self.logs.may_be_outdated(copy).then_some((service.name, copy.is_whole.then_some(host)))
+            self.logs.may_be_outdated(copy).then_some((service, copy.is_whole.then_some(host)))
         });
         outdated.collect()
     }

@@ -10,7 +10,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use amalgam_core::{Config, Descent};
+use amalgam_core::{Config, Descent, Service};
 use amalgam_wire::{
     HostId,
     fleet::{Decree, Decrees, NameService, Reopen, Restate, Seal, State},
@@ -43,6 +43,11 @@ pub trait Logs {
     /// If the service's newest copy may be gone, the number of the last that they know of.
     fn lost_copy(&self, _service: &NameService) -> Option<u64> {
         None
+    }
+
+    /// Whether that one is whole, but on a host that has left the list, which it does only once another has a later copy.
+    fn is_superseded(&self, _service: &Service) -> bool {
+        false
     }
 
     /// Makes the log of each of these hosts, in an empty directory.
@@ -159,11 +164,17 @@ impl<L: Logs> Remains<L> {
 
     /// The services' decrees, with clocks below any that the new cluster's operators will use.
     fn namings(&self) -> Vec<Decree> {
-        let mut namings = self.services.clone();
+        let (mut namings, services) = (self.services.clone(), self.cluster.services());
         namings.sort_by_key(|it| it.clock);
         let renumber = |(clock, it): (u64, NameService)| {
-            let given_up_after = it.given_up_after.max(self.logs.lost_copy(&it));
-            NameService { clock, given_up_after, ..it }.into()
+            let lost = self.logs.lost_copy(&it);
+            let service = services.iter().find(|service| service.name == it.name);
+            match service.is_some_and(|service| self.logs.is_superseded(service)) && lost.is_some()
+            {
+                true => NameService { clock, given_up_after: None, outdated: lost, ..it },
+                false => NameService { clock, given_up_after: it.given_up_after.max(lost), ..it },
+            }
+            .into()
         };
         (0..).zip(namings).map(renumber).collect()
     }
