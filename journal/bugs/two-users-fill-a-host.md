@@ -11,7 +11,7 @@ The limit was a fixed share.
 ## The fix
 By default a user gets half of what the other limited users leave. One user alone has as much as before. A limit that is set in the config stays as it is.
 
-The 256 MiB of calls that one server has yet to answer are still first come, first served. It takes eight users, or one on eight hosts, to fill them, and only that server's callers are refused.
+The calls that one server has yet to answer [have a fix of their own](users-fill-a-servers-calls.md).
 
 ## Tests
 `two_users_together_leave_room_for_a_third`.

@@ -17,7 +17,7 @@ use crate::{
     overload::{MarkTable, Strain},
     peers::Peers,
     replica::{Replicas, Ticket},
-    servers::{ServerId, Servers},
+    servers::{ServerId, Servers, User},
 };
 
 /// Passed to every handler, as `cx`.
@@ -93,9 +93,14 @@ impl Context {
     }
 
     /// The same, for a call that is about to reach a server.
-    pub fn reserve_call(&mut self, id: ServerId, payload_bytes: usize) -> Result<(), Abort> {
+    pub fn reserve_call(
+        &mut self,
+        id: ServerId,
+        user: User,
+        payload_bytes: usize,
+    ) -> Result<(), Abort> {
         let server = &self.servers[id];
-        if !server.has_room_for(payload_bytes) {
+        if !server.has_room_for(user, payload_bytes) {
             self.out.count("pushed_back");
             let (name, host) = (&server.name, self.config.host);
             let detail = format!("{name:?} on host {host} has too many calls to answer");

@@ -8,7 +8,7 @@ mod succession;
 use std::{collections::VecDeque, time::Duration};
 
 use amalgam_wire::{
-    Style, TxnId, Vote,
+    HostId, Style, TxnId, Vote,
     local::{Attach, End, Invoke, Notice},
 };
 use rustc_hash::FxHashMap;
@@ -19,11 +19,16 @@ use crate::{Outbox, SessionId, Time, room};
 const NAMES_MAX: usize = 4096;
 /// What the calls that a server has yet to answer may cost it, in memory.
 const UNANSWERED_BYTES_MAX: usize = 256 << 20;
+/// Each user may have this much there even so, or enough others could keep it out.
+const USER_BYTES_MIN: usize = 256 << 10;
 /// A call's cost besides its payload. That allows 21,800 calls, whose waits a server can report
 /// within its default limit even if each is for a lock of its own.
 const CALL_OVERHEAD_BYTES: usize = 12 << 10;
 /// How long an end that nobody is waiting for waits for a call to take it along.
 const END_LINGER: Duration = Duration::from_millis(200);
+
+/// Who began a transaction: its birth host, and the user there.
+pub(crate) type User = (HostId, u32);
 
 /// A recovery name. It stays the same when the server restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,9 +54,10 @@ pub(crate) struct Server {
     /// For how many reasons it may not start again yet.
     closures: usize,
     ends_can_wait: bool,
-    /// The calls that it has yet to answer, with the cost and the transaction of each, and the sum of the costs.
-    unanswered: FxHashMap<u64, (usize, TxnId)>,
+    /// The calls that it has yet to answer, with the cost, the transaction and the user of each, and the sums of the costs.
+    unanswered: FxHashMap<u64, (usize, TxnId, User)>,
     unanswered_bytes: usize,
+    bytes_by_user: FxHashMap<User, usize>,
     /// How many its present process has answered, and how often it has read its records.
     pub steps: u64,
     /// How many processes have let go of its name.
@@ -139,11 +145,13 @@ impl Server {
 
     /// The transactions of the calls that it has yet to answer. None while it is kept from hearing of some.
     pub fn unanswered(&self) -> impl Iterator<Item = TxnId> {
-        self.unanswered.values().map(|&(_, txn)| txn).filter(|_| self.pauses.is_empty())
+        self.unanswered.values().map(|&(_, txn, _)| txn).filter(|_| self.pauses.is_empty())
     }
 
-    pub fn has_room_for(&self, payload_bytes: usize) -> bool {
-        room::fits(payload_bytes + CALL_OVERHEAD_BYTES, self.unanswered_bytes, UNANSWERED_BYTES_MAX)
+    pub fn has_room_for(&self, user: User, payload_bytes: usize) -> bool {
+        let bytes = payload_bytes + CALL_OVERHEAD_BYTES;
+        room::fits(bytes, self.unanswered_bytes, UNANSWERED_BYTES_MAX)
+            || self.bytes_by_user.get(&user).unwrap_or(&0) + bytes <= USER_BYTES_MIN
     }
 
     pub fn is_closed(&self) -> bool {
@@ -306,13 +314,14 @@ impl Servers {
     }
 
     /// Calls a server that is ready. The call sees every commit that came before it.
-    pub fn invoke(&mut self, id: ServerId, invoke: Invoke, out: &mut Outbox) {
+    pub fn invoke(&mut self, id: ServerId, user: User, invoke: Invoke, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
         if server.ready().is_none() {
             return;
         }
         let bytes = invoke.payload.len() + CALL_OVERHEAD_BYTES;
-        server.unanswered.insert(invoke.call, (bytes, invoke.txn));
+        server.unanswered.insert(invoke.call, (bytes, invoke.txn, user));
+        *server.bytes_by_user.entry(user).or_default() += bytes;
         server.unanswered_bytes += bytes;
         server.was_called = true;
         if !planted!("call-overtakes-ends") {
@@ -323,7 +332,11 @@ impl Servers {
 
     pub fn note_reply(&mut self, id: ServerId, call: u64) {
         let server = &mut self.servers[id.0];
-        server.unanswered_bytes -= server.unanswered.remove(&call).map_or(0, |(bytes, _)| bytes);
+        if let Some((bytes, _, user)) = server.unanswered.remove(&call) {
+            server.unanswered_bytes -= bytes;
+            let left = server.bytes_by_user.remove(&user).map(|it| it - bytes);
+            server.bytes_by_user.extend(left.filter(|&it| it > 0).map(|it| (user, it)));
+        }
         server.steps += 1;
     }
 

@@ -987,3 +987,24 @@ fn a_call_has_its_lineage_before_an_upgrade_is_final_unless_a_host_has_dropped_i
         assert_eq!(hears!(stage, inner, Invoke).has_lineage(), !is_dropped);
     }
 }
+
+#[test]
+fn users_who_fill_a_server_together_keep_no_other_user_out() {
+    use amalgam_wire::local::{Call, Notice};
+
+    let mut stage = Stage::new(4);
+    let server = stage.server(0, "stock");
+    let mut is_delivered = |user, bytes| {
+        let owner = stage.owner(0);
+        stage.host(0).note_user(owner.session, user);
+        let (txn, service, payload) = (stage.begin(owner), "stock".into(), vec![0; bytes].into());
+        stage.ask(owner, Call { tag: 2, txn, host: Some(0), service, payload, ..Call::default() });
+        std::iter::from_fn(|| stage.next(server)).any(|it| matches!(it, Notice::Invoke(_)))
+    };
+    let mut hogs = (1..=8).cycle();
+    for bytes in [1 << 20, 1 << 17, 0] {
+        while is_delivered(hogs.next().unwrap(), bytes) {}
+    }
+    assert!(is_delivered(9, 0));
+    assert!((0..100).any(|_| !is_delivered(9, 0)));
+}

@@ -279,8 +279,9 @@ impl Branch {
             return invocation.give_up(cx);
         }
         let bytes = invocation.payload.as_ref().map_or(0, Bytes::len);
+        let user = (invocation.txn.birth, self.user);
         let room = self.check_server(cx, invocation.server);
-        if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, bytes)) {
+        if let Err(abort) = room.and_then(|()| cx.reserve_call(invocation.server, user, bytes)) {
             self.fail(cx, shared, abort);
             return invocation.give_up(cx);
         }
@@ -308,7 +309,7 @@ impl Branch {
             parent: (self.calls.lineages.ancestors(cx.config.host, call))
                 .find(|&it| self.calls.is_for(it, server)),
         };
-        cx.servers.invoke(server, invoke, &mut cx.out);
+        cx.servers.invoke(server, user, invoke, &mut cx.out);
     }
 
     /// A server writes a record for the transaction. False if the record cannot count.
