@@ -11,9 +11,6 @@ use amalgam_wire::{
     record::{Loss, Run, Watermark, WatermarksImage},
 };
 
-/// A watermark from an earlier run than these is taken to be in the log.
-const RUNS_KEPT: usize = 16;
-
 /// A host's watermark must outlast the first one of its next run, which may have started from a backup.
 const RUNS_SEEN_KEPT: usize = 2;
 
@@ -63,7 +60,8 @@ fn run_of(mark: &Watermark) -> (u64, u64, u64) {
 /// One ledger's share.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Watermarks {
-    /// Where each of the host's last runs has ended, oldest first. All are of one generation.
+    /// Where each run of this generation has ended, oldest first. A witness may stay away for any number of them.
+    /// Release 0.2.0 kept only 16, and a watermark from before the first is taken to be in the log.
     runs: VecDeque<Watermark>,
     seen: Seen,
     /// By the host whose log lacks something.
@@ -100,7 +98,7 @@ impl Watermarks {
 
     /// Whether this log is known to reach it.
     pub fn reaches(&self, mark: &Watermark) -> bool {
-        self.runs.iter().any(|end| run_of(end) == run_of(mark) && mark.batches <= end.batches)
+        self.runs.iter().rev().any(|end| run_of(end) == run_of(mark) && mark.batches <= end.batches)
     }
 
     /// What they take in a saved ledger.
@@ -112,7 +110,6 @@ impl Watermarks {
         let serial = self.own().map_or(0, |last| last.serial.saturating_add(1));
         self.runs.retain(|run| run.generation == generation);
         self.runs.push_back(Watermark { host, generation, serial, run: id, batches: 0 });
-        self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
     }
 
     pub(super) fn count_batch(&mut self) {
@@ -180,8 +177,8 @@ mod tests {
     fn a_log_that_has_forgotten_a_run_is_not_taken_to_lack_it() {
         let mut log = Watermarks::default();
         let marks = Vec::from_iter((0..100).map(|id| run(&mut log, id, 0, 2)));
+        log.runs.drain(..84);
         assert!(marks.iter().all(|mark| !log.lacks(mark)));
-        assert_eq!(log.runs.len(), RUNS_KEPT);
         assert_eq!(Watermarks::decode(log.encode().unwrap()), log);
     }
 

@@ -359,3 +359,43 @@ fn a_nested_call_commits_after_a_reboot_although_its_ends_have_no_link() {
     stage.pass_ms(5000);
     commit(&mut stage, &[0, 4, 8]);
 }
+
+#[test]
+fn a_loss_is_found_however_often_the_host_has_restarted_before_it_meets_its_witness() {
+    let mut stage = restore_behind_a_cut();
+    keep_0_and_4_apart(&mut stage);
+    for _ in 0..20 {
+        stage.restart_daemon(0);
+        stage.pass_ms(4000);
+        assert!(stage.status(0).open);
+    }
+    stage.heal();
+    stage.restart_all_at(stage.now);
+    stage.pass_ms(3000);
+    [0, 4].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+}
+
+#[test]
+fn the_loss_of_a_last_commit_is_found_although_its_witness_learned_it_from_guardians() {
+    for mut stage in stages() {
+        commit(&mut stage, &[0, 4]);
+        let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+        let txn = stage.begin(owner);
+        stage.offer(store, txn, Vote::Recoverable);
+        stage.call(txn, &[owner, store]);
+        let early = back_up(&stage, LOW);
+        stage.lose(|from, to, it| {
+            (from, to) == (0, 4)
+                && matches!(it, Message::Commit(_) | Message::Verdicts(_) | Message::Watermarks(_))
+        });
+        stage.commit(owner, txn);
+        stage.pass_ms(20);
+        assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+        stage.crash(0);
+        stage.heal();
+        stage.pass_ms(15_000);
+        assert!(stage.ended(store));
+        restore(&mut stage, early);
+        [0, 4].into_iter().for_each(|host| assert_refuses(&mut stage, host));
+    }
+}
