@@ -164,6 +164,16 @@ impl Label {
         bytes
     }
 
+    /// The label from which these bytes differ in only one. The checksums leave no doubt of it.
+    pub fn guess(bytes: &[u8; LABEL_BYTES as usize]) -> Option<Self> {
+        let mut changes = (0..bytes.len()).flat_map(|at| (1..=u8::MAX).map(move |bits| (at, bits)));
+        changes.find_map(|(at, bits)| {
+            let mut changed = *bytes;
+            changed[at] ^= bits;
+            Self::decode(&changed).ok()?
+        })
+    }
+
     /// `None` if this is no label at all.
     pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Error> {
         let Some((version, mut fields)) = version_and_fields(bytes) else { return Ok(None) };

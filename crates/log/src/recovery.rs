@@ -104,8 +104,11 @@ pub fn recover(
     if files.is_empty() {
         return Ok(None);
     }
-    let mut survey = Survey::take(config, storage, &files)?;
     let is_lenient = matches!(start, Start::LastSave | Start::Salvage);
+    if is_lenient {
+        mend_labels(config, storage, &files)?;
+    }
+    let mut survey = Survey::take(config, storage, &files)?;
     if start == Start::Salvage && survey.identity == Identity::PLAIN {
         return damaged("a log of an earlier version cannot be salvaged");
     } else if is_lenient {
@@ -243,6 +246,25 @@ fn read_labels(
         labels.extend(whole.map(|label| (label, file)));
     }
     Ok(labels)
+}
+
+/// Without any label no frame can be checked, and the whole log would be given up.
+fn mend_labels(
+    config: &Config,
+    storage: &mut impl Storage,
+    files: &[(u64, u64)],
+) -> Result<(), Error> {
+    for &(file, len) in files.iter().filter(|(_, len)| *len >= LABEL_BYTES.into()) {
+        let mut bytes = [0; LABEL_BYTES as usize];
+        read_what_is_left(storage, file, &mut bytes)?;
+        if Label::decode(&bytes)?.is_none()
+            && let Some(label) = Label::guess(&bytes)
+            && (label.identity.cluster, label.segment_bytes.into()) == (config.cluster, len)
+        {
+            write_durably(storage, file, 0, &label.encode())?;
+        }
+    }
+    Ok(())
 }
 
 /// What the labels say.

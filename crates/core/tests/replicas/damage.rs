@@ -642,22 +642,15 @@ fn a_record_that_no_replica_has_does_not_let_the_logs_grow_without_end() {
     assert!(kept < 50, "the log keeps its garbage: {kept} segments");
 }
 
-// Known issue: journal/bugs/logs-set-aside-together-wait.md
 #[test]
-#[should_panic(expected = "the group waits")]
-fn a_group_opens_although_three_hosts_have_set_their_logs_aside() {
-    let opens = |harmed: usize| {
+fn a_group_opens_with_every_record_although_all_labels_of_most_hosts_have_rotted() {
+    for harmed in [1, 3, 4] {
         let mut world = after_power_loss(40, 3000);
         for disk in world.shelf.values_mut().take(harmed) {
-            // Only the files' labels are damaged, and no record.
             disk.list().unwrap().into_iter().for_each(|(file, _)| disk.flip_bit(file, 20, 0));
         }
-        (0..4).for_each(|host| world.start(host));
-        idle(&mut world, 30_000);
-        world.process(0).ward.is_open
-    };
-    assert!(opens(1));
-    assert!(opens(3), "the group waits");
+        assert_recovers(&mut world, 40);
+    }
 }
 
 #[test]
