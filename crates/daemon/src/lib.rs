@@ -15,6 +15,7 @@ mod event_loop;
 mod examine;
 mod generation;
 mod guard;
+mod kinship;
 mod links;
 pub mod machine;
 pub mod operator;

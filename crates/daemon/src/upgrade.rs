@@ -20,12 +20,13 @@ use amalgam_wire::{
     HostId,
     fleet::{Action, Answer, Order, Readiness},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use mio::Events;
 
 use crate::{
     HostConfig,
     clock::{Clock, Wait},
+    kinship::Kinship,
     links::{Links, Mail},
     poller::{Source, Turn},
     stop::Stop,
@@ -40,8 +41,6 @@ const ASK_INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const HOSTS_NAMED_MAX: usize = 16;
-const WAITING: Readiness =
-    Readiness { is_question: false, has_opened: false, is_waiting: Some(true) };
 
 /// What a daemon knows of the others while it waits.
 struct Upgrade {
@@ -50,13 +49,22 @@ struct Upgrade {
     /// Those that are not excused, and when each last answered.
     peers: BTreeMap<HostId, Option<Time>>,
     has_fleet_moved_on: bool,
+    kinship: Kinship,
 }
 
 impl Upgrade {
     fn missing(&self, now: Time) -> BTreeSet<HostId> {
         let is_missing = |at: &Option<Time>| at.is_none_or(|at| now.since(at) > ANSWER_LIFE);
         let missing = self.peers.iter().filter(|(_, at)| is_missing(at));
-        missing.map(|(&host, _)| host).filter(|_| !self.has_fleet_moved_on).collect()
+        missing
+            .map(|(&host, _)| host)
+            .filter(|&host| !self.has_fleet_moved_on || self.kinship.awaits(host))
+            .collect()
+    }
+
+    fn readiness(&self, is_question: bool) -> Readiness {
+        let incarnations = self.kinship.latest();
+        Readiness { is_question, has_opened: false, is_waiting: Some(true), incarnations }
     }
 
     fn standing(&self, now: Time) -> String {
@@ -78,10 +86,11 @@ impl Upgrade {
         match mail {
             Mail::Readiness(peer, readiness) => {
                 self.peers.entry(peer).and_modify(|at| *at = Some(now));
+                self.kinship.note(peer, &readiness.incarnations);
                 self.has_fleet_moved_on |=
                     readiness.has_opened || self.format.is_none() && !readiness.is_waiting();
                 if readiness.is_question {
-                    links.gossip(peer, WAITING);
+                    links.gossip(peer, self.readiness(false));
                 }
             }
             Mail::Order(id, Order { action: Some(Action::Excuse(excuse)), .. })
@@ -114,7 +123,8 @@ pub fn wait_for_fleet(
 ) -> Result<bool> {
     let peers = config.cluster.present().filter(|&host| host != config.host);
     let peers = peers.map(|host| (host, None)).collect();
-    let mut upgrade = Upgrade { format, peers, has_fleet_moved_on: false };
+    let mut upgrade =
+        Upgrade { format, peers, has_fleet_moved_on: false, kinship: Kinship::read(config)? };
     let (mut clock, mut events) = (Clock::new(&turn.poller)?, Events::with_capacity(1024));
     let (mut ask_at, mut warn_at) = (clock.now(), clock.now());
     loop {
@@ -135,7 +145,7 @@ pub fn wait_for_fleet(
             let is_stale =
                 |at: &Option<Time>| at.is_none_or(|at| turn.now.since(at) > ANSWER_LIFE / 2);
             for (&peer, _) in upgrade.peers.iter().filter(|(_, at)| is_stale(at)) {
-                links.gossip(peer, Readiness { is_question: true, ..WAITING });
+                links.gossip(peer, upgrade.readiness(true));
             }
         }
         links.flush(turn);
@@ -144,6 +154,8 @@ pub fn wait_for_fleet(
         if stop.deadline.is_some() {
             return Ok(false);
         } else if upgrade.missing(turn.now).is_empty() {
+            let log = config.log.display();
+            upgrade.kinship.check().with_context(|| format!("cannot start from {log}"))?;
             format.inspect(|it| tracing::warn!("converts its log from format {it} to {FORMAT}"));
             return Ok(true);
         } else if warn_at <= turn.now {

@@ -57,6 +57,12 @@ impl Replicas {
             .map(|(.., stores)| stores.iter().map(examined).collect()))
     }
 
+    /// The latest that its replicas know of, for any seat.
+    pub fn known_incarnations(&self) -> Vec<u64> {
+        let all = self.groups.iter().flat_map(|group| &group.store.promises.incarnations);
+        all.copied().filter(|&it| it != 0).collect()
+    }
+
     pub(crate) fn inspect(&self, question: &Question, report: &mut Report) {
         let (disk, summary) = (&self.shared.disk, &mut report.summary);
         summary.caught_up = self.is_caught_up();

@@ -145,7 +145,11 @@ impl Steward {
                 }
                 Mail::Readiness(peer, Readiness { is_question: true, .. }) => {
                     let has_opened = parts.host.has_opened();
-                    parts.links.gossip(peer, Readiness { has_opened, ..Readiness::default() });
+                    let incarnations = parts.host.replicas().known_incarnations();
+                    parts.links.gossip(
+                        peer,
+                        Readiness { has_opened, incarnations, ..Readiness::default() },
+                    );
                 }
                 Mail::Readiness(peer, _) => _ = self.hailed.insert(peer),
                 Mail::Config(ward, copy) => self.ward_configs.keep(ward, copy),

@@ -165,29 +165,43 @@ fn the_service_of_a_host_that_died_before_the_upgrade_is_restored_alone() {
     }
 }
 
-/// What `log verify` says of another cluster's segments of format 4, which the operator has declared to be this one's.
-fn verify_foreign_segments(ours: &Path) -> (bool, String) {
+/// Gives host 0 another cluster's segments of format 4, which the operator has declared to be this one's.
+fn plant_foreign_segments(ours: &Path) {
     let (theirs, layout) = (unpack(4), Layout(ours.into()));
     let name = fs::read_to_string(layout.log(0).join("cluster")).unwrap();
     fs::remove_dir_all(layout.log(0)).unwrap();
     fs::rename(Layout(theirs.path().into()).log(0), layout.log(0)).unwrap();
     fs::write(layout.log(0).join("cluster"), &name[..16]).unwrap();
-    amalgam(ours, &["log", "verify", "--dir", "host-0"])
 }
 
 #[test]
 fn a_new_cluster_refuses_segments_of_format_4_whatever_the_file_beside_them_says() {
     let ours = tempfile::tempdir().unwrap();
     assert!(amalgam(ours.path(), &["init", "--hosts", "4", "--dir", "."]).0);
-    let (is_sound, said) = verify_foreign_segments(ours.path());
+    plant_foreign_segments(ours.path());
+    let (is_sound, said) = amalgam(ours.path(), &["log", "verify", "--dir", "host-0"]);
     assert!(!is_sound);
     assert_says(said, "are another cluster's");
 }
 
-// Known issue: journal/bugs/segments-of-format-4-name-no-cluster.md
 #[test]
-#[should_panic(expected = "it takes them for its own")]
 fn another_clusters_segments_of_format_4_are_refused_by_a_host_that_has_run_no_later_format() {
-    let (is_sound, said) = verify_foreign_segments(unpack(3).path());
-    assert!(!is_sound, "it takes them for its own: {said}");
+    let old = unpack(3);
+    plant_foreign_segments(old.path());
+    let daemon = |host| {
+        let mut daemon = Command::new(BINARY);
+        daemon.args(["daemon", &format!("host-{host}/amalgam.toml")]).current_dir(&old);
+        let said = fs::File::create(old.path().join(format!("said-{host}"))).unwrap();
+        crate::access::Process(daemon.stderr(said).spawn().unwrap())
+    };
+    let others = [1, 2, 3].map(daemon);
+    // The others have converted their logs by the second time.
+    for _ in 0..2 {
+        let mut stranger = daemon(0);
+        eventually(|| stranger.0.try_wait()?.ok_or(anyhow::anyhow!("it runs")));
+        assert_says(fs::read_to_string(old.path().join("said-0")).unwrap(), "share no history");
+    }
+    drop(others);
+    fs::remove_dir_all(Layout(old.path().into()).log(0)).unwrap();
+    assert_whole(&start(old.path()), old.path());
 }
