@@ -276,3 +276,50 @@ fn a_commit_that_the_last_resort_has_lost_is_called_unknown() {
         "unknown",
     );
 }
+
+fn assert_is_unknown(cluster: &Fixture, txn: amalgam_wire::TxnId) {
+    eventually(|| decided(cluster.probe(5).outcome(txn)?));
+    assert_says(
+        amalgam(cluster.directory(), &["outcome", &txn.to_string(), "--dir", "host-5"]).1,
+        "unknown",
+    );
+}
+
+#[test]
+fn last_resorts_from_empty_replicas_use_no_term_twice() {
+    let (cluster, copyset) = (Fixture::plain(8), [0, 1, 2, 3]);
+    let mut lost = cluster.deposit(1, &[1]);
+    for _ in 0..2 {
+        cluster.heal(cluster.apply(Fault::Wipe, &copyset).unwrap()).unwrap();
+        copyset.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
+        for ward in copyset {
+            fleet(cluster.directory(), &format!("refound {ward} --accept-data-loss"));
+        }
+        let next = cluster.deposit(1, &[1]);
+        assert!(next.term > lost.term, "{next} follows {lost}");
+        assert_is_unknown(&cluster, std::mem::replace(&mut lost, next));
+    }
+}
+
+#[test]
+fn a_reopening_does_not_forget_what_the_last_resort_has_given_up() {
+    let cluster = Fixture::plain(12);
+    let directory = cluster.directory();
+    cluster.deposit(1, &[1, 5]);
+    fleet(directory, "show --wait");
+    let asleep = cluster.apply(Fault::Kill, &[0]).unwrap();
+    let [lost, ..] = [(); 3].map(|()| cluster.deposit(1, &[1, 5, 11]));
+    let _dead = cluster.apply(Fault::Kill, &[1, 2, 3]).unwrap();
+    cluster.heal(asleep).unwrap();
+    eventually(|| cluster.status(0));
+    for ward in 0..4 {
+        fleet(directory, &format!("refound {ward} --machines-off 1,2,3 --accept-data-loss"));
+    }
+    let shown = amalgam(directory, &["fleet", "show", "--json", "--dir", "."]).1;
+    let shown = serde_json::Deserializer::from_str(&shown).into_iter().next().unwrap().unwrap();
+    let guardian = members(&shown, 1).into_iter().find(|&it| it > 3 && it != 5).unwrap();
+    let _also_dead = cluster.apply(Fault::Kill, &[guardian]).unwrap();
+    fleet(directory, &format!("reopen --no-disk-was-restored --machines-off 1,2,3,{guardian}"));
+    crate::backup::run(directory, "backup --dir . --to vault --timeout 30");
+    assert_is_unknown(&cluster, lost);
+}

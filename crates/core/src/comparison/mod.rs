@@ -111,7 +111,9 @@ impl Comparison {
     /// The host leads its group in a new term, so its ledger has all that was ever committed.
     pub fn handle_opened(&mut self, now: Time, config: &Config, replicas: &mut Replicas) {
         let logged = replicas.own_ledger().watermarks();
-        let generation = logged.generation().max(replicas.last_resort_epoch());
+        // The generation of a last resort is its epoch only if the log had lost nothing before.
+        let (last, epoch) = (logged.generation(), replicas.last_resort_epoch());
+        let generation = if last < epoch { epoch + u64::from(last > 0) } else { last };
         if self.generation.is_none() {
             logged.seen().iter().for_each(|mark| _ = self.seen.insert(mark));
             self.losses = logged.losses().clone();

@@ -55,7 +55,7 @@ use self::{
 };
 pub use self::{
     event::{Event, Standing, Ticket},
-    group::census_panel,
+    group::{census_panel, last_resort_epoch},
     inspect::Examined,
     operator::Report,
     quorums::{Quorums, quorum},

@@ -227,6 +227,12 @@ impl Replicas {
             let is_refounded = roster.founded > 0 && roster.survivors.is_empty();
             let from = if has_earlier { 0 } else { end };
             let below = if is_refounded { end.saturating_add(super::group::LEAP) } else { end };
+            let below = match super::last_resort_epoch(roster) {
+                0 => below,
+                epoch => {
+                    below.max(super::group::last_resort_term(&self.shared.directory.map, epoch))
+                }
+            };
             (from < below).then_some(GivenUpTerms { birth: roster.group, from, below })
         };
         self.changed_rosters().filter_map(terms).collect()

@@ -41,8 +41,7 @@ impl Replicas {
 
     /// The epoch in which the last resort founded this host's group anew, or 0.
     pub fn last_resort_epoch(&self) -> u64 {
-        let roster = self.groups[OWN].roster();
-        if roster.survivors.is_empty() { roster.founded } else { 0 }
+        super::last_resort_epoch(self.groups[OWN].roster())
     }
 
     /// Has itself elected again in a term far beyond any that a lost end of its log can have had, and `heard`.

@@ -399,3 +399,25 @@ fn the_loss_of_a_last_commit_is_found_although_its_witness_learned_it_from_guard
         [0, 4].into_iter().for_each(|host| assert_refuses(&mut stage, host));
     }
 }
+
+#[test]
+fn an_accepted_loss_stays_unknown_after_a_last_resort() {
+    let mut stage = Stage::new(12);
+    commit(&mut stage, &[0, 4]);
+    let early = back_up(&stage, LOW);
+    let (owner, store) = (stage.owner(0), stage.server(4, "store"));
+    let lost = stage.transact(owner, &[store]);
+    stage.pass_ms(15_000);
+    restore(&mut stage, early);
+    accept_losses(&mut stage, &[0, 4]);
+    assert!(stage.host(0).replicas().has_accepted_loss_since(lost));
+
+    (1..=2).for_each(|host| stage.crash(host));
+    stage.swap_disk(0, MemoryStorage::new());
+    stage.pass_ms(3000);
+    let now = stage.now;
+    stage.host(3).refound(now, 0, vec![0, 6, 7, 3]).unwrap();
+    stage.pass_ms(10_000);
+    assert!(stage.host(0).has_opened());
+    assert!(stage.host(0).replicas().has_accepted_loss_since(lost));
+}

@@ -88,7 +88,9 @@ impl Fleet {
         let (plan, lost) = loop {
             let outcome = attempt(self);
             let chosen = choice(self);
-            if outcome.is_ok() || asked.contains(&chosen) || chosen.is_none() && !asked.is_empty() {
+            // An empty replica begins to find out anew when it hears of a later epoch.
+            let has_had_time = asked.iter().filter(|&&it| it == chosen).count() >= 2;
+            if outcome.is_ok() || has_had_time || chosen.is_none() && !asked.is_empty() {
                 break outcome?;
             }
             asked.push(chosen);

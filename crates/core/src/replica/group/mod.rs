@@ -48,7 +48,8 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-pub(super) use self::succession::LEAP;
+pub use self::succession::last_resort_epoch;
+pub(super) use self::succession::{LEAP, last_resort_term};
 use self::{
     backfill::Backfill,
     census::Census,

@@ -8,7 +8,7 @@ use amalgam_wire::{
 
 use super::{Condition, Group, Occasion, post::Word};
 use crate::{
-    Fatal, Output,
+    Fatal, Output, Placement,
     replica::{Seat, Turn, WARD},
 };
 
@@ -18,6 +18,17 @@ pub const LEAP: u64 = 1000;
 /// Its epoch is also at least this much for each change of the map. The operator makes one first, so it gets
 /// past an earlier last resort that it has not heard of.
 const EPOCHS_PER_CHANGE: u64 = 1_000_000;
+
+/// The epoch in which the last resort has last founded this group anew, or 0. A reopening overwrites `founded`, but only
+/// a last resort takes that beyond a multiple of the leap.
+pub fn last_resort_epoch(roster: &Roster) -> u64 {
+    if roster.survivors.is_empty() { roster.founded } else { roster.founded / LEAP * LEAP }
+}
+
+/// The last resort of this epoch begins in no earlier term, since its founder may have forgotten all terms.
+pub fn last_resort_term(map: &Placement, epoch: u64) -> u64 {
+    map.descent().map_or(0, |it| it.first_term).saturating_add(epoch)
+}
 
 fn ticket_in(roster: &Roster, seat: Seat) -> u64 {
     roster.tickets.get(seat).copied().unwrap_or(0)
@@ -126,7 +137,7 @@ impl Group {
             host: old.host,
             roster: roster.clone(),
             incarnations: roster.incarnations.clone(),
-            term: old.term + LEAP,
+            term: last_resort_term(&turn.directory.map, epoch).max(old.term + LEAP),
             founding: true,
             ..Promises::default()
         };

@@ -135,8 +135,7 @@ impl<S: Storage> Rescue<S> {
         claims.into_iter().filter(move |Loss { lacking, .. }| {
             best.get(&lacking.host).is_some_and(|store| {
                 let roster = &store.promises.roster;
-                let is_given_up =
-                    roster.survivors.is_empty() && lacking.generation < roster.founded;
+                let is_given_up = lacking.generation < crate::replica::last_resort_epoch(roster);
                 !is_given_up
                     && store.ledger.watermarks().lacks(lacking)
                     && self.plan_from_replicas(lacking.host).is_some_and(|it| it.is_whole)

@@ -16,7 +16,7 @@ use std::{
 use amalgam_core::{
     backup::{BUSY_WITH_ANOTHER, Ledgers},
     ledger::Ledger,
-    replica::quorum,
+    replica::{last_resort_epoch, quorum},
 };
 use amalgam_wire::{
     HostId,
@@ -216,7 +216,7 @@ impl Backup {
         // A log learns of the last resort only when its own host opens it again.
         let is_given_up = |loss: &Loss| {
             let roster = self.fleet.rosters.get(&loss.lacking.host);
-            roster.is_some_and(|it| it.survivors.is_empty() && loss.lacking.generation < it.founded)
+            roster.is_some_and(|it| loss.lacking.generation < last_resort_epoch(it))
         };
         if let Some(loss) = ledgers.inconsistencies().find(|it| !is_given_up(it)) {
             let (host, witness) = (loss.lacking.host, loss.witness);
