@@ -496,7 +496,8 @@ impl Candidate {
         let is_active =
             !matches!(self.role, Role::Standby | Role::Asking(_)) && self.policy.is_able(cx);
         let copy = cx.replicas.own_ledger().copy(&self.server).filter(|_| self.serves()).cloned();
-        RoleAnswer { server: self.server.clone(), is_active, copy }
+        let start_ms = self.policy.watchdog.start_time_so_far(cx.now).as_millis().try_into().ok();
+        RoleAnswer { server: self.server.clone(), is_active, copy, start_ms }
     }
 
     pub fn state(&self, cx: &Context, transfers: &Transfers) -> Option<ServiceState> {

@@ -98,6 +98,9 @@ impl Policy {
 
     pub fn handle_role(&mut self, cx: &Context, host: HostId, answer: &RoleAnswer) {
         self.heard.insert(host);
+        if let Some(ms) = answer.start_ms.filter(|_| answer.copy.is_some()) {
+            self.watchdog.start_time = Duration::from_millis(ms.into());
+        }
         match &answer.copy {
             Some(_) if !answer.is_active => return self.note_gone(cx.now, host),
             Some(copy) => {

@@ -14,7 +14,6 @@ use crate::{
 
 /// A process hangs if it owes such an answer, and gives none at all for so long.
 const HUNG_TIME: Duration = Duration::from_secs(5);
-/// One that starts has that long between reads of its records. It may be only slow, so each further try gets twice as long.
 const DOUBLINGS_MAX: u32 = 16;
 /// So many processes in a row make a crash loop, if each has died within `HUNG_TIME`.
 const SHORT_LIVES_MAX: u32 = 3;
@@ -27,8 +26,9 @@ pub(super) struct Watchdog {
     steps: u64,
     overdue_since: Option<Time>,
     is_starting: bool,
-    /// How many starts have taken too long.
-    late_starts: u32,
+    /// How long the service's last start took on any host, whether it ended or was cut short. A process that starts
+    /// may be only slow, so it gets twice that much more between reads of its records.
+    pub start_time: Duration,
     /// The server's count of exits, when that last grew, and how often in a row it has grown soon again.
     exits: u64,
     exited_at: Option<Time>,
@@ -45,8 +45,11 @@ impl Watchdog {
         self.look_for_crashes(cx.now, server);
         self.look_at_disk(cx.now, server, cx.replicas.is_short_of_space());
         if self.is_starting != (server.has_started() && server.ready().is_none()) {
-            self.late_starts += u32::from(self.is_starting && self.is_hung(cx.now));
+            self.start_time = self.start_time_so_far(cx.now);
             (self.is_starting, self.overdue_since) = (!self.is_starting, None);
+        }
+        if server.ready().is_some() {
+            self.start_time = server.start_time;
         }
         if std::mem::replace(&mut self.steps, server.steps) != server.steps {
             self.overdue_since = None;
@@ -85,7 +88,13 @@ impl Watchdog {
     }
 
     fn is_hung(&self, now: Time) -> bool {
-        let doublings = if self.is_starting { self.late_starts.min(DOUBLINGS_MAX) } else { 0 };
-        self.overdue_since.is_some_and(|it| now.since(it) >= HUNG_TIME * (1 << doublings))
+        let extra = if self.is_starting { 2 * self.start_time } else { Duration::ZERO };
+        self.overdue_since.is_some_and(|it| now.since(it) >= HUNG_TIME + extra)
+    }
+
+    /// What a standby should reckon with.
+    pub fn start_time_so_far(&self, now: Time) -> Duration {
+        let since = self.overdue_since.filter(|_| self.is_starting);
+        since.map_or(self.start_time, |it| self.start_time.max(now.since(it)))
     }
 }

@@ -62,6 +62,9 @@ pub(crate) struct Server {
     pub steps: u64,
     /// How many processes have let go of its name.
     pub exits: u64,
+    /// When its present process began to recover, and how long that took.
+    pub started_at: Time,
+    pub start_time: Duration,
     /// The ends that it has yet to hear.
     ends: Vec<End>,
     /// When it must hear them at the latest.
@@ -280,17 +283,19 @@ impl Servers {
         self.servers[id.0].duty = duty;
     }
 
-    pub fn start_recovery(&mut self, id: ServerId) {
+    pub fn start_recovery(&mut self, now: Time, id: ServerId) {
+        self.servers[id.0].started_at = now;
         let presence = &mut self.servers[id.0].presence;
         if let Presence::Claimed(session) = *presence {
             *presence = Presence::Recovering(session);
         }
     }
 
-    pub fn finish_recovery(&mut self, id: ServerId, out: &mut Outbox) {
+    pub fn finish_recovery(&mut self, now: Time, id: ServerId, out: &mut Outbox) {
         let server = &mut self.servers[id.0];
         if let Presence::Recovering(session) = server.presence {
             server.presence = Presence::Ready(session);
+            server.start_time = now.since(server.started_at);
             server.hear_ends(out);
         }
     }

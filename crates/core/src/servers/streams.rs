@@ -222,7 +222,7 @@ impl Streams {
             let enrolled = Enrolled { server, coordinator_log, marks_cuts, prepares_outside };
             cx.replicas.write(enrolled.into());
         }
-        cx.servers.start_recovery(id);
+        cx.servers.start_recovery(cx.now, id);
         let then = AfterForce::Attached { tag, in_doubt: txns.joined_by(id) };
         self.forces.push(cx.replicas.force(), (session, then));
     }
@@ -231,7 +231,7 @@ impl Streams {
         let quota = self.quota;
         self.cursor(session)?.ask_for_checkpoint_if_due(cx, session, quota);
         if let Some(id) = cx.servers.of(session) {
-            cx.servers.finish_recovery(id, &mut cx.out);
+            cx.servers.finish_recovery(cx.now, id, &mut cx.out);
         }
         Ok(())
     }

@@ -721,3 +721,33 @@ fn a_service_whose_disk_stays_full_fails_over() {
     assert_eq!(play.open(8), [txn]);
     play.commit_at(8);
 }
+
+#[test]
+fn a_service_that_starts_slowly_stays_where_it_was_moved() {
+    let mut play = Play::unnamed();
+    play.stage.kill(play.stores[&4]);
+    play.start(4);
+    play.stage.pass_ms(12_000);
+    play.open(4);
+    play.set_candidates(&CANDIDATES);
+    [8, 12].into_iter().for_each(|host| play.start(host));
+    play.stage.pass_ms(1000);
+    play.take(8);
+    play.stage.pass_ms(12_000);
+    assert_eq!((play.serving(), play.stage.counter(8, "service_claims")), (vec![8], 1));
+}
+
+#[test]
+fn a_start_that_hangs_is_given_up_as_soon_as_the_one_before() {
+    let mut play = Play::new();
+    for _ in 0..3 {
+        let before = play.serving()[0];
+        play.take(8);
+        play.stage.pass_ms(4500);
+        assert_eq!(play.serving(), [8]);
+        let after = if before == 4 { 12 } else { 4 };
+        play.open(after);
+        [before, 8].into_iter().for_each(|host| play.restart_evicted(host));
+        play.stage.pass_ms(1000);
+    }
+}
