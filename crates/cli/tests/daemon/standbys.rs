@@ -376,9 +376,20 @@ fn consent_to_a_loss_is_not_kept_if_nothing_was_lost() {
 
 #[test]
 fn a_standby_whose_log_limit_is_too_low_for_the_service_is_not_ready() {
+    pass_over_a_standby_with(1);
+}
+
+#[test]
+fn a_standby_whose_log_limit_leaves_no_room_for_a_checkpoint_is_not_ready() {
+    pass_over_a_standby_with(3);
+}
+
+/// The service has 2 MB.
+fn pass_over_a_standby_with(log_mib: u32) {
     let cluster = Fixture::plain(5);
     let config = cluster.layout().config(2);
-    let text = std::fs::read_to_string(&config).unwrap() + "[limits]\nlog_mib = 1\n";
+    let text =
+        std::fs::read_to_string(&config).unwrap() + &format!("[limits]\nlog_mib = {log_mib}\n");
     cluster.during(Fault::Kill, &[2], || std::fs::write(&config, text).unwrap());
     let first = crate::backup::start_store(&cluster, 1, "shelf");
     (0..20)

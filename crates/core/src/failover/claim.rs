@@ -497,7 +497,13 @@ impl Candidate {
             !matches!(self.role, Role::Standby | Role::Asking(_)) && self.policy.is_able(cx);
         let copy = cx.replicas.own_ledger().copy(&self.server).filter(|_| self.serves()).cloned();
         let start_ms = self.policy.watchdog.start_time_so_far(cx.now).as_millis().try_into().ok();
-        RoleAnswer { server: self.server.clone(), is_active, copy, start_ms }
+        RoleAnswer {
+            server: self.server.clone(),
+            is_active,
+            copy,
+            start_ms,
+            log_bytes_max: cx.servers.log_bytes_max,
+        }
     }
 
     pub fn state(&self, cx: &Context, transfers: &Transfers) -> Option<ServiceState> {

@@ -136,6 +136,9 @@ impl Failover {
             Message::RoleAnswer(answer) => {
                 if let Some(candidate) = candidates.get_mut(&answer.server) {
                     candidate.policy.handle_role(cx, from, &answer);
+                    if let Some(limit) = answer.copy.and(answer.log_bytes_max) {
+                        cx.servers.log_bytes_max_elsewhere.insert(answer.server, limit);
+                    }
                 }
             }
             _ => {}

@@ -104,6 +104,8 @@ enum Presence {
 pub(crate) struct Servers {
     /// How much of the log each may take, if the driver limits that.
     pub log_bytes_max: Option<u64>,
+    /// The same on the host that last served each named service, by server.
+    pub log_bytes_max_elsewhere: FxHashMap<String, u64>,
     servers: Vec<Server>,
     by_name: FxHashMap<String, ServerId>,
     by_session: FxHashMap<SessionId, ServerId>,

@@ -59,7 +59,7 @@ impl Import {
         let own = ledger.stream(server).unwrap_or(&none);
         // A log gives an LSN to another record only in a later generation, after it has lost commits.
         let follows = Some(digest((outline.end.host, outline.end.generation, source.shift)));
-        let fits = fits(cx, own, &source, is_awaited);
+        let fits = fits(cx, server, own, &source, is_awaited);
         let goes_on = (own.follows == follows || planted!("import-onto-leftovers"))
             && (fits || is_awaited || own.tail == own.next)
             && own.shown(own.tail) <= source.shown(source.tail)
@@ -152,7 +152,13 @@ impl Import {
 }
 
 /// A standby that only follows also leaves room for the checkpoints of its host's other servers, or drops its records.
-pub(super) fn fits(cx: &Context, own: &Stream, source: &Stream, is_awaited: bool) -> bool {
+pub(super) fn fits(
+    cx: &Context,
+    server: &str,
+    own: &Stream,
+    source: &Stream,
+    is_awaited: bool,
+) -> bool {
     let segment_bytes = u64::from(cx.config.segment_bytes);
     let streams = cx.replicas.own_ledger().streams().values();
     let others =
@@ -160,7 +166,10 @@ pub(super) fn fits(cx: &Context, own: &Stream, source: &Stream, is_awaited: bool
     let left = others.map(|it| it.bytes).fold(SEGMENTS_LEFT * segment_bytes, u64::saturating_add);
     let room = cx.replicas.room_for_records().saturating_add(own.bytes).saturating_sub(left);
     // A full store may be a sixteenth over its limit, and must still move between hosts with the same.
-    let is_allowed =
-        cx.servers.log_bytes_max.is_none_or(|it| source.bytes <= it.saturating_add(it / 16));
+    // Under a lower limit it takes writes only if its checkpoint fits too.
+    let is_allowed = cx.servers.log_bytes_max.is_none_or(|limit| {
+        let is_lower = cx.servers.log_bytes_max_elsewhere.get(server) > Some(&limit);
+        source.bytes <= (limit / 16).saturating_mul(if is_lower { 7 } else { 17 })
+    });
     is_allowed && source.bytes <= room.max(segment_bytes)
 }

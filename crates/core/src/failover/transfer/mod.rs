@@ -92,7 +92,13 @@ impl Transfers {
                 {
                     let (server, none) = (&outline.question.server, Stream::default());
                     let own = cx.replicas.own_ledger().stream(server).unwrap_or(&none);
-                    match import::fits(cx, own, excerpt.stream(server).unwrap_or(&none), true) {
+                    match import::fits(
+                        cx,
+                        server,
+                        own,
+                        excerpt.stream(server).unwrap_or(&none),
+                        true,
+                    ) {
                         true => self.too_large.remove(server),
                         false => self.too_large.insert(server.clone()),
                     };
