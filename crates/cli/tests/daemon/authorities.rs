@@ -169,3 +169,20 @@ fn replacing_a_silent_host_lets_any_operator_end_the_old_key() {
     fleet(first.path(), "replace 3");
     assert_eq!(fleet(second.path(), "rotate 0")["authorities"].to_string(), "[1]");
 }
+
+#[test]
+fn the_old_key_is_kept_while_only_one_host_knows_the_new_authority() {
+    let (cluster, others) = (Fixture::plain(5), [1, 2, 3, 4]);
+    let operator = amalgam_daemon::operator::Fleet::open(cluster.layout().clone(), LIMIT, |_| ());
+    operator.unwrap().renew_authority().unwrap();
+    // As if they had died just before the decree came.
+    let away = cluster.apply(Fault::Kill, &others).unwrap();
+    for host in others {
+        fs::remove_file(cluster.layout().host(host).join("cluster.changes")).unwrap();
+    }
+    refused(cluster.directory(), "rotate", "needs a majority");
+    let _dead = cluster.apply(Fault::Kill, &[0]).unwrap();
+    cluster.heal(away).unwrap();
+    others.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
+    fleet(cluster.directory(), "replace 0 --old-machine-is-off");
+}

@@ -57,11 +57,21 @@ impl Fleet {
             let is_next = fleet.authority.generation + 1 == trust.generation;
             ensure!(is_next, "another command has made a new authority at the same time");
             Ok(Some(trust.clone().into()))
-        })?;
-        // The keys that follow it may be those of another command's authorities.
-        let _lock = self.lock_directory()?;
+        })
+    }
+
+    /// While only a few hosts know the present authority, the others may go on without it.
+    fn drop_old_keys(&self) -> Result<()> {
+        let (_lock, file) = (self.lock_directory()?, self.layout.authority_key());
         let keys = fs::read_to_string(&file)?;
-        durably::write(&file, &&keys[keys.find(&key).unwrap_or(0)..], SECRET)
+        match keys.find(&self.authority.key()) {
+            // The keys that follow it may be those of another command's authorities.
+            Some(start @ 1..) => {
+                self.ensure_quorum(None)?;
+                durably::write(&file, &&keys[start..], SECRET)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The latest proposal of a next authority whose key is in this directory, and the map that it would make.
@@ -205,6 +215,7 @@ impl Fleet {
     /// that got one. The others keep what they have.
     pub fn renew(&mut self, hosts: &[HostId], days: u32) -> Result<Vec<HostId>> {
         hosts.iter().try_for_each(|&host| self.ensure_present(host))?;
+        self.drop_old_keys()?;
         let wanted = self.answering().filter(|host| hosts.is_empty() || hosts.contains(host));
         // Just above its own, and so below that of any replacement which this operator has not heard of.
         let next = |host| Some((host, self.reply(host)?.facts.serial + 1));
