@@ -150,10 +150,11 @@ pub(super) fn replicas_default(before: u32, sites: &[Site]) -> u32 {
     }
 }
 
-/// A host at the edge stays there. The others are spread over all machines, since only they can guard.
+/// A host at the edge stays there. If machines are shared, the others are spread over all of them, since only they can guard.
 pub(super) fn move_to(sites: &mut [Site], mut moved: Vec<Site>) {
     let mut sites = Vec::from_iter(sites);
-    if sites.iter().any(|it| it.edge) {
+    let are_shared = moved.iter().any(|it| it.address.port() != moved[0].address.port());
+    if are_shared && sites.iter().any(|it| it.edge) {
         sites.sort_by_key(|it| it.edge);
         moved.sort_by_key(|it| it.address.port());
     }
@@ -204,4 +205,21 @@ fn describe(host: HostId, log: Option<&Rescued>) -> String {
         line += &format!(" These services keep only the records before their first gap: {names}.");
     }
     line
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_that_get_a_machine_each_keep_their_order_beside_an_edge_host() {
+        let machines = Vec::from_iter((1..=5).map(|it| format!("127.0.0.{it}")));
+        let moved = || machine_sites(&machines, 5, 7400).unwrap();
+        let mut sites = moved();
+        sites[0].edge = true;
+        move_to(&mut sites, moved());
+        assert!(
+            sites[0].edge && sites.iter().zip(moved()).all(|(it, new)| it.address == new.address)
+        );
+    }
 }
