@@ -203,7 +203,11 @@ impl Inquiries {
         }
         let held = cx.replicas.ledger(txn.birth).filter(|_| outcome == Outcome::Committed);
         let parts = held.into_iter().flat_map(|ledger| ledger.held().of_txn(txn));
-        let is_lost = outcome == Outcome::Aborted && cx.replicas.has_accepted_loss_since(txn);
+        // A guardian answers even while the birth host refuses to serve for that.
+        let lacks_commits = (cx.replicas.ledger(txn.birth))
+            .is_some_and(|it| it.watermarks().losses().contains_key(&txn.birth));
+        let is_lost = outcome == Outcome::Aborted
+            && (lacks_commits || cx.replicas.has_accepted_loss_since(txn));
         Some(Verdict {
             parts: parts.map(Part::without_redo).collect(),
             may_be_lost: is_lost.then_some(true),

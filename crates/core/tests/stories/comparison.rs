@@ -400,8 +400,7 @@ fn the_loss_of_a_last_commit_is_found_although_its_witness_learned_it_from_guard
     }
 }
 
-#[test]
-fn an_accepted_loss_stays_unknown_after_a_last_resort() {
+fn stage_with_a_lost_commit() -> (Stage, amalgam_wire::TxnId) {
     let mut stage = Stage::new(12);
     commit(&mut stage, &[0, 4]);
     let early = back_up(&stage, LOW);
@@ -409,6 +408,12 @@ fn an_accepted_loss_stays_unknown_after_a_last_resort() {
     let lost = stage.transact(owner, &[store]);
     stage.pass_ms(15_000);
     restore(&mut stage, early);
+    (stage, lost)
+}
+
+#[test]
+fn an_accepted_loss_stays_unknown_after_a_last_resort() {
+    let (mut stage, lost) = stage_with_a_lost_commit();
     accept_losses(&mut stage, &[0, 4]);
     assert!(stage.host(0).replicas().has_accepted_loss_since(lost));
 
@@ -420,4 +425,16 @@ fn an_accepted_loss_stays_unknown_after_a_last_resort() {
     stage.pass_ms(10_000);
     assert!(stage.host(0).has_opened());
     assert!(stage.host(0).replicas().has_accepted_loss_since(lost));
+}
+
+#[test]
+fn guardians_call_no_commit_aborted_that_their_log_is_known_to_lack() {
+    let (mut stage, txn) = stage_with_a_lost_commit();
+    stage.crash(0);
+    let asker = stage.owner(8);
+    assert!((0..10).any(|_| stage.outcome(8, txn) == Outcome::Aborted));
+    stage.ask(asker, local::AskOutcome { tag: 1, txn });
+    stage.pass_ms(600);
+    let known = crate::stage::hears!(stage, asker, Known);
+    assert_eq!((known.outcome(), known.may_be_lost()), (Outcome::Aborted, true));
 }
