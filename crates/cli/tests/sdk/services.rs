@@ -230,3 +230,19 @@ async fn a_commit_does_not_overtake_a_call_that_waits_for_its_service() {
         |it: &Notice| matches!(it, Notice::Finished(it) if it.outcome() == Outcome::Aborted);
     assert!(answers.iter().any(is_abort), "{answers:?}");
 }
+
+#[tokio::test]
+async fn a_store_with_plain_two_phase_commit_fails_over_with_its_commits() {
+    let fleet = Fleet::start(&[]).await;
+    let options = Durability::Recoverable.with_two_phase_commit();
+    let start =
+        |host| tokio::spawn(store::serve(fleet.cluster.socket(host), "plain", options, obey));
+    start(1);
+    fleet.wait_for_server(1, "plain").await;
+    fleet.operate("service add plain --is plain@1 --standby 2").await.unwrap();
+    start(2);
+    fleet.call(1, "plain", "put tea 7").await;
+    let _dead = fleet.cluster.apply(Fault::Kill, &[1]).unwrap();
+    fleet.wait_for_server(2, "plain").await;
+    assert_eq!(fleet.call(2, "plain", "get tea").await, "7");
+}

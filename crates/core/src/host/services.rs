@@ -18,14 +18,16 @@ impl Host {
     pub fn check_candidate(&mut self, check: &CheckCandidate) -> Result<(), String> {
         let name = &check.server;
         let server = self.cx.servers.named(name).map(|it| &self.cx.servers[it]);
+        // One that takes previews is made to be rebuilt from its records on a standby.
+        let is_logged = |it: &Server| it.coordinator_log || it.takes_previews;
         let is_outside =
-            |it: &Server| it.marks_cuts || !it.coordinator_log && it.style != Style::Stateless;
+            |it: &Server| it.marks_cuts || !is_logged(it) && it.style != Style::Stateless;
         if self.cx.replicas.standing() != Standing::Open {
             return Err(format!("it is not open: {}", self.cx.replicas.standing_in_words()));
         } else if server.is_some_and(is_outside) {
             return Err(format!(
-                "{name:?} may keep state outside the log; only a stateless server, or a store or \
-                 other server with `coordinator_log` turned on, can have standbys"
+                "{name:?} may keep state outside the log; only a stateless server, a recoverable \
+                 store or a server with `coordinator_log` turned on can have standbys"
             ));
         } else if check.is_first {
             let process = server.and_then(Server::ready);

@@ -42,7 +42,7 @@ pub(crate) struct Server {
     pub can_interrupt: bool,
     pub coordinator_log: bool,
     pub marks_cuts: bool,
-    takes_previews: bool,
+    pub takes_previews: bool,
     pub takes_recalls: bool,
     pub prepares_when_asked: bool,
     pub duty: Duty,
