@@ -163,6 +163,15 @@ async fn a_store_that_is_full_refuses_more_and_can_still_be_read_and_emptied() {
 
 #[tokio::test]
 async fn a_store_whose_checkpoint_cannot_fit_is_read_until_its_limit_is_raised() {
+    lower_the_limit_of_5_mb_to("log_mib = 8").await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_beyond_its_new_limit_is_not_closed_at_each_write() {
+    lower_the_limit_of_5_mb_to("log_mib = 2").await;
+}
+
+async fn lower_the_limit_of_5_mb_to(limit: &str) {
     let fleet = Fleet::start(&[]).await;
     let serve = store::serve(fleet.cluster.socket(1), "disk", Durability::Recoverable, obey);
     let serving = tokio::spawn(serve);
@@ -171,7 +180,7 @@ async fn a_store_whose_checkpoint_cannot_fit_is_read_until_its_limit_is_raised()
     for key in 0..25 {
         fleet.call(1, "disk", &put(key)).await;
     }
-    set_limits(&fleet, "log_mib = 8").await;
+    set_limits(&fleet, limit).await;
     fleet.bounce(Fault::KillManager, &[1]);
     for _ in 0..20 {
         assert_eq!(fleet.call(1, "disk", "get 24").await.len(), 200_000);

@@ -87,6 +87,11 @@ impl Host {
         self.streams.log_bytes(session)
     }
 
+    /// The same, without what it already had beyond its limit, which may have been lowered.
+    pub fn log_bytes_to_blame(&mut self, session: SessionId) -> u64 {
+        self.log_bytes(session).saturating_sub(self.streams.excess_bytes(session))
+    }
+
     /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
     pub fn allow_log_bytes(&mut self, bytes: u64) {
         self.cx.servers.log_bytes_max = Some(bytes);

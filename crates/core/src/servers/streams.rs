@@ -98,6 +98,8 @@ pub(crate) struct Streams {
     quota: Quota,
     /// The quota that each server was closed for going over, until it moves its tail.
     outgrown: FxHashMap<String, u64>,
+    /// How far each server was over the present quota when it was first found so.
+    excesses: FxHashMap<String, u64>,
 }
 
 impl Streams {
@@ -137,7 +139,16 @@ impl Streams {
     }
 
     pub fn set_quota(&mut self, bytes: u64) {
-        self.quota = Quota(bytes);
+        if std::mem::replace(&mut self.quota, Quota(bytes)).0 != bytes {
+            self.excesses.clear();
+        }
+    }
+
+    pub fn excess_bytes(&mut self, session: SessionId) -> u64 {
+        let cursor = self.cursors.get(&session).filter(|it| it.used_bytes() > self.quota.0);
+        cursor.map_or(0, |it| {
+            *self.excesses.entry(it.server.clone()).or_insert(it.used_bytes() - self.quota.0)
+        })
     }
 
     pub fn note_outgrown(&mut self, session: SessionId) {

@@ -79,12 +79,12 @@ impl Sessions {
             effort += self.guard.spend(client, &request, frame_bytes);
             self.make_room(id, &request, host, turn.now);
             let client = &mut self.open.get_mut(&id).expect("only a flush removes one").client;
-            match self.guard.judge(
-                client,
-                &mut request,
-                |txn| host.is_active(txn),
-                || host.log_bytes(id),
-            ) {
+            let log_bytes = match &request {
+                Request::Write(write) if write.txn.is_some() => host.log_bytes_to_blame(id),
+                Request::Write(_) => host.log_bytes(id),
+                _ => 0,
+            };
+            match self.guard.judge(client, &mut request, |txn| host.is_active(txn), || log_bytes) {
                 Ok(()) => self.carry_out(id, request, host, turn)?,
                 Err(Ruling::Expel(why)) => {
                     if matches!(request, Request::Write(_)) {
