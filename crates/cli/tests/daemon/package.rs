@@ -115,6 +115,23 @@ fn a_container_installs_only_a_whole_host() {
 }
 
 #[test]
+fn a_pod_serves_its_probes_whatever_address_its_config_had_for_metrics() {
+    let directory = one_host();
+    let config = directory.path().join("host-0/amalgam.toml");
+    let text = fs::read_to_string(&config).unwrap();
+    fs::write(config, format!("metrics = \"127.0.0.1:9500\"\n{text}")).unwrap();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/container/amalgam-container");
+    let mut shell = Command::new("sh");
+    shell
+        .args(["-c", &format!("tar -c -C host-0 . | sh {script} install")])
+        .current_dir(&directory);
+    shell.env("AMALGAM_VOLUME", directory.path()).env("KUBERNETES_SERVICE_HOST", "unused");
+    assert!(shell.status().unwrap().success());
+    let config = fs::read_to_string(directory.path().join("host/amalgam.toml")).unwrap();
+    assert!(config.lines().next().unwrap().contains(":9400") && !config.contains(":9500"));
+}
+
+#[test]
 fn log_verify_checks_the_log_of_the_socket_that_it_is_given() {
     let directory = one_host();
     let run = |line: &str| amalgam(directory.path(), &Vec::from_iter(line.split(' '))).1;
