@@ -66,7 +66,9 @@ Nor has anybody attacked Java's last seven repairs, Rust's doors, outcomes after
 
 At a load average of over 100, two tests of `replay/power_loss.rs` took 16 and 19 s where 5 are allowed. One of them then took 2.5 s alone, and both passed at a load of 35. The cause was not traced further.
 
-Leads that nobody followed:
+The adapter's leads were followed later. Three held: [a lost update](bugs/postgres-generated-key-hides-a-lost-update.md), [an unlocked read](bugs/postgres-unlocked-read-misses-an-heir.md) and [the unset setting](bugs/postgres-unset-setting-reads-as-empty.md).
+
+Leads that nobody had followed:
 - Lowering `log_mib` under a running store may close it at each write. A service does not fail over from a full disk or a crash loop.
 - A config with its own `metrics` port may fail the pods' probes. A repeated `fleet add` once said, falsely, that the host had just started.
 - Through the proxy, an unset custom setting read `''` after another client had used it. An unlocked `UPDATE` passed another transaction's rolled-back `INSERT`. Before savepoints worked, Knex's `commit()` once returned with nothing committed.

@@ -1,6 +1,6 @@
 # Rows that many wanted in PostgreSQL thrashed for as long as the load lasted
 
-New. Fixed.
+New. Open on hosts that are short of CPU.
 Found by the audit.
 
 ## How it showed
@@ -35,3 +35,20 @@ At 100 transfers a second those cores committed little even before the pause, an
 
 ## An independent check
 A transaction that had [locked the whole table](postgres-table-holder-is-turned-away.md) was turned away from the queue that waited for it. That is fixed. The figures were not measured again.
+
+## On hosts that are short of CPU
+The audit's `postgres_stalls_at_busy_rows` still fails there. In 8 s of one run, backends that had ended accounted for 19 s of CPU, and over 300 were alive. The commonest running queries were a new connection's checks, and the search for sharers. So three things changed:
+
+- A victim's statement is cancelled, and its connection kept. Code that catches that keeps its locks for 1 s more. The test is `a_waiter_that_aborts_frees_its_rows_and_costs_no_backend`.
+- The pool makes one connection at a time, and the next may find one idle.
+- The search for sharers takes about a fifth of the time at most. It had held up every report to the detector.
+
+These pairs ran side by side, in debug builds, on 32 cores at a load average of 50 to 70:
+
+| seed | change | commits, before and after | timeouts | deadlocks broken |
+| --- | --- | --- | --- | --- |
+| 21 | only the first, with 200 ms for the cancel | 328, 319 | 402, 414 | 284, 245 |
+| 21 | all three | 272, 296 | 501, 222 | 215, 571 |
+| 22 | all three | 196, 210 | 486, 301 | 272, 534 |
+
+So more cycles end before their deadlines, but **that does not end the thrashing:** in no run did any work after the stall commit in time. Left to try: count readers in a row's queue, and have its waits make birth hosts hold work back, as a store's do. Only the audit shows the bug, and no expected failure does.

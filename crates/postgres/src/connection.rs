@@ -359,6 +359,7 @@ impl Connection {
 
     /// Takes from the session all that its last transaction may have left. False if it is not fit for another.
     pub async fn reset(&self) -> bool {
+        self.owes_begin.store(false, Relaxed);
         if !self.needs_reset.swap(false, Relaxed) {
             return true;
         }

@@ -30,8 +30,15 @@ impl Control {
         self.connection.lock().await.take_if(|kept| Arc::ptr_eq(kept, connection));
     }
 
-    /// Ends a backend with its transaction. A request to cancel would not do: it is lost if it comes
-    /// before its statement, and hits the next one if it comes after. False if it had gone.
+    /// Cancels a backend's statement. The signal is there before this returns, so it hits no statement that is sent
+    /// later. But it is lost if it comes between two, and code can catch it.
+    pub async fn cancel(&self, Backend { pid, started }: Backend) -> Result<(), Trouble> {
+        let cancel =
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_get_activity($1) WHERE backend_start = $2";
+        self.query(cancel, &[&pid, &started]).await.map(drop)
+    }
+
+    /// Ends a backend with its transaction. False if it had gone.
     pub async fn terminate(&self, Backend { pid, started }: Backend) -> Result<bool, Trouble> {
         let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity($1)
                          WHERE backend_start = $2";

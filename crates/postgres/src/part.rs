@@ -6,6 +6,7 @@ use std::{
         Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use amalgam::{Abort, Caller, Error, Lsn, Reason, Vote};
@@ -42,6 +43,9 @@ use crate::{
 /// Not ROLLBACK, after which SERIALIZABLE would no longer protect what it read. Row locks need no force.
 /// A commit would run the rest of a cursor `WITH HOLD`, whose functions may write.
 const LET_GO: &str = "CLOSE ALL; SET LOCAL synchronous_commit = off; COMMIT";
+
+/// For a cancelled statement to end, before its backend is terminated.
+const CANCEL_TIME: Duration = Duration::from_secs(1);
 
 pub struct Part {
     pub txn: Caller,
@@ -494,6 +498,7 @@ impl Part {
             (state.gid.clone(), state.is_prepared, state.activity.busy_since.is_none())
         };
         let connection = &loan.connection;
+        let is_idle = is_idle || gid.is_none() && Self::interrupt(adapter, connection).await;
         if !is_idle {
             _ = adapter.control.terminate(connection.backend).await;
         }
@@ -524,6 +529,22 @@ impl Part {
             }
         }
         janitor::dismiss(adapter, connection.backend);
+    }
+
+    /// False if the statement goes on. A new backend for each victim would take the CPU that a crowd needs to recover.
+    async fn interrupt(adapter: &Adapter, connection: &Connection) -> bool {
+        // Nobody knows how far the statement has got.
+        connection.note_code();
+        connection.note_statement();
+        let (mut answered, began) = (std::pin::pin!(connection.script("")), Instant::now());
+        while began.elapsed() < CANCEL_TIME
+            && adapter.control.cancel(connection.backend).await.is_ok()
+        {
+            if let Ok(answered) = timeout(CANCEL_TIME / 10, &mut answered).await {
+                return answered.is_ok();
+            }
+        }
+        false
     }
 
     /// Stops its statement and closes its connection, without a word to the daemon.

@@ -21,6 +21,9 @@ const FRESH: Duration = Duration::from_millis(10);
 /// Work that joins nothing waits this long for a seat before it tries for the spare one too.
 const SPARE_AFTER: Duration = Duration::from_secs(1);
 
+/// A new connection waits this long for the one before it.
+const DIAL_PATIENCE: Duration = Duration::from_secs(1);
+
 pub struct Pool {
     pub size: usize,
     address: Address,
@@ -28,6 +31,8 @@ pub struct Pool {
     /// A driver's pool may test or reset a connection before its service responds. All seats may be held by
     /// transactions that wait for such responses, which the detector cannot see.
     spare: Arc<Semaphore>,
+    /// A backend costs as much CPU as many transactions. So one is made at a time, and the next may find one idle.
+    dialing: Semaphore,
     /// Each with the time of its last answer.
     idle: Mutex<Vec<(Connection, Instant)>>,
 }
@@ -62,7 +67,14 @@ pub struct Loan {
 impl Pool {
     pub fn new(address: Address, size: usize) -> Self {
         let seats = Arc::new(Mutex::new(Seats { free: size, queue: VecDeque::new() }));
-        Self { size, address, seats, spare: Arc::new(Semaphore::new(1)), idle: Mutex::default() }
+        Self {
+            size,
+            address,
+            seats,
+            spare: Arc::new(Semaphore::new(1)),
+            dialing: Semaphore::new(1),
+            idle: Mutex::default(),
+        }
     }
 
     pub async fn seat(&self, txn: TxnId, is_unjoined: bool) -> Seat {
@@ -106,8 +118,13 @@ impl Pool {
         keyed: Option<&str>,
     ) -> Result<Loan, Trouble> {
         lock(&self.idle).retain(|it| it.0.is_up_to_date());
-        let idle = lock(&self.idle).pop();
+        let (mut idle, mut turn) = (lock(&self.idle).pop(), None);
+        if idle.is_none() {
+            turn = tokio::time::timeout(DIAL_PATIENCE, self.dialing.acquire()).await.ok();
+            idle = lock(&self.idle).pop().filter(|it| it.0.is_up_to_date());
+        }
         if let Some((connection, since)) = idle {
+            drop(turn.take());
             let is_put_off =
                 since.elapsed() < FRESH && keyed.is_some_and(|it| connection.put_off_begin(it));
             if is_put_off || connection.begin(adapter.locks_reads).await.is_ok() {

@@ -41,12 +41,13 @@ impl Default for Search {
 }
 
 impl Search {
-    /// Asks those of the `others` that have not answered since their last statement.
+    /// Asks those of the `others` that have not answered since their last statement, as long as there is time.
     pub async fn go_on(
         &mut self,
         adapter: &Adapter,
         (pid, waiter): (i32, &Part),
         others: &[Arc<Part>],
+        until: Instant,
     ) {
         let is_due = |part: &&Arc<Part>| {
             let activity = part.activity();
@@ -55,7 +56,7 @@ impl Search {
                 && self.answers.get(&part.serial).is_none_or(|it| it.0 != activity)
         };
         let others = Vec::from_iter(others.iter().filter(is_due));
-        if self.began.elapsed() < DELAY || others.is_empty() {
+        if self.began.elapsed() < DELAY || others.is_empty() || Instant::now() >= until {
             return;
         }
         let rows = adapter.watch.lookout.ask(adapter, TRY, &[pid]).await.unwrap_or_default();
@@ -69,6 +70,9 @@ impl Search {
                 has_it = has_it || has_lock(part, query).await;
             }
             self.answers.insert(part.serial, (activity, has_it));
+            if Instant::now() >= until {
+                break;
+            }
         }
     }
 

@@ -43,6 +43,10 @@ use crate::{
 const TICK: Duration = Duration::from_millis(10);
 /// Looks grow rarer as statements grow older, down to this.
 const INTERVAL_MAX: Duration = Duration::from_millis(100);
+/// The search for sharers takes this much of a look, and then rests for so many times as long as it took. In a crowd it
+/// would otherwise hold up the reports of all plain cycles.
+const SEARCH_TIME: Duration = Duration::from_millis(50);
+const SEARCH_REST: u32 = 4;
 
 /// A wait that has only just begun has no `waitstart`.
 const AWAITED: &str = "
@@ -72,6 +76,7 @@ pub struct Watch {
     waits: Waits,
     pub lookout: Lookout,
     searches: std::sync::Mutex<HashMap<Stance, Search>>,
+    next_search: std::sync::Mutex<Option<Instant>>,
     work_began: Notify,
     looks_begun: AtomicU64,
     reported: Mutex<Reported>,
@@ -113,8 +118,9 @@ struct Blocked {
 
 impl Watch {
     pub fn new(waits: Waits) -> Self {
-        let (lookout, searches, work_began, looks_begun, reported) = Default::default();
-        Self { waits, lookout, searches, work_began, looks_begun, reported }
+        let (lookout, searches, next_search, work_began, looks_begun, reported) =
+            Default::default();
+        Self { waits, lookout, searches, next_search, work_began, looks_begun, reported }
     }
 
     pub fn waits(&self) -> &Waits {
@@ -313,12 +319,19 @@ async fn search_sharers(
 ) -> HashMap<Stance, Search> {
     let (parts, mut searches) =
         (Vec::from_iter(sighted.values().map(|it| it.0.clone())), HashMap::new());
+    let began = Instant::now();
+    let is_due = lock(&adapter.watch.next_search).is_none_or(|it| it <= began);
+    let until = if is_due { began + SEARCH_TIME } else { began };
     for (&pid, (waiter, stance)) in sighted {
         if stance.awaited.as_ref().is_some_and(|it| it.lock.starts_with("transactionid")) {
             let mut search = lock(&adapter.watch.searches).get(stance).cloned().unwrap_or_default();
-            search.go_on(adapter, (pid, waiter), &parts).await;
+            search.go_on(adapter, (pid, waiter), &parts, until).await;
             searches.insert(stance.clone(), search);
         }
+    }
+    if is_due {
+        *lock(&adapter.watch.next_search) =
+            Some(Instant::now() + began.elapsed().min(2 * SEARCH_TIME) * SEARCH_REST);
     }
     lock(&adapter.watch.searches).clone_from(&searches);
     searches

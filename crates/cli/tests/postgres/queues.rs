@@ -217,3 +217,28 @@ async fn a_deferred_constraint_that_cannot_wait_any_longer_says_why() {
     assert_eq!(error.reason(), Some(Reason::Conflict), "{error}");
     assert!(error.to_string().contains("SET CONSTRAINTS"), "{error}");
 }
+
+#[tokio::test]
+async fn a_waiter_that_aborts_frees_its_rows_and_costs_no_backend() {
+    let fleet = Fleet::start(2).await;
+    let (holder, pid) = (fleet.begin().await, "SELECT pg_backend_pid()::text");
+    sql(&holder, 1, &bump(0)).await.unwrap();
+    let stubborn = format!(
+        "unlocked DO 'BEGIN LOOP BEGIN {}; EXCEPTION WHEN query_canceled THEN END; END LOOP; END'",
+        bump(0)
+    );
+    for wait in [bump(0), stubborn] {
+        let waiter = fleet.begin().await;
+        let before = sql(&waiter, 1, &format!("{}\n{pid}", bump(1))).await.unwrap();
+        tokio::select! {
+            ended = sql(&waiter, 1, &wait) => panic!("{ended:?}"),
+            () = fleet.wait_until_blocked(1, 1) => {}
+        }
+        waiter.abort();
+        assert_eq!(fleet.commit(&get(1)).await.unwrap(), "0");
+        assert!(
+            fleet.commit(pid).await.unwrap() == before || wait != bump(0),
+            "it has a new backend"
+        );
+    }
+}
