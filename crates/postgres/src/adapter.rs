@@ -247,8 +247,10 @@ impl Server for Postgres {
     async fn last_call(&self, txn: Caller) -> Result<()> {
         let (adapter, part) = (&*self.adapter, self.join(&txn));
         let is_blocked = async {
-            tokio::time::sleep(LAST_CALL_PATIENCE).await;
-            !Box::pin(blockers_of(adapter, txn.id())).await.is_empty()
+            let end = tokio::time::sleep(LAST_CALL_PATIENCE);
+            // The look may be slow, and the abort must not be.
+            tokio::time::sleep(LAST_CALL_PATIENCE * 3 / 4).await;
+            !tokio::join!(Box::pin(blockers_of(adapter, txn.id())), end).0.is_empty()
         };
         // It is dropped only after the part has failed, or its reason would come first.
         let checks = std::pin::pin!(part.run_deferred(adapter, &txn));
