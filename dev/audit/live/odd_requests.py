@@ -254,6 +254,7 @@ def postgres_successor_on_an_old_database(seed):
 
         async def swap(*moves):
             cluster.resting = True  # So that nothing is left prepared, which would give the service away.
+            await cluster.player.quiet()
             await asyncio.sleep(2)
             await machine.kill([SQL])
             postgres.kill()
