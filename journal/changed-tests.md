@@ -506,5 +506,13 @@ Somebody who wrote none of these changes read their diffs, and ran nothing.
 | A reverted reader's two answers | The excuse is gone, since [the bug](bugs/reverted-reader-hears-two-answers.md) is fixed | Stricter |
 | `no_handler_sees_a_mix` | Only a rollback excuses a mix. An old copy or a paused host no longer does | Stricter |
 | `outcomes_are_remembered` | An abort or a reader may be called unknown, if a `refound` of its birth host's log succeeded after it began. A commit that wrote must stay committed, and a missing answer still fails | **Laxer in that one case.** The old rule demanded "aborted", which is [a wrong answer](bugs/lost-commit-is-called-aborted.md) for a lost commit, and the log cannot tell the two apart |
+| `cycles_are_broken` | A nested call waits only from the earliest time at which its handlers' planned sleeps can have ended | It counted those sleeps as waiting, and so once failed `tower_hears_late` falsely. The limit is the same, and a test pins it to 10 ms |
+| `postgres_successor_on_an_old_database` | It lets its load end before it rests for 2 s | The same demands. It had assumed that nothing is left prepared by then |
 
 With the old rule, `last_resort` had 4,521 findings. The driver took "unknown" for silence, and asked again until its 30 s were used up. With the new rule the same seed passes, so nothing else was hidden among them.
+
+**Six replicas.** The last resort, replacements, and adding and removing hosts now also run among six, and passed once each. Power losses, bad disks, rollbacks, old copies and failover already did.
+No test of Python or Java, and no scenario with PostgreSQL or `reopen`, has six.
+
+**Still not restored.** A fault on an idle standby still excuses most failures, since the audit's Rust services do not say where they ran. The 39 rows that name a seed in the table of earlier bugs are still not matched with tests.
+On real processes the power loss at full load [still has no time limit](promise-checks.md#why-some-scenarios-fail-now-and-then-at-453e84da) beyond the checker's.

@@ -54,11 +54,31 @@ What these checks, and those of the fixes, have found:
 - A birth host that can poll a majority but not force on one keeps the lead, so its commit stays undecided beside five sound guardians.
 - After `fleet refound` from a busy ward's whole log, its new guardians falsely say that commits may be lost.
 
+## Why some scenarios fail now and then, at 453e84da
+These runs had debug builds of that commit or a little later, and four cores that others also used, at a load average of 30 to 120. So they show how each scenario fails when it is short of CPU, and not that it passes otherwise. No history had a lost, mixed or stale value, or a false victim.
+
+| scenario | failed | cause |
+| --- | --- | --- |
+| `long_logs_restart` | 1 of 2 | No service was late, so [that fix](bugs/services-return-late-from-long-logs.md) holds. The cluster was overloaded before the fault. Its late probes waited 5.0 to 5.1 s to begin, and then had their locks within 80 ms. That is [the open bug](bugs/late-locks-after-a-blackout-of-six.md) of the next row |
+| `blackout_leaves_one_of_six_down` | 1 of 1 | Late probes waited 5.0 to 7.8 s to begin, while about 100 newer transactions passed each. Their calls took at most 340 ms |
+| `healthy_contention` | 1 of 1 | It committed 290 a second of 800 from the start, so its queues filled in 2 s |
+| `birth_hosts_lost`, `larger_gridlock` | 1 of 1 each | They ask several times what these cores can do. Not traced further. In the second a decision took 13 s |
+| `postgres_stalls_at_busy_rows` | 3 of 3 | **Not only the machine.** One run committed all 55 a second before the pause, and about one after it. Cycles of two stood for up to 8 s. One adapter made 38 looks at its waits in 10 s, and 416 probes for sharers within those looks. Each aborted waiter also costs a new backend, which repeats the checks of the catalog |
+| `postgres_successor_on_an_old_database` | 3 of 3 | Each had such a late cycle. In one the successor gave another true reason for its refusal: transactions were left prepared, since the backlog outlasted the scenario's rest of 2 s. That may be the earlier failure too |
+| `news_is_held_up` | 2 of 2 | A lost lock counts only if a writer commits before the reader hears of its abort. In one run 536 of 1,260 readers got no answer at all, and 439 heard first: at the median after 0.3 s, against the writers' 0.65 s |
+| `learners_outlive_replicas` | 2 of 2 | Half of its 640 transfers had not begun when their host died |
+| `convoys_and_chains` | 1 of 1 | In two convoys the slow holder was not the first to get the lock. So it was a stall at a hot key, which is a known issue, and they turned away 466. A true convoy turned away 6 as it drained |
+| `tower_hears_late` | 0 of 1 | The rule took a handler's sleep for a wait, and [is mended](changed-tests.md#the-audits-excuses-after-453e84da) |
+| `failover_after_the_last_resort` | 1 of 2 | **A new bug.** Three exact copies of the log that was kept raised the alert about lost commits. A script that keeps the ward busy as its guardians die shows that in 2 runs of 2, and not with an idle ward |
+| `cycles`, `birth_host_and_participant_lost`, `forgotten_locks`, `no_majority`, `cycles_beside_cut_links`, `machines_are_replaced` | 0 of 1 each | Their earlier failures stay unexplained |
+
+**The power loss under the standard mix,** as in `replay/power_loss.rs`, took 14, 19 and 20 s to commit all that it had held up. With a hottest key of 2 a second it took 2.9 to 3.4 s. Either way the first commit came within 1.8 s. So the rest is the hot key's backlog, and that test cannot have a limit of 5 s on a crowded machine.
+
 ## The fixes after 1b8ef2bc
 **Outside reproducers, at bf3bc638,** with a debug build beside the whole test suite: none of the 216 shows its bug, and all their controls pass. A few still get only a refusal or a better message. Of 14 older ones 13 pass, and the other needs a binary of 7223469.
 
 **26 scenarios of the audit** ran on that build with seed 22, at a load average of 40 to 65, and 23 passed. Both with rollbacks [gave an id out twice](bugs/rollback-repeats-an-id.md).
-`last_resort` now fails `outcomes_are_remembered`, since 4,403 aborts are later called unknown. `resolve` is [now meant to say that](bugs/sdks-call-a-lost-commit-aborted.md) of what the last resort may have lost. Nobody has checked that all of these are such, and the rule is unchanged.
+`last_resort` now fails `outcomes_are_remembered`, since 4,403 aborts are later called unknown. `resolve` is [now meant to say that](bugs/sdks-call-a-lost-commit-aborted.md) of what the last resort may have lost. [A later check](changed-tests.md#the-audits-excuses-after-453e84da) found no other cause.
 
 **Four independent checks attacked the fixes,** for 30 minutes each, and found 30 more bugs. The fixes had caused 22 of them, and [one change was undone](proved-ids-and-rechecks.md).
 A fifth was interrupted, and ran nothing. So nobody has attacked the fixes to PostgreSQL, the SDKs and the operator's tools since f401f7f5.
