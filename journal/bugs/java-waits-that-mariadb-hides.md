@@ -1,4 +1,4 @@
-# A Java cycle ends as `conflict`, and not as `deadlock`, if MariaDB does not say who holds its lock
+# A Java cycle ends as `conflict`, and not as `deadlock`, if MariaDB does not say who holds its lock, or after a plain `suspend`
 
 Known from reading the code, and reproduced by its tests. The hang is gone, but not the wrong reason. Open.
 
@@ -19,6 +19,6 @@ Known from reading the code, and reproduced by its tests. The hang is gone, but 
 
 **How it ends.** After 1.5 s, the pool reports the wait as [a guess](java-suspension-is-not-reported.md), for every branch that could hold the lock. If the detector finds a cycle through that, the waiter aborts as `conflict`. A short `lock_wait_timeout` would abort every waiter.
 
-**Cost.** C also aborts in the second history.
+**Cost.** C also aborts in the second history, which has no cycle. Both the wrong reason and that abort also remain of a wait for a transaction that JTA's plain `suspend` has set aside.
 
 **Tests.** `expectedToFailCycleThroughAlterTableIsCalledDeadlock` demands `conflict` until there is a way to prove more. Also `cycleThroughReadLockEndsBesideMonitorAndLongTransaction` and `queueBehindAlterTableAbortsNobody`.

@@ -20,12 +20,6 @@ use super::{Sink, budget::Budget, patience::RoundTrip, routes::Routes};
 const BATCH_BYTES: usize = 64 << 10;
 const LETTER_BYTES_MAX: usize = FRAME_BYTES_MAX - 4 * BATCH_BYTES;
 
-/// A quicker host needs no special care, and a cycle through a slower one would be late in spite of it.
-const LAGS: std::ops::Range<Duration> = Duration::from_millis(450)..Duration::from_millis(1200);
-
-/// With more, it is this host or the network that is slow, and larger answers would not help.
-const LAGGARDS_MAX: usize = 4;
-
 pub(super) struct Post {
     pub budget: Budget,
     pub round_trip: RoundTrip,
@@ -40,28 +34,14 @@ pub(super) struct Post {
     remote: BTreeMap<HostId, Vec<Letter>>,
     /// For the hosts that have just written.
     echoes: FxHashMap<HostId, u64>,
-    /// The hosts whose last answer was slow, with its round trip, and when it came.
-    laggards: BTreeMap<HostId, (Duration, Time)>,
 }
 
 impl Post {
     pub fn new(host: HostId, hosts: u32) -> Self {
         let (local, links, remote, echoes) = Default::default();
         let (budget, round_trip) = (Budget::new(), RoundTrip::new());
-        let (lull, is_strained, laggards) = Default::default();
-        Self {
-            budget,
-            round_trip,
-            lull,
-            is_strained,
-            host,
-            hosts,
-            local,
-            links,
-            remote,
-            echoes,
-            laggards,
-        }
+        let (lull, is_strained) = Default::default();
+        Self { budget, round_trip, lull, is_strained, host, hosts, local, links, remote, echoes }
     }
 
     pub fn host(&self) -> HostId {
@@ -82,18 +62,8 @@ impl Post {
         self.echoes.extend(message.sent_us.map(|sent_us| (from, sent_us)));
         if let Some(echo_us) = message.echo_us {
             self.round_trip.note(now, Time(echo_us));
-            match now.since(Time(echo_us)) {
-                lag if LAGS.contains(&lag) => self.laggards.insert(from, (lag, now)),
-                _ => self.laggards.remove(&from),
-            };
         }
         message.letters
-    }
-
-    /// The round trip of a host that is alive, but far slower than the others.
-    pub fn lag_of(&self, host: HostId) -> Option<Duration> {
-        let are_few = self.lull.is_zero() && self.laggards.len() <= LAGGARDS_MAX;
-        self.laggards.get(&host).filter(|_| are_few).map(|&(lag, _)| lag)
     }
 
     /// At the end of this turn, if the budget allows.
@@ -128,7 +98,6 @@ impl Post {
     pub fn handle_time(&mut self, now: Time) {
         (self.budget.now, self.budget.is_tight) = (now, !self.lull.is_zero());
         self.round_trip.handle_time(now);
-        self.laggards.retain(|_, (lag, at)| now.since(*at) < 2 * *lag);
     }
 
     pub fn poll_local(&mut self) -> Option<Letter> {

@@ -35,7 +35,7 @@ use super::{
 const SILENCE_MIN: Duration = Duration::from_millis(50);
 /// When nothing has come for so long, at least, it makes do with what it has.
 const QUIET_MIN: Duration = Duration::from_millis(100);
-/// After so long it ends, unless it awaits a host that has lately answered more slowly.
+/// After so long it ends. A host that is slower than this is in no sweep but its own.
 const HOPE_MIN: Duration = Duration::from_millis(750);
 /// How many informants pass on one repeat of a question.
 const DETOURS_MAX: usize = 4;
@@ -95,8 +95,6 @@ struct Visit {
     entries: u32,
     ration: Option<u32>,
     doubted_users: Vec<u32>,
-    /// The try at which it was asked for its waits before it had answered, since it is slow.
-    early_try: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -196,10 +194,7 @@ impl Sweep {
         } else {
             visit.entries = it.entries.min(room);
             self.room_left = room - visit.entries;
-            match visit.early_try.filter(|&early| it.tries <= early) {
-                Some(early) => visit.progress = Progress::Showing(early),
-                None => post.send(by.clone(), self.id, visit.ask_waits(now, self.rank)),
-            }
+            post.send(by.clone(), self.id, visit.ask_waits(now, self.rank));
         }
         let depth = visit.depth + 1;
         self.routes.note(by);
@@ -274,10 +269,7 @@ impl Sweep {
     }
 
     pub fn is_hopeless(&self, now: Time, post: &Post) -> bool {
-        let awaited = self.visits.iter().filter(|(_, it)| it.is_awaited());
-        let lags = awaited.filter_map(|(&host, _)| post.lag_of(host));
-        let hope = lags.fold(HOPE_MIN, |hope, lag| hope.max(lag + QUIET_MIN));
-        now.since(self.heard_at) >= (2 * post.round_trip.first_silence()).max(hope)
+        now.since(self.heard_at) >= (2 * post.round_trip.first_silence()).max(HOPE_MIN)
     }
 
     /// The hosts that have shown all their waits.
@@ -428,10 +420,6 @@ impl Sweep {
         }
         for route in routes {
             post.send(route, self.id, AskNeighbours { rank: self.rank, tries: visit.tries });
-        }
-        if visit.early_try.is_none() && post.lag_of(host).is_some() {
-            let (rank, tries) = (self.rank, *visit.early_try.insert(visit.tries));
-            post.send(direct(host), self.id, AskWaits { rank, tries, entries_max: None });
         }
     }
 }

@@ -251,11 +251,3 @@ fn cycles_are_broken_in_time_although_two_hosts_are_800_ms_slower() {
     let measured = cases::cycles_beside_slow_hosts(1, 70, Duration::from_millis(800));
     assert!(measured.broken_within(1.0) <= PROMISED, "a cycle was late: {measured:?}");
 }
-
-#[test]
-fn cycles_are_broken_in_time_although_two_hosts_are_700_ms_slower() {
-    for seed in 1..=8 {
-        let measured = cases::cycles_beside_slow_hosts(seed, 70, Duration::from_millis(700));
-        assert_all_broken(&measured, PROMISED);
-    }
-}
