@@ -185,3 +185,48 @@ async def test_steps_that_follow_each_other_may_run_in_any_task_or_thread(owner)
             await loop.run_in_executor(pools[pool], Caller(tx).call, 2, "cell", value)
         await tx.call(2, "cell", "5")
     assert await once_async(owner, 2, "cell", "") == "5"
+
+
+async def test_an_owner_that_reads_by_gather_loses_no_update_of_its_task(owner):
+    has_read = asyncio.Event()
+
+    async def beside(tx):
+        await has_read.wait()
+        await count_up(tx, has_read.wait)
+
+    with pytest.raises(Vetoed, match="one after the other"):
+        async with owner.transaction() as tx:
+            task = asyncio.create_task(beside(tx))
+            [count] = await asyncio.gather(tx.call(2, "cell", ""))
+            has_read.set()
+            await task
+            await tx.call(2, "cell", str(int(count) + 1))
+
+
+async def test_a_handlers_tasks_that_have_raced_go_one_by_one_in_the_retry(cluster, owner):
+    waits = iter([asyncio.Barrier(2).wait, lambda: asyncio.sleep(0)])
+
+    async def fan_out(access, _):
+        wait = next(waits)
+        await asyncio.gather(count_up(access.tx, wait), count_up(access.tx, wait))
+        return ""
+
+    async with storing(cluster, 1, "fan", fan_out):
+        await once_async(owner, 1, "fan", "")
+    assert await once_async(owner, 2, "cell", "") == "2"
+
+
+async def test_transact_runs_threads_that_have_raced_one_by_one(cluster, owner):
+    waits = iter([threading.Barrier(2).wait, lambda: threading.Event().wait(0.02)])
+
+    def count(tx, wait):
+        seen = int(tx.call(2, "cell", ""))
+        wait()
+        tx.call(2, "cell", str(seen + 1))
+
+    def work(tx):
+        list(ThreadPoolExecutor(2).map(count, [tx] * 2, [next(waits)] * 2))
+
+    with Host(cluster.socket(0)) as host:
+        await asyncio.to_thread(host.transact, work)
+    assert await once_async(owner, 2, "cell", "") == "2"

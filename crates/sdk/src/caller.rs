@@ -133,7 +133,7 @@ impl Caller {
         let (marks, traceparent) =
             (invoke.marks.into(), invoke.traceparent.as_deref().map(Into::into));
         let Invoke { parent, timeout_ms, .. } = *invoke;
-        Self {
+        let caller = Self {
             within,
             parent,
             has_lineage: invoke.has_lineage(),
@@ -142,7 +142,11 @@ impl Caller {
             marks,
             traceparent,
             ..Self::new(link, invoke.txn, invoke.age)
+        };
+        if caller.marks.contains(Marks::HAS_RACED) {
+            caller.call_one_by_one();
         }
+        caller
     }
 
     /// A voter waits for no lock, so its age does not matter.

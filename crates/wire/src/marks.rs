@@ -21,6 +21,8 @@ bitflags::bitflags! {
         const PACED = 256;
         /// It has joined a lock's queue that was full.
         const CROWDED = 512;
+        /// Its parallel calls have raced in an earlier try, so its owner and handlers make them one by one.
+        const HAS_RACED = 2048;
     }
 }
 

@@ -188,7 +188,7 @@ class Host:
         retries = Retries(self._host.patience)
         while True:
             try:
-                with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
+                with self._block(retries.begin(self._host)) as tx:
                     retries.note(tx._caller)
                     try:
                         if once and (found := tx._bridge.wait(once.find(tx._caller))):

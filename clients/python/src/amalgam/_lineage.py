@@ -2,12 +2,15 @@
 
 import asyncio
 import inspect
+import time
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from . import _strands
 
 _TURN_S = 1.0
+_POLL_S = 0.001
 
 _Task = asyncio.Task[Any]
 _parents: weakref.WeakKeyDictionary[_Task, weakref.ref[_Task]] = weakref.WeakKeyDictionary()
@@ -33,24 +36,31 @@ def between(root: _Task | None, task: _Task) -> list[_Task]:
 
 
 class OneByOne:
-    """Lets a task call once the others that have called are over, or have had a second."""
+    """Lets a task or thread call once the others that have called are over, or after a second."""
 
     def __init__(self) -> None:
-        self._callers: set[_Task] = set()
+        #: With each, whether it is over.
+        self._callers: dict[object, Callable[[], bool]] = {}
         self._queue = asyncio.Lock()
 
     async def await_turn(self, root: _Task | None, task: _Task) -> None:
-        own = {task, *between(root, task)}
-        if self._rivals(own):
-            async with self._queue:
-                if rivals := self._rivals(own):
-                    await asyncio.wait(rivals, timeout=_TURN_S)
-                    self._callers -= rivals
-        self._callers |= {it for it in own if it is not root}
+        tasks = [task, *between(root, task)]
+        own = _strands.calling_thread() | {it: it.done for it in tasks if it is not root}
+        # The children of one that has the turn must not wait behind those who wait for that.
+        queue = asyncio.Lock() if own.keys() & self._callers.keys() else self._queue
+        if self._has_rival(own):
+            async with queue:
+                limit = time.monotonic() + _TURN_S
+                while self._has_rival(own):
+                    if limit < time.monotonic():
+                        self._callers.clear()
+                    else:
+                        await asyncio.sleep(_POLL_S)
+        self._callers |= own
 
-    def _rivals(self, own: set[_Task]) -> set[_Task]:
-        self._callers = {it for it in self._callers if not it.done()}
-        return self._callers - own
+    def _has_rival(self, own: dict[object, Callable[[], bool]]) -> bool:
+        self._callers = {it: is_over for it, is_over in self._callers.items() if not is_over()}
+        return bool(self._callers.keys() - own.keys())
 
 
 class _Traced:

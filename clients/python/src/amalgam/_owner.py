@@ -58,6 +58,12 @@ class Retries:
         """Whether there are tries to spare."""
         return time.monotonic() < self._yields_until
 
+    def begin(self, host: "AsyncHost") -> local.Begin:
+        request = host._begin(self.age, self.can_yield)
+        if self._has_raced:
+            request.has_raced = True
+        return request
+
     def note(self, tx: AsyncTransaction) -> None:
         self.tx, tx._is_retried = tx, True
         tx._one_by_one = OneByOne() if self._has_raced else None
@@ -162,7 +168,7 @@ class AsyncHost:
         retries = Retries(self.patience)
         while True:
             try:
-                async with self.transaction(age=retries.age, can_yield=retries.can_yield) as tx:
+                async with self._block(retries.begin(self)) as tx:
                     retries.note(tx)
                     try:
                         if once and (found := await once.find(tx)):

@@ -9,6 +9,7 @@ import secrets
 import sys
 import threading
 import weakref
+from collections.abc import Callable
 from contextvars import Context, ContextVar, copy_context
 from types import FrameType
 from typing import Any
@@ -21,11 +22,13 @@ _OWN_MAX = 4
 class _Strand:
     """A stretch of one task's or thread's work."""
 
-    __slots__ = ("children", "inherited", "own", "runner", "thread")
+    __slots__ = ("children", "inherited", "own", "principal", "runner", "thread")
 
     def __init__(self, runner: object, inherited: tuple[int, ...], own: tuple[int, ...]) -> None:
         self.runner, self.inherited, self.own = runner, inherited, own
         self.thread = threading.get_ident()
+        #: For a deputy: the runner for which it works.
+        self.principal: object = None
         self.children: list[weakref.ref[asyncio.Task[Any]]] = []
 
     def has_running_child(self) -> bool:
@@ -58,6 +61,19 @@ def is_thread() -> bool:
     return _current().runner is None
 
 
+def calling_thread() -> dict[object, Callable[[], bool]]:
+    """The job or thread that calls, unless it is an owner's own, and whether that is over."""
+    strand = _current()
+    runner = strand.principal
+
+    def is_over() -> bool:
+        if isinstance(runner, weakref.ref):
+            return (job := runner()) is None or job.future.done()
+        return all(it.ident != runner for it in threading.enumerate())
+
+    return {runner: is_over} if runner and strand.own else {}
+
+
 def children() -> list[weakref.ref[asyncio.Task[Any]]]:
     """To be asked before a task is started, which must then be added."""
     if (strand := _strand.get()) is None or strand.runner is None:
@@ -71,7 +87,9 @@ def for_deputy() -> Context:
     """The context for a task that works in this thread's name."""
     strand = _current()
     context = copy_context()
-    context.run(_strand.set, _Strand(None, strand.inherited, strand.own))
+    deputy = _Strand(None, strand.inherited, strand.own)
+    deputy.principal = strand.runner
+    context.run(_strand.set, deputy)
     return context
 
 

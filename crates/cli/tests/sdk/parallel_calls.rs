@@ -61,6 +61,9 @@ async fn fleet_with_a_cell() -> Fleet {
     let up = move |it: Access, request: Bytes| {
         let shared = shared.clone();
         async move {
+            if request == "both" {
+                return Ok(tokio::try_join!(it.call(1, "up", ""), it.call(1, "up", ""))?.0);
+            }
             let next = next_count(&it).await?;
             if shared.0.fetch_add(1, Relaxed) < 2 {
                 shared.1.wait().await;
@@ -83,6 +86,14 @@ async fn next_count(txn: &Caller) -> Result<Bytes> {
 async fn transact_makes_calls_that_have_raced_one_by_one() {
     let fleet = fleet_with_a_cell().await;
     let both = async |txn: Caller| tokio::try_join!(txn.call(1, "up", ""), txn.call(1, "up", ""));
+    fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap();
+    assert_eq!(fleet.call(2, "cell", "").await, "2");
+}
+
+#[tokio::test]
+async fn a_handlers_calls_that_have_raced_go_one_by_one_in_the_retry() {
+    let fleet = fleet_with_a_cell().await;
+    let both = async |txn: Caller| txn.call(1, "up", "both").await;
     fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap();
     assert_eq!(fleet.call(2, "cell", "").await, "2");
 }

@@ -125,6 +125,7 @@ impl Request {
     pub fn marks(&self, now: Time) -> Marks {
         let mut marks = Marks::empty();
         marks.set(Marks::CAN_YIELD, self.begin.can_yield());
+        marks.set(Marks::HAS_RACED, self.begin.has_raced());
         marks.set(Marks::RETRY, self.begin.age.is_some());
         marks.set(Marks::BACKLOG, self.is_old(now));
         marks

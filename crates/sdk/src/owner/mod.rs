@@ -50,6 +50,7 @@ pub struct Host {
     timeout: Duration,
     patience: Duration,
     can_yield: bool,
+    has_raced: bool,
     label: Option<Arc<str>>,
     traceparent: Option<Arc<str>>,
 }
@@ -79,6 +80,7 @@ impl Host {
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(30),
             can_yield: false,
+            has_raced: false,
             label: None,
             traceparent: None,
         })
@@ -163,7 +165,8 @@ impl Host {
         let mut backoff = Backoff::new();
         let (mut age, mut has_raced) = (None, false);
         loop {
-            let host = self.with_yielding(started.elapsed() < self.patience / 2);
+            let host =
+                Self { has_raced, ..self.with_yielding(started.elapsed() < self.patience / 2) };
             let begun = host.begin_aged(age).await;
             // Even if it was refused, the next try is a retry.
             age = begun.as_ref().map(|txn| txn.age()).ok().or(age).or(Some(NEVER_BEGUN));
@@ -251,6 +254,7 @@ impl Host {
             timeout_ms,
             age,
             can_yield: self.can_yield.then_some(true),
+            has_raced: self.has_raced.then_some(true),
             label: self.label.as_deref().map(Into::into),
             traceparent: self.traceparent.as_deref().map(Into::into),
         };

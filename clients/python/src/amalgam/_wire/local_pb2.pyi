@@ -170,20 +170,22 @@ class Refused(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., why: _Optional[str] = ...) -> None: ...
 
 class Begin(_message.Message):
-    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "label", "traceparent")
+    __slots__ = ("tag", "timeout_ms", "age", "can_yield", "has_raced", "label", "traceparent")
     TAG_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     CAN_YIELD_FIELD_NUMBER: _ClassVar[int]
+    HAS_RACED_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     tag: int
     timeout_ms: int
     age: int
     can_yield: bool
+    has_raced: bool
     label: str
     traceparent: str
-    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., age: _Optional[int] = ..., can_yield: _Optional[bool] = ..., has_raced: _Optional[bool] = ..., label: _Optional[str] = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Begun(_message.Message):
     __slots__ = ("tag", "txn", "age", "timeout_ms")

@@ -8,7 +8,10 @@ from typing import Any
 
 from .._caller import AsyncCaller
 from .._id import TxnId
+from .._lineage import OneByOne
 from .._link import Link
+
+_HAS_RACED = 2048
 
 
 class Call(AsyncCaller):
@@ -29,6 +32,7 @@ class Call(AsyncCaller):
         self.is_late = is_late
         #: What the daemon says of its place in a lock's queue.
         self._marks = marks
+        self._one_by_one = OneByOne() if marks & _HAS_RACED else None
         self._timeout_ms = timeout_ms
         #: The innermost call to the same server from within which this one was made.
         self._parent: int | None = None

@@ -1,0 +1,9 @@
+# A Python owner loses an update of its own task if it reads by `gather` or `wait_for`
+
+Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md). Fixed.
+
+**Cause.** The owner took a number only when it called by itself. A read by a helper task so shared none with its write.
+
+**Fix.** It takes the number when it makes the call's coroutine.
+
+**Test.** `test_an_owner_that_reads_by_gather_loses_no_update_of_its_task`.
