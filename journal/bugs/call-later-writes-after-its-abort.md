@@ -4,8 +4,10 @@ Found by an independent check. Fixed.
 
 **Cause.** An abort [stopped tasks and threads](task-writes-after-its-abort.md), but did not know the event loop's timers.
 
-**Fix.** It cancels those that the application's code has set with `call_later` or `call_at`. A callback that sets a timer again is spared, like an endless loop.
+**Fix.** It waits for those that the application's code has set with `call_later` or `call_at`, if they are due within 10 s. It cancels later ones, unless they set themselves again. Timers that only call asyncio are left alone.
 
-**Cost.** Both functions are wrapped in a server with its own state.
+At first it cancelled them all. An independent check showed that one abort then took a rate limiter's permit for good.
 
-**Test.** `test_an_abort_cancels_a_handlers_timers_unless_they_repeat`.
+**Cost.** Both functions are wrapped in a server with its own state, and an abort may keep its locks for 10 s.
+
+**Tests.** `test_an_abort_cancels_a_handlers_timers_unless_they_repeat`, `test_an_abort_waits_for_a_timer_that_is_nearly_due`.

@@ -245,6 +245,13 @@ async def test_an_abort_cancels_a_handlers_timers_unless_they_repeat(cluster):
     assert [it.cancelled() for it in timers] == [True, True, False]
 
 
+async def test_an_abort_waits_for_a_timer_that_is_nearly_due(cluster):
+    async def start(sign):
+        asyncio.get_running_loop().call_later(0.5, lambda: sign.events.append("released"))
+
+    assert (await abort_after(cluster, start)).events == ["released", "ended"]
+
+
 async def test_a_shielded_task_keeps_no_locks_for_ever(cluster, monkeypatch):
     monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
 

@@ -188,15 +188,27 @@ def _note_task(_: Call, offspring: Offspring, __: Any, task: asyncio.Task[Any]) 
 
 
 def _note_timer(call: Call, offspring: Offspring, args: Any, handle: Any) -> Any:
-    """asyncio's own timers end with their tasks, and one that sets itself again is a loop."""
-    starter = sys._getframe(2)
-    if _is_agent(starter) or not offspring.owns(starter) or _is_background(call, offspring):
+    """Others may depend on a timer, as on one that gives a permit back. So a near one is awaited.
+
+    A far one is cancelled, unless it only calls asyncio, or sets itself again.
+    """
+    starter, loop = sys._getframe(2), call._link.loop
+    module = str(getattr(args[1], "__module__", "")) if args[1:] else ""
+    is_asyncios = "asyncio" in module
+    is_posted = starter.f_globals.get("__name__") == "asyncio.events"
+    is_own = is_posted or (not _is_agent(starter) and offspring.owns(starter))
+    if is_asyncios or not is_own or _is_background(call, offspring):
         return handle
     code = getattr(args[1], "__code__", None) if args[1:] else None
-    if not (code and {"call_at", "call_later"} & set(code.co_names)):
-        offspring.add(timer := _Timer(handle), handle.cancelled)
-        if _is_shielded(asyncio.current_task()):
-            _shielded.add(timer)
+    repeats = code and {"call_at", "call_later"} & set(code.co_names)
+    is_near = handle.when() < loop.time() + _DAEMON_WAIT_S
+    if repeats and (not is_near or starter.f_code is code):
+        return handle
+    timer, has_run = _Timer(handle), asyncio.Event()
+    offspring.add(timer, lambda: handle.cancelled() or has_run.is_set())
+    if is_near:
+        _shielded.add(timer)
+        loop.call_at(handle.when() + _POLL_S, has_run.set)
     return handle
 
 
