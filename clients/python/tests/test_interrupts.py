@@ -1,13 +1,11 @@
 """Interrupts, and a handler's `confirm`."""
 
 import asyncio
-import time
 
 import pytest
-from cluster import Cluster
 from mock_daemon import daemon_for, txn
 
-from amalgam import Host, Rejected, Timeout, store
+from amalgam import Rejected, store
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
 
@@ -82,9 +80,3 @@ async def test_a_handler_confirms_within_its_call_and_may_still_reject() -> None
         assert (confirm.txn, confirm.within) == (txn(1), 7)
         daemon.tell(returned=local.Returned(tag=confirm.tag, result=txn_pb2.CallResult(reply=b"")))
         assert (await daemon.result_of(7)).rejected == "no"
-
-
-def test_a_blocking_carry_ends_at_its_deadline(cluster: Cluster) -> None:
-    host = Host(cluster.socket(0), timeout=3)
-    with host, pytest.raises(Timeout), host.transaction() as tx:
-        tx.carry(lambda _: time.sleep(3600), lambda _: None)

@@ -3,7 +3,6 @@
 
 import asyncio
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import httpx
@@ -30,11 +29,10 @@ def test_a_service_without_the_middleware_keeps_nothing_of_a_vetoed_transaction(
         raise Stands
 
 
-def test_a_blocking_carry_in_another_thread_ends_at_its_deadline(cluster):
+def test_a_blocking_carry_ends_at_its_deadline(cluster):
     sends = []
     with Host(cluster.socket(0), timeout=3) as host, suppress(Aborted), host.transaction() as tx:
-        pool = ThreadPoolExecutor()
-        pool.submit(tx.carry, lambda _: sends.append(time.sleep(6)), lambda _: None).result()
+        tx.carry(lambda _: sends.append(time.sleep(6)), lambda _: None)
     if sends:
         raise Stands
 

@@ -12,7 +12,6 @@ from contextlib import AbstractContextManager, contextmanager
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar, Unpack, cast, overload
 
 from . import _strands
-from ._alarm import alarm
 from ._bodies import complete
 from ._bridge import Bridge, background
 from ._callbacks import finished, hide_first_parameter, require_plain
@@ -81,13 +80,8 @@ class Caller:
         receipt: Callable[[T], str | None],
         digest: Callable[[T], str | None] | None = None,
     ) -> T:
-        """See `AsyncCaller.carry`. Only in the main thread does the deadline interrupt `send`."""
-
-        def send_in_time(token: Token) -> T:
-            with alarm(self._bridge, self._caller._deadline):
-                return finished("send", send(token.text))
-
-        return self._carry(send_in_time, receipt, digest)
+        """See `AsyncCaller.carry`. Nothing can interrupt `send`, so give it a timeout."""
+        return self._carry(lambda token: finished("send", send(token.text)), receipt, digest)
 
     def _carry(
         self,
