@@ -16,5 +16,10 @@ So real disks must take less than about 1 MB a second for it to show beside one 
 A server that waits for no force [is now held to the 4 MiB](server-got-far-ahead-of-the-disks.md) that the protocol allows. What is left can happen beside servers that keep to it.
 To hold those back at a second's work was thought through, and not built. A server's replies and votes may rest on its earlier records, so they would have to wait too, and a store would not be heard for most of a checkpoint. To let them release the records instead would help only beside a server that takes no calls.
 
+Since then all servers of a host share those 4 MiB, which is as much as the log writes at a time. A server's further record outside a transaction waits in the daemon, unless it has under 16 KiB on their way. So disks must now take less than about 1 MB a second for this to show, however many servers write. The cost is that a server is not heard while its record waits.
+
+A bound in time would need the disks' speed before the records are taken, and one record of 1 MiB is already too much for slower disks.
+
 ## Tests
+`several_servers_get_no_further_ahead_of_the_disk_than_one` shows what is fixed.
 `a_server_that_writes_faster_than_the_disks_holds_up_no_decision` is expected to fail. It writes straight to the log, with small segments.

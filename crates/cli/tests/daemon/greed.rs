@@ -31,7 +31,7 @@ fn frames(requests: impl IntoIterator<Item: Into<Request>>) -> BytesMut {
     bytes
 }
 
-fn server(cluster: &Fixture, name: &str) -> Probe {
+pub fn server(cluster: &Fixture, name: &str) -> Probe {
     let mut probe = cluster.probe(0);
     assert!(matches!(probe.ask(attach(name)).unwrap(), Notice::Attached(_)));
     probe.send(Ready {}).unwrap();
@@ -233,6 +233,31 @@ fn one_that_waits_for_no_force_gets_no_further_ahead_of_the_disk_than_one_that_d
         let ahead_mib = taken_mib - forced_mib;
         assert!(ahead_mib <= 4, "it is heard with {ahead_mib} MiB on their way");
     }
+}
+
+#[test]
+fn several_servers_get_no_further_ahead_of_the_disk_than_one() {
+    let cluster = Fixture::rigged(1);
+    let servers = ["a", "b", "c", "d"].map(|name| server(&cluster, name));
+    let mut witness = server(&cluster, "witness");
+    let slow = amalgam_lab::faults::Fault::SlowDisk(std::time::Duration::from_secs(60));
+    let _hung = cluster.apply(slow, &[0]).unwrap();
+    let mut records = || witness.status().unwrap().counters["records"];
+    let before = records();
+    for mut server in servers {
+        std::thread::spawn(move || {
+            let write = |lsn| Write { lsn, txn: None, data: vec![7; 1 << 20].into() };
+            (0..4)
+                .try_for_each(|lsn| server.send(write(lsn)))
+                .and_then(|()| server.receive())
+                .is_ok()
+        });
+    }
+    eventually(|| {
+        (records() - before >= 5).then_some(()).ok_or(anyhow::anyhow!("too few are taken"))
+    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(records() - before, 5, "so many MiB are ahead of the next decision");
 }
 
 #[test]

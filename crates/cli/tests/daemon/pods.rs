@@ -324,3 +324,30 @@ fn a_standby_with_a_small_disk_is_not_ready() {
         crate::backup::refused(cluster.directory(), command, "no room");
     });
 }
+
+#[test]
+fn a_server_that_waits_for_no_force_cannot_fill_the_disk() {
+    in_a_site(|site| {
+        let cluster = Fixture::start(1, |mut spec| {
+            spec.settings.segment_bytes = Some(2 << 20);
+            spec
+        });
+        let log = cluster.layout().log(0).display().to_string();
+        let shrink =
+            format!("cp -a {log} kept; mount -t tmpfs -o size=32m log {log}; cp -a kept/. {log}");
+        cluster.during(amalgam_lab::faults::Fault::Kill, &[0], || site.must(&shrink));
+        let _store = crate::backup::start_store(&cluster, 0, "shelf");
+        let mut torrent = crate::greed::server(&cluster, "torrent");
+        let write =
+            |lsn| amalgam_wire::local::Write { lsn, txn: None, data: vec![7; 1 << 17].into() };
+        thread::spawn(move || (0..512).try_for_each(|lsn| torrent.send(write(lsn))).is_ok());
+        let records = || cluster.probe(0).status().unwrap().counters["records"];
+        eventually(|| {
+            let before = records();
+            thread::sleep(std::time::Duration::from_secs(2));
+            anyhow::ensure!(before > 100 && before == records(), "it still writes");
+            Ok(())
+        });
+        crate::standbys::ask(&cluster, 0, "shelf", "key=value");
+    });
+}

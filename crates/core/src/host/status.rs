@@ -92,6 +92,11 @@ impl Host {
         self.log_bytes(session).saturating_sub(self.streams.excess_bytes(session))
     }
 
+    /// Whether the disks have room for a server's next record outside transactions. If not, a driver keeps it.
+    pub fn has_room_for_own_record(&self, session: SessionId, bytes: usize) -> bool {
+        self.streams.has_room_for_own(&self.cx.replicas, &self.cx.config, session, bytes)
+    }
+
     /// From now on, each server's redo leaves room for a checkpoint within so many bytes of the log.
     pub fn allow_log_bytes(&mut self, bytes: u64) {
         self.cx.servers.log_bytes_max = Some(bytes);

@@ -15,10 +15,10 @@ use super::{
     quota::Quota,
 };
 use crate::{
-    SessionId, Time,
+    Config, SessionId, Time,
     context::{Awaiting, Context, Violation},
     ledger::Stream,
-    replica::Ticket,
+    replica::{Replicas, Ticket},
     txn::{Manager, Table},
 };
 
@@ -128,6 +128,16 @@ impl Streams {
         self.cursors.get(&session).map_or(0, Cursor::used_bytes)
     }
 
+    pub fn has_room_for_own(
+        &self,
+        replicas: &Replicas,
+        config: &Config,
+        session: SessionId,
+        bytes: usize,
+    ) -> bool {
+        self.cursors.get(&session).is_none_or(|it| !it.would_fill(replicas, config, bytes as u64))
+    }
+
     pub fn note_live_bytes(&mut self, cx: &Context, session: SessionId, bytes: u64) {
         if let Some(cursor) = self.cursors.get_mut(&session) {
             (cursor.live_bytes, cursor.reserve_bytes) = (bytes, bytes.saturating_mul(2));
@@ -180,6 +190,7 @@ impl Streams {
     /// A server waits for its force before it writes more. So one whose checkpoint does not fit stops
     /// here, while the disks still take everybody else's records.
     fn answer_forces(&mut self, cx: &mut Context) {
+        let room = cx.replicas.room_for_records();
         self.withheld.retain(|&(session, tag)| {
             let Some(cursor) = self.cursors.get_mut(&session) else { return false };
             // A standby may have taken over with a copy that lacks these records. Only the claim will tell.
@@ -187,18 +198,24 @@ impl Streams {
             if matches!(duty, Some(Duty::Claiming | Duty::Standby)) {
                 return true;
             }
-            if cursor.is_out_of_room(cx) {
+            if cursor.is_out_of_room(&cx.config, room) {
                 cursor.ask_for_small_checkpoint(cx, session, self.quota);
             }
-            let must_wait = cursor.is_out_of_room(cx);
+            let must_wait = cursor.is_out_of_room(&cx.config, room);
             if !must_wait {
                 cursor.forces -= 1;
                 cx.notify(session, Forced { tag });
             }
             must_wait
         });
-        let room = cx.replicas.room_for_records();
         self.is_short_of_room = self.cursors.values().any(|it| it.is_short_of_room(cx, room));
+        let left = room.saturating_sub(cx.replicas.backlog_bytes() as u64);
+        for (&session, cursor) in &mut self.cursors {
+            if cursor.is_out_of_room(&cx.config, left) {
+                cursor.ask_for_small_checkpoint(cx, session, self.quota);
+                self.is_short_of_room = true;
+            }
+        }
         if self.wake_at().is_some_and(|at| at <= cx.now) {
             self.asks_for_room_at = cx.now + ROOM_INTERVAL;
             // Guardians say how much room they have when they answer a poll.
@@ -531,8 +548,8 @@ impl Cursor {
 
     /// Whether the disks are nearly full, and its checkpoint is not about to end. One of less than a
     /// segment fits in the log's reserve.
-    fn is_out_of_room(&self, cx: &Context) -> bool {
-        let segment_bytes = u64::from(cx.config.segment_bytes);
+    fn is_out_of_room(&self, config: &Config, room: u64) -> bool {
+        let segment_bytes = u64::from(config.segment_bytes);
         // What it wrote before it was asked may be a diary, which only the checkpoint can free.
         if self.checkpoint.as_ref().map_or(self.bulk_bytes, |it| it.written_bytes) <= segment_bytes
         {
@@ -542,9 +559,14 @@ impl Cursor {
             0 => self.bytes.saturating_sub(self.bulk_bytes),
             known => known,
         };
-        let room = cx.replicas.room_for_records();
         room < 2 * segment_bytes
             && (size > self.bulk_bytes + room + segment_bytes || self.bulk_bytes / 9 * 8 > size)
+    }
+
+    /// A server that waits for no force must be stopped at a record.
+    fn would_fill(&self, replicas: &Replicas, config: &Config, bytes: u64) -> bool {
+        let left = replicas.room_for_records().saturating_sub(replicas.backlog_bytes() as u64);
+        left < bytes && self.is_out_of_room(config, left)
     }
 
     /// Waiting until the stream has doubled keeps the cost of checkpoints in step with the writes.

@@ -38,6 +38,8 @@ pub struct Guard {
     /// The connections of each.
     processes: FxHashMap<i32, usize>,
     turn: u64,
+    /// Of all servers.
+    own_records: OwnRecords,
 }
 
 /// One admitted connection.
@@ -75,6 +77,7 @@ impl Guard {
             users: FxHashMap::default(),
             processes: FxHashMap::default(),
             turn: 0,
+            own_records: OwnRecords::default(),
             host: 0,
             access,
             limits,

@@ -25,6 +25,8 @@ const RECORD_OVERHEAD_BYTES: usize = 64;
 /// The protocol has a server wait for a force once in so many bytes of its own records. One that does
 /// not is made to, since every decision of its host waits behind them.
 const OWN_BYTES_MAX: usize = 4 << 20;
+/// So much of them does not wait for those of other servers.
+const OWN_BYTES_MIN: usize = 16 << 10;
 
 /// Callers are pushed back before they can make a server's buffers this large. So the rest is what
 /// the server has asked for itself, and it may ask for no more until it has read some.
@@ -70,6 +72,22 @@ impl Guard {
         self.charge_effort(client, effort)
     }
 
+    /// The core has taken a record outside transactions into this batch.
+    pub fn note_own_record(&mut self, client: &mut Client, batch: u64, bytes: usize) {
+        client.own_records.add(batch, bytes);
+        self.own_records.add(batch, bytes);
+    }
+
+    pub fn note_settled(&mut self, replicas: &Replicas) {
+        self.own_records.bytes_after(replicas.settled_batches());
+    }
+
+    /// Whether such a record may get ahead of the host's next decision. The log writes no more than
+    /// [`OWN_BYTES_MAX`] at a time, so the servers lose nothing by sharing that.
+    pub fn has_turn_at_log(&self, client: &Client, bytes: usize) -> bool {
+        self.own_records.bytes <= OWN_BYTES_MAX || client.own_records.bytes + bytes <= OWN_BYTES_MIN
+    }
+
     fn charge_effort(&mut self, client: &Client, effort: usize) -> usize {
         if effort > 0 {
             let owed = (self.turn, self.owed_by(&self.users[&client.identity.uid]) + effort);
@@ -88,6 +106,12 @@ pub(super) struct OwnRecords {
 }
 
 impl OwnRecords {
+    fn add(&mut self, batch: u64, bytes: usize) {
+        let earlier = self.batches.pop_back_if(|(last, _)| *last == batch).map_or(0, |it| it.1);
+        self.batches.push_back((batch, earlier + bytes));
+        self.bytes += bytes;
+    }
+
     fn bytes_after(&mut self, settled: u64) -> usize {
         while let Some((_, bytes)) = self.batches.pop_front_if(|(batch, _)| *batch <= settled) {
             self.bytes -= bytes;
@@ -97,14 +121,6 @@ impl OwnRecords {
 }
 
 impl Client {
-    /// The core has taken a record of its own into this batch.
-    pub fn note_own_record(&mut self, batch: u64, bytes: usize) {
-        let own = &mut self.own_records;
-        let earlier = own.batches.pop_back_if(|(last, _)| *last == batch).map_or(0, |it| it.1);
-        own.batches.push_back((batch, earlier + bytes));
-        own.bytes += bytes;
-    }
-
     /// Whether it must wait for the log, which drains without its help, or must first read.
     pub fn is_held_back(&mut self, replicas: &Replicas) -> bool {
         if replicas.backlog_bytes() < BACKLOG_BYTES_MAX {

@@ -21,7 +21,7 @@ use amalgam_core::{Input, Outbox, Recipient, SessionId, Time};
 use amalgam_wire::{
     Shares,
     frame::Framed,
-    local::{Notice, Refused},
+    local::{Notice, Refused, Write},
 };
 use bytes::BytesMut;
 use mio::event::Event;
@@ -76,6 +76,9 @@ struct Session {
     received: BytesMut,
     served: Taken,
     hearing: Hearing,
+    /// Its next request, if that is a record outside transactions which the log cannot take yet.
+    parked: Option<Write>,
+    has_hung_up: bool,
     /// Nothing more is said, and it ends once all is written.
     closing: bool,
 }
@@ -159,8 +162,19 @@ impl Sessions {
             let stream = Stream::new(socket, Source::Session(id.0), &turn.poller)?;
             let (received, hearing) = (BytesMut::new(), Hearing::Idle);
             let served = Taken::default();
-            self.open
-                .insert(id, Session { stream, client, received, served, hearing, closing: false });
+            self.open.insert(
+                id,
+                Session {
+                    stream,
+                    client,
+                    received,
+                    served,
+                    hearing,
+                    parked: None,
+                    has_hung_up: false,
+                    closing: false,
+                },
+            );
         }
         Ok(())
     }
@@ -196,6 +210,7 @@ impl Sessions {
         if event.is_writable() {
             self.due.push(id);
         }
+        session.has_hung_up |= event.is_read_closed();
         if let Hearing::Waiting { has_more } = &mut session.hearing {
             *has_more = true;
             return;

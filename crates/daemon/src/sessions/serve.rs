@@ -3,7 +3,7 @@
 use amalgam_core::{Host, Input, Output, SessionId};
 use amalgam_wire::{
     Abort, Reason,
-    local::{Call, Cancel, Finished, Issue, Notice, Refused, Reloaded, Request},
+    local::{Call, Cancel, Finished, Issue, Notice, Refused, Reloaded, Request, Write},
 };
 
 use super::{Hearing, Sessions};
@@ -21,6 +21,7 @@ impl Sessions {
     pub fn serve(&mut self, host: &mut Host, turn: &Turn) {
         let mut waiting = std::mem::take(&mut self.waiting);
         let share = self.guard.begin_turn(waiting.len());
+        self.guard.note_settled(host.replicas());
         self.shares.retain(|_, shares| shares.is_fresh(turn.now));
         let mut served = Vec::new();
         waiting.retain(|&id| {
@@ -41,8 +42,15 @@ impl Sessions {
 
     /// Whether another turn would serve somebody.
     pub fn has_work(&mut self, host: &Host) -> bool {
+        self.guard.note_settled(host.replicas());
         self.waiting.iter().any(|id| {
-            self.open.get_mut(id).is_some_and(|it| !it.client.is_held_back(host.replicas()))
+            self.open.get_mut(id).is_some_and(|it| {
+                let is_taken = |write: &Write| {
+                    host.has_room_for_own_record(*id, write.data.len())
+                        && self.guard.has_turn_at_log(&it.client, write.data.len())
+                };
+                it.parked.as_ref().is_none_or(is_taken) && !it.client.is_held_back(host.replicas())
+            })
         })
     }
 
@@ -61,11 +69,15 @@ impl Sessions {
             let must_wait = effort >= share
                 || !self.guard.has_turn(client)
                 || client.is_held_back(host.replicas());
-            if before > 0 && must_wait {
+            if (before > 0 || session.parked.is_some()) && must_wait {
                 return Ok(if effort > 0 { Progress::Some } else { Progress::None });
             }
             let mut steps = 0;
-            let request = Request::read_counting(&mut session.received, &mut steps);
+            let was_parked = session.parked.is_some();
+            let request = match session.parked.take() {
+                Some(write) => Ok(Some(write.into())),
+                None => Request::read_counting(&mut session.received, &mut steps),
+            };
             effort += self.guard.spend_on_reading(client, steps);
             let Some(mut request) = request.map_err(|it| it.to_string())? else {
                 session.hearing = Hearing::Idle;
@@ -74,9 +86,21 @@ impl Sessions {
                 }
                 break;
             };
-            let frame_bytes = before - session.received.len();
-            session.served.note(frame_bytes, &mut session.received);
-            effort += self.guard.spend(client, &request, frame_bytes);
+            if !was_parked {
+                let frame_bytes = before - session.received.len();
+                session.served.note(frame_bytes, &mut session.received);
+                effort += self.guard.spend(client, &request, frame_bytes);
+            }
+            if let Request::Write(write @ Write { txn: None, .. }) = &mut request {
+                let has_room = host.has_room_for_own_record(id, write.data.len());
+                if !has_room && session.has_hung_up {
+                    return Err("it has gone, and the disks have no room for its records".into());
+                }
+                if !has_room || !self.guard.has_turn_at_log(client, write.data.len()) {
+                    session.parked = Some(std::mem::take(write));
+                    return Ok(if effort > 0 { Progress::Some } else { Progress::None });
+                }
+            }
             self.make_room(id, &request, host, turn.now);
             let client = &mut self.open.get_mut(&id).expect("only a flush removes one").client;
             let log_bytes = match &request {
@@ -164,7 +188,7 @@ impl Sessions {
         };
         host.handle(turn.now, Input::Request(id, request));
         if let (Some(bytes), Some(session)) = (own_bytes, self.open.get_mut(&id)) {
-            session.client.note_own_record(host.replicas().last_batch(), bytes);
+            self.guard.note_own_record(&mut session.client, host.replicas().last_batch(), bytes);
         }
         match waits.and_then(|before| Some((before, host.waits_of(id), self.open.get(&id)?))) {
             Some((before, held, it)) if held.of_server > before => {
