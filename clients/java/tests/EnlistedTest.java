@@ -104,6 +104,15 @@ public class EnlistedTest extends PostgresFixture {
     assertEquals("FAILURE", ending(database, BILL));
   }
 
+  /** Open: journal/bugs/java-outside-migration-is-taken-for-a-restore.md. */
+  @Test
+  public void expectedToFailTableMayBeMadeAnewOnTheConnectionThatWasEnlisted() throws Exception {
+    var database = register(newPostgres());
+    assertEquals("committed", ending(database, BILL));
+    run(opened.get(0), "DROP TABLE bills; CREATE TABLE bills (n BIGINT)");
+    assertEquals("it should commit", "FAILURE", ending(database, BILL));
+  }
+
   @Test
   public void secondBranchThatVanishesBehindBrokenLinkIsNoticedAfterRestart() throws Exception {
     var database = register(newPostgres());

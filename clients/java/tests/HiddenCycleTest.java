@@ -181,7 +181,7 @@ public class HiddenCycleTest extends PostgresFixture {
     manager.begin();
     store("add");
     final var outer = manager.suspend();
-    manager.setTransactionTimeout(20);
+    manager.setTransactionTimeout(4);
     manager.begin();
     var abort = assertThrows(AbortedException.class, () -> store("add"));
     manager.rollback();
@@ -307,7 +307,7 @@ public class HiddenCycleTest extends PostgresFixture {
   /** Open: journal/bugs/java-waits-that-mariadb-hides.md. */
   @Test
   public void expectedToFailCycleThroughAlterTableIsCalledDeadlock() throws Exception {
-    assertEquals("the right answer is DEADLOCK", "CONFLICT", cycleThroughAlterTable(20));
+    assertEquals("the right answer is DEADLOCK", "CONFLICT", cycleThroughAlterTable(8));
   }
 
   @Test

@@ -1,5 +1,6 @@
 import static org.junit.Assert.assertEquals;
 import static org.junit.Assert.assertThrows;
+import static org.junit.Assert.assertTrue;
 
 import java.lang.reflect.InvocationHandler;
 import java.sql.SQLException;
@@ -55,17 +56,29 @@ public class SwitchoverTest extends Fixture {
   }
 
   @Test
-  public void closeLeavesNoCommitOfThePoolsOwnPrepared() throws Exception {
+  public void closeWaitsForThePoolsOwnCommit() throws Exception {
     amalgam.close();
     switchOver();
     var prepared = new CompletableFuture<Object>();
+    var wentOn = new CompletableFuture<Object>();
     Hooks slow =
-        point -> Thread.sleep(point.equals("after-prepare") && prepared.complete(0) ? 500 : 0);
+        point -> {
+          if (point.equals("after-prepare") && prepared.complete(0)) {
+            Thread.sleep(500);
+            wentOn.complete(0);
+          }
+        };
     try (var second = Rig.connect(0)) {
       reopen(second, Hooks.around(XADataSource.class, primary, slow));
       result(prepared);
     }
-    assertEquals(List.of(), Rig.sql("XA RECOVER"));
+    boolean hasWaited = wentOn.isDone();
+    // A vote that is late leaves its branch to recovery all the same.
+    try (var third = Rig.connect(0)) {
+      reopen(third, primary).getConnection().close();
+      Rig.awaitNothingPrepared();
+    }
+    assertTrue(hasWaited);
   }
 
   @Test

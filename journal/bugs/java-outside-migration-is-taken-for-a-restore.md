@@ -1,0 +1,13 @@
+# A Java program is refused after a migration has made one of its PostgreSQL tables anew, outside its pools and transactions
+
+Found by an independent check. Open.
+
+**How it shows.** A table has a commit of an enlisted connection. That connection then drops and makes it outside JTA. Transactions abort as `failure` until somebody runs the statement that the error gives. A migration tool beside a pool has the same effect. Nothing is lost.
+
+**Cause.** It is the cost of [noticing a restored table](java-enlisted-restored-table-is-served.md). Those statements pass through no code of ours, a restore sends the same, and PostgreSQL does not say which session has made a table.
+
+**What was rejected.** To accept a new table while it is empty, since a restored one is empty at first. To undo that fix, since its bug lost commits in silence.
+
+**Way around.** Replace the table in a JTA transaction, or through a pool.
+
+**Test,** which is expected to fail: `expectedToFailTableMayBeMadeAnewOnTheConnectionThatWasEnlisted`.
