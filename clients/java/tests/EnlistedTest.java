@@ -216,4 +216,13 @@ public class EnlistedTest extends PostgresFixture {
       Rig.startDatabase();
     }
   }
+
+  /** Open: journal/bugs/java-waits-outside-the-pools-are-not-seen.md. */
+  @Test
+  public void expectedToFailCycleThroughEnlistedConnectionIsBroken() throws Exception {
+    var database = register(Rig.mariadb());
+    var update = "UPDATE cells SET n = n + 1 WHERE name = '" + cell + "'";
+    var endings = cycle(() -> branch(database, update), () -> store("add"), 20);
+    assertEquals("one should be a DEADLOCK", "TIMEOUT committed", endings);
+  }
 }
