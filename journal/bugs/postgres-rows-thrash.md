@@ -1,6 +1,6 @@
 # Rows that many wanted in PostgreSQL thrashed for as long as the load lasted
 
-New. Open on hosts that are short of CPU.
+Fixed but for hosts that are short of CPU. Open.
 Found by the audit.
 
 ## How it showed

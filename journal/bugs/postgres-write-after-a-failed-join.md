@@ -3,7 +3,7 @@
 Left by [the fix for requests that hear nothing](postgres-write-long-after-an-abort.md). Open.
 
 ## How it shows
-- A request is told that its join has failed, or itself rolls back its writes. It writes again without a join: over 10 s later, or on a new connection once the first has closed.
+- A request is told that its join has failed, or itself rolls back. It writes again without a join: over 10 s later, or on a new connection once the first has closed.
 - The proxy restarts between a request's join and such a write, and so has forgotten the join.
 - The same 10 s also hold for a request that has heard nothing, if Linux does not show the proxy its process, unless its connection is still open and the writing one has joined too. They hold for all until an upgrade from 0.2.0 is finalized.
 

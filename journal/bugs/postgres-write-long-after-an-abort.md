@@ -3,13 +3,17 @@
 Found by an independent check. Fixed.
 
 ## How it showed
-A request's join ends well, and its transaction aborts. Over 10 s later the request writes again, and that commits by itself. A service without a pool need not wait, if it has closed the connection that joined.
+A request's joined `COMMIT` succeeds, and its transaction aborts. Over 10 s later the request writes again, and that commits by itself. A service without a pool need not wait, if it has closed the connection that joined.
 
 ## The cause
 The proxy did not know when a request was over. Most aborted ones have long been answered, so it could count them only for a short time.
 
 ## The fix
 The host of a token's issuer now tells the proxy when the response has arrived. A join that has ended well counts until then, on every connection of its process. If that news never comes, it counts for as long as the process runs. [The decision](../postgres-unjoined-writes.md) has the options, and [some cases are left](postgres-write-after-a-failed-join.md).
+
+## What the fix broke
+An independent check found both, and both are mended.
+- A reader's `ROLLBACK` counted as ending well, so one 404 without a receipt refused its process's writes for good. Now only a `COMMIT` does.
 
 ## What it costs
 One more message for each token that a PostgreSQL service redeems, which nobody waits for. A TCP connection's first joined `COMMIT` waits while its process is looked up in `/proc`.

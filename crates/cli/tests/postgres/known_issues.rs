@@ -26,7 +26,12 @@ async fn a_deferred_constraint_may_wait_until_its_deadline() {
     sql(&holder, 1, "SELECT FROM cells WHERE id = 0 FOR UPDATE").await.unwrap();
     let commit = fleet.commit("INSERT INTO notes VALUES (0)");
     let ended = tokio::time::timeout(crate::fleet::LIMIT / 2, commit).await;
-    assert!(ended.is_err(), "it aborted long before its deadline");
+    let reason = ended.ok().map(|it| it.expect_err("it did not wait").reason());
+    assert_ne!(
+        reason,
+        Some(Some(amalgam::Reason::Conflict)),
+        "it aborted long before its deadline"
+    );
 }
 
 // Known issue: journal/bugs/postgres-sharer-of-an-unknown-row.md

@@ -218,13 +218,7 @@ impl Session {
                     (Some(work), Some(Failure::Statement(it))) => {
                         _ = work.abort(Error::veto(it)).await
                     }
-                    (Some(work), _) => {
-                        let goes_on = work.roll_back().await;
-                        if goes_on == Ok(true) {
-                            self.joins.end_well().await;
-                        }
-                        ended = goes_on.map(drop);
-                    }
+                    (Some(work), _) => ended = work.roll_back().await,
                     (None, _) => {}
                 }
                 self.end(false);

@@ -44,7 +44,7 @@ struct Request {
 struct Join {
     request: Request,
     ended_at: Instant,
-    /// Its client has heard nothing of an abort.
+    /// Its client's `COMMIT` has succeeded.
     has_ended_well: bool,
     origin: Arc<Origin>,
     connection: Weak<()>,
@@ -87,7 +87,7 @@ impl Join {
 
     /// False if it never will be. The news of a response may come after that of an abort.
     async fn wait_until_over(self) -> bool {
-        let may_be_answered = self.is_misled();
+        let may_be_answered = self.is_misled() || self.is_undecided();
         let Request { mut is_asked, mut is_answered, .. } = self.request;
         tokio::select! {
             true = async { is_asked.wait_for(Option::is_some).await.is_ok_and(|it| *it == Some(true)) } => true,

@@ -80,8 +80,7 @@ impl Work {
 
     /// A joined transaction goes on if it has written nothing here, and its service may respond with what it has read.
     /// So this fails if the call has, as it does in a run that a rollback of its machine has repeated.
-    /// False if the client has given up writes, and so knows that the transaction aborts.
-    pub async fn roll_back(self) -> Result<bool> {
+    pub async fn roll_back(self) -> Result<()> {
         _ = self.verdict.send(Err(Error::rejected("a client of the database rolled back")));
         match self.call.await {
             Err(error)
@@ -91,8 +90,7 @@ impl Work {
             {
                 Err(error)
             }
-            Err(Error::Rejected(_)) => Ok(true),
-            _ => Ok(!self.sql.part.may_have_written()),
+            _ => Ok(()),
         }
     }
 

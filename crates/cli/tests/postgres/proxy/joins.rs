@@ -369,10 +369,12 @@ async fn a_request_that_outlasts_its_abort_commits_nothing_by_itself() {
         abort_before_the_response(&fleet, &connect(end).await, end).await;
     }
     tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    for client in [pooled, connect("COMMIT").await, connect("ROLLBACK").await] {
+    for client in [pooled, connect("COMMIT").await] {
         assert_eq!(ask(&client, &bump(1)).await, REFUSED, "it committed by itself");
     }
     expect(&connect("migrate").await, &[(&bump(1), ""), (&get(1), "1")]).await;
+    // A request that has given up, as for a 404, has committed nothing to which this could be the other half.
+    expect(&connect("ROLLBACK").await, &[(&bump(1), "")]).await;
 }
 
 #[tokio::test]
