@@ -14,6 +14,7 @@ The host of a token's issuer now tells the proxy when the response has arrived. 
 ## What the fix broke
 An independent check found both, and both are mended.
 - A reader's `ROLLBACK` counted as ending well, so one 404 without a receipt refused its process's writes for good. Now only a `COMMIT` does.
+- A handler that gets its token from `carry` is its own issuer, so its second commit stood alone. Such a response is now reported when the handler replies. An owner on the proxy's host may be the client too, so its join counts until it decides. The test is `a_handlers_write_after_its_carry_does_not_commit_by_itself`.
 
 ## What it costs
 One more message for each token that a PostgreSQL service redeems, which nobody waits for. A TCP connection's first joined `COMMIT` waits while its process is looked up in `/proc`.

@@ -132,6 +132,8 @@ pub(super) struct Calls {
     bearer_results: BTreeMap<u64, CallResult>,
     /// What to tell a token's bearer once its response has arrived.
     pub listeners: BTreeMap<u64, (HostId, amalgam_wire::peer::Recalled)>,
+    /// The same where a handler has that response, by the handler's call. Its own request goes on until it replies.
+    pub recalled: BTreeMap<u64, Vec<(HostId, amalgam_wire::peer::Recalled)>>,
     pub lineages: Lineages,
 }
 

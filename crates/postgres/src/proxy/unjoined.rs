@@ -38,6 +38,8 @@ struct Request {
     is_answered: Receiver<bool>,
     /// Until an upgrade from an earlier release is finalized, no answer is reported.
     is_reported: bool,
+    /// Its owner is on this host. So that may be the client itself, which goes on after the response.
+    may_be_owner: bool,
 }
 
 #[derive(Clone)]
@@ -64,7 +66,8 @@ impl Join {
     fn may_go_on(&self) -> bool {
         let Request { is_asked, is_answered, .. } = &self.request;
         let lives = || self.origin.is_running().unwrap_or_else(|| self.is_connected());
-        let is_over = *is_answered.borrow() || *is_asked.borrow() == Some(true);
+        let is_awaited = self.request.may_be_owner && self.is_undecided();
+        let is_over = *is_answered.borrow() && !is_awaited || *is_asked.borrow() == Some(true);
         !is_over && (self.is_fresh() || self.is_misled() && lives())
     }
 
@@ -88,7 +91,10 @@ impl Join {
     /// False if it never will be. The news of a response may come after that of an abort.
     async fn wait_until_over(self) -> bool {
         let may_be_answered = self.is_misled() || self.is_undecided();
-        let Request { mut is_asked, mut is_answered, .. } = self.request;
+        let Request { mut is_asked, mut is_answered, may_be_owner, .. } = self.request;
+        if may_be_owner {
+            _ = is_asked.wait_for(Option::is_some).await;
+        }
         tokio::select! {
             true = async { is_asked.wait_for(Option::is_some).await.is_ok_and(|it| *it == Some(true)) } => true,
             true = async { is_answered.wait_for(|&it| it).await.is_ok() }, if may_be_answered => true,
@@ -120,6 +126,7 @@ impl Joins {
             is_answered: sql.adapter.requests.watch(token),
             // Both came with the same version of the daemons' protocol.
             is_reported: sql.has_lineage(),
+            may_be_owner: sql.id().birth == sql.adapter.place.host,
         });
     }
 

@@ -1,6 +1,11 @@
 //! What ends with a join, and what the calls of one transaction may do to each other.
 
-use amalgam::Caller;
+use std::sync::Arc;
+
+use amalgam::{
+    Bytes, Caller, Style,
+    server::{Server, serve},
+};
 use amalgam_postgres::tokio_postgres::Client;
 
 use super::{Proxy, ask, compared, joined, sessions::expect};
@@ -384,11 +389,38 @@ async fn an_aborted_request_stops_no_job_of_its_program() {
     expect(&job, &[(&format!("BEGIN; {}", bump(1)), "")]).await;
     joined(&*fleet.begin().await, &requests, "COMMIT").await.unwrap();
     assert_eq!(ask(&job, "COMMIT").await, "", "the job's write was refused");
-    // Nor does an owner that is slow to decide, on any host.
-    for host in &fleet.hosts[..2] {
+    // Nor does an owner that is slow to decide, unless it may be that very program.
+    for (host, answer) in fleet.hosts.iter().zip(["", REFUSED]) {
         let txn = host.begin().await.unwrap();
         joined(&txn, &requests, &format!("{}; COMMIT", bump(0))).await.unwrap();
-        expect(&requests, &[(&bump(1), "")]).await;
+        expect(&requests, &[(&bump(1), answer)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_handlers_write_after_its_carry_does_not_commit_by_itself() {
+    struct Billing(Arc<Client>);
+
+    impl Server for Billing {
+        async fn handle(&self, txn: Caller, _: Bytes) -> amalgam::Result<Bytes> {
+            joined(&txn, &self.0, &format!("{}; COMMIT", bump(0))).await?;
+            Ok(ask(&self.0, &bump(1)).await.into())
+        }
+    }
+
+    let (fleet, proxy) = Proxy::start().await;
+    let client = Arc::new(proxy.connect().await);
+    let start = |_| std::future::ready(Ok(Billing(client.clone())));
+    let request = async {
+        fleet.wait_for_servers(3, 2).await;
+        let txn = fleet.begin().await;
+        assert_eq!(txn.call(3, "billing", "").await.unwrap(), REFUSED, "it committed by itself");
+        txn.abort();
+        expect(&client, &[(&bump(1), "")]).await;
+    };
+    tokio::select! {
+        () = request => {}
+        Err(error) = serve(fleet.cluster.socket(3), "billing", Style::Stateless, start) => panic!("{error}"),
     }
 }
 

@@ -60,7 +60,12 @@ impl Branch {
             _ if recall.has_receipt || planted!("no-receipt") => {
                 *presented = Presented::WithReceipt;
                 if let Some((host, news)) = self.calls.listeners.remove(&call.stamp.sequence) {
-                    cx.send(host, news);
+                    match call.caller.within() {
+                        Some(handler) => {
+                            self.calls.recalled.entry(handler).or_default().push((host, news))
+                        }
+                        None => cx.send(host, news),
+                    }
                 }
                 self.close_token_if_done(cx, shared, call.stamp);
             }
