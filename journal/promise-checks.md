@@ -72,7 +72,7 @@ These runs had debug builds of that commit or a little later, and four cores tha
 | `failover_after_the_last_resort` | 1 of 2 | **A new bug.** Three exact copies of the log that was kept raised the alert about lost commits. A script that keeps the ward busy as its guardians die shows that in 2 runs of 2, and not with an idle ward |
 | `cycles`, `birth_host_and_participant_lost`, `forgotten_locks`, `no_majority`, `cycles_beside_cut_links`, `machines_are_replaced` | 0 of 1 each | Their earlier failures stay unexplained |
 
-**The power loss under the standard mix,** as in `replay/power_loss.rs`, took 14, 19 and 20 s to commit all that it had held up. With a hottest key of 2 a second it took 2.9 to 3.4 s. Either way the first commit came within 1.8 s. So the rest is the hot key's backlog, and that test cannot have a limit of 5 s on a crowded machine.
+**The power loss under the standard mix,** as in `replay/power_loss.rs`, took 14, 19 and 20 s to commit all that it had held up. With a hottest key of 2 a second it took 2.9 to 3.4 s. Either way the first commit came within 1.8 s. With no fault at all, but beside two other clusters, that mix had a p99 of 35 s. So the rest is the hot key's backlog, and that test cannot have a limit of 5 s on a crowded machine.
 
 ## The fixes after 1b8ef2bc
 **Outside reproducers, at bf3bc638,** with a debug build beside the whole test suite: none of the 216 shows its bug, and all their controls pass. A few still get only a refusal or a better message. Of 14 older ones 13 pass, and the other needs a binary of 7223469.
