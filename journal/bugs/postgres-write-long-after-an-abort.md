@@ -17,7 +17,7 @@ An independent check found both, and both are mended.
 - A handler that gets its token from `carry` is its own issuer, so its second commit stood alone. Such a response is now reported when the handler replies. An owner on the proxy's host may be the client too, so its join counts until it decides. The test is `a_handlers_write_after_its_carry_does_not_commit_by_itself`.
 
 ## What it costs
-One more message for each token that a PostgreSQL service redeems, which nobody waits for. A TCP connection's first joined `COMMIT` waits while its process is looked up in `/proc`.
+One more message for each token that a PostgreSQL service redeems, which nobody waits for. A TCP connection's first joined `COMMIT` waits while its process is looked up in `/proc`, unless it has logged in with `refused`. Reading the table of sockets took 40 ms on a crowded machine.
 And one abort between a join's end and its response [refuses that process's unmarked writes for good](one-abort-refuses-a-programs-other-writes.md).
 
 ## Tests

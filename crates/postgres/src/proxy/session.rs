@@ -362,7 +362,8 @@ impl Session {
                 self.fatal = Box::pin(self.variables.settle(&self.proxy, values)).await.err();
             }
         }
-        if committed.is_ok() {
+        // One that refuses its other writes anyway need not be looked up.
+        if committed.is_ok() && !self.variables.has_refused_unjoined_writes_at_login() {
             self.joins.end_well().await;
         }
         self.end(committed.is_ok());

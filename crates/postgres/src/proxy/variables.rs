@@ -128,6 +128,10 @@ impl Variables {
         self.settings().0.get(UNJOINED_WRITES).map(|it| it == "allowed")
     }
 
+    pub fn has_refused_unjoined_writes_at_login(&self) -> bool {
+        self.at_login.settings.0.get(UNJOINED_WRITES).is_some_and(|it| it == "refused")
+    }
+
     /// The level of a transaction that asks for none.
     pub fn isolation(&self) -> &str {
         self.settings().0.get("default_transaction_isolation").unwrap_or(&self.isolation)
