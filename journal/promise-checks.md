@@ -87,6 +87,7 @@ Nor has anybody attacked Java's last seven repairs, Rust's doors, outcomes after
 At a load average of over 100, two tests of `replay/power_loss.rs` took 16 and 19 s where 5 are allowed. One of them then took 2.5 s alone, and both passed at a load of 35. The cause was not traced further.
 
 The adapter's leads were followed later. Three held: [a lost update](bugs/postgres-generated-key-hides-a-lost-update.md), [an unlocked read](bugs/postgres-unlocked-read-misses-an-heir.md) and [the unset setting](bugs/postgres-unset-setting-reads-as-empty.md).
+An unlocked `UPDATE` waited for a rolled-back `INSERT` in six forms, Knex committed after a failed nested transaction, and a held cursor of 300 MB was refused. By reading, the veto of two calls that scan and insert, and the `ROLLBACK` that fails, are as the manual says.
 
 Leads that nobody had followed:
 - Lowering `log_mib` under a running store may close it at each write. A service does not fail over from a full disk or a crash loop.

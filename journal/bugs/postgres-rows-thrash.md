@@ -50,5 +50,7 @@ These pairs ran side by side, in debug builds, on 32 cores at a load average of 
 | 21 | only the first, with 200 ms for the cancel | 328, 319 | 402, 414 | 284, 245 |
 | 21 | all three | 272, 296 | 501, 222 | 215, 571 |
 | 22 | all three | 196, 210 | 486, 301 | 272, 534 |
+| 21 | all three, on 8 cores each at a load of 115 | 237, 277 | 565, 227 | 247, 519 |
+| 22 | the same | 276, 263 | 415, 213 | 263, 598 |
 
 So more cycles end before their deadlines, but **that does not end the thrashing:** in no run did any work after the stall commit in time. Left to try: count readers in a row's queue, and have its waits make birth hosts hold work back, as a store's do. Only the audit shows the bug, and no expected failure does.
