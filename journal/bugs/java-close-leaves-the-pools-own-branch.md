@@ -8,4 +8,4 @@ Found by `poolWatchesTheNewPrimary`, which failed once beside a load. Fixed.
 
 **Fix.** `close` waits for it, for up to 5 s, and lets no other begin.
 
-**Test.** `closeWaitsForThePoolsOwnCommit`. Its first form demanded that nothing was prepared after `close`, and failed once at a load average of about 100. That did not recur in 16 runs. By the code, a vote that takes over 3 s or a commit of over 5 s leaves the branch to the next start, like any other.
+**Test.** `closeWaitsForThePoolsOwnCommit`. Its first form demanded that nothing was prepared after `close`, and failed once at a load average of about 100. That did not recur in 16 runs. By the code, a vote that takes over 3 s or a commit of over 5 s leaves the branch to the next start, like any other. So it now demands that only if all took under 3 s.

@@ -337,7 +337,9 @@ public class SearchTest extends Fixture {
   @Test
   public void expectedToFailHiddenSearchBesideOneThatNeverRunsKeepsWritersOut() throws Exception {
     hideSearchBehindView(SEARCH);
-    var search = "SELECT n FROM front /* MATCH (x) AGAINST ('y') */";
+    Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
+    var never = "IF 0 THEN " + SEARCH.replace("memos", "letters") + "; END IF";
+    var search = "BEGIN NOT ATOMIC " + never + "; SELECT n FROM front; END";
     var failure = assertThrows(AssertionError.class, () -> assertKeepsWritersOut(own, search));
     assertEquals(search, failure.getMessage());
   }

@@ -68,17 +68,20 @@ public class SwitchoverTest extends Fixture {
             wentOn.complete(0);
           }
         };
+    final long began = System.nanoTime();
     try (var second = Rig.connect(0)) {
       reopen(second, Hooks.around(XADataSource.class, primary, slow));
       result(prepared);
     }
     boolean hasWaited = wentOn.isDone();
-    // A vote that is late leaves its branch to recovery all the same.
+    // A vote that takes 3 s leaves its branch to recovery all the same.
+    var left = System.nanoTime() - began < 3e9 ? Rig.sql("XA RECOVER") : List.of();
     try (var third = Rig.connect(0)) {
       reopen(third, primary).getConnection().close();
       Rig.awaitNothingPrepared();
     }
     assertTrue(hasWaited);
+    assertEquals(List.of(), left);
   }
 
   @Test
