@@ -1,4 +1,4 @@
-# A Java cycle through a connection that the program enlists itself lasts until a deadline
+# A Java cycle lasts until a deadline if an enlisted connection and another resource's wait for each other
 
 Known from the manual, and reproduced by its test. Open.
 
@@ -6,7 +6,9 @@ Known from the manual, and reproduced by its test. Open.
 
 **Cause.** Only a pool labels its sessions and watches their statements. Of an unknown resource, [nothing can be seen](java-enlisted-resource-is-not-watched.md).
 
-**Left to try.** With MariaDB's and PostgreSQL's drivers, label an enlisted session as a pool does, and watch it as one that was unwrapped. That has not been attempted.
+**What was fixed.** A resource that has receipts knows its branches' session numbers, and reports the waits among them: `cycleThroughEnlistedConnectionsIsBroken`. That costs one more connection, a query for each MariaDB branch, and one every 50 ms while two branches are over half a second old. MariaDB's user needs `PROCESS`.
+
+**What was rejected.** Labels that other resources could see. A pool's are locks of the session, which its reset removes. On the program's own connection, one that a failed end leaves behind would name a wrong blocker, and could make a false victim.
 
 **Way around.** Use `dataSource`.
 

@@ -217,12 +217,28 @@ public class EnlistedTest extends PostgresFixture {
     }
   }
 
+  @Test
+  public void cycleThroughEnlistedConnectionsIsBroken() throws Exception {
+    var update = "UPDATE cells SET n = n + 1 WHERE name = '" + cell + "'";
+    for (XADataSource database : List.of(Rig.mariadb(), postgres(url))) {
+      resource = amalgam.register(Rig.newCell(), () -> Rig.handle(database));
+      var lock = database instanceof MariaDbDataSource ? update : "LOCK " + cell;
+      assertEquals("DEADLOCK committed", cycle(() -> branch(database, lock), () -> store("add")));
+    }
+  }
+
   /** Open: journal/bugs/java-waits-outside-the-pools-are-not-seen.md. */
   @Test
-  public void expectedToFailCycleThroughEnlistedConnectionIsBroken() throws Exception {
-    var database = register(Rig.mariadb());
-    var update = "UPDATE cells SET n = n + 1 WHERE name = '" + cell + "'";
-    var endings = cycle(() -> branch(database, update), () -> store("add"), 20);
+  public void expectedToFailCycleThroughConnectionsOfTwoResourcesIsBroken() throws Exception {
+    Callable<?> update =
+        () -> {
+          var own = connect(Rig.mariadb());
+          var theirs = amalgam.register(Rig.newCell(), () -> Rig.handle(Rig.mariadb()));
+          theirs.enlist(own.getXAResource());
+          run(own, "UPDATE cells SET n = n + 1 WHERE name = '" + cell + "'");
+          return own;
+        };
+    var endings = cycle(update, () -> store("add"), 20);
     assertEquals("one should be a DEADLOCK", "TIMEOUT committed", endings);
   }
 }

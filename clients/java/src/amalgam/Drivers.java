@@ -39,4 +39,24 @@ final class Drivers {
       return false;
     }
   }
+
+  /** What the database calls an XAResource's session, or null. */
+  static Long sessionOf(Object xa) {
+    Connection connection = connectionOf(xa);
+    try {
+      if (isPostgres(xa)) {
+        // A query would take its snapshot.
+        Object pid = connection.getClass().getMethod("getBackendPID").invoke(connection);
+        return ((Number) pid).longValue();
+      }
+      // MariaDB's driver may know only a proxy's number.
+      try (var statement = connection.createStatement();
+          var row = statement.executeQuery("SELECT CONNECTION_ID()")) {
+        row.next();
+        return row.getLong(1);
+      }
+    } catch (ReflectiveOperationException | SQLException unknown) {
+      return null;
+    }
+  }
 }

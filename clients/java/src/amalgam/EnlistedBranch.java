@@ -19,6 +19,10 @@ final class EnlistedBranch extends Branch {
     this.xa = xa;
     this.schema = schema;
     xa.start(id, XAResource.TMNOFLAGS);
+    Long session = schema == null ? null : Drivers.sessionOf(xa);
+    if (session != null) {
+      resource.enlistedDatabase.waits.add(session, id);
+    }
     if (!Drivers.isPostgres(xa)) {
       writeReceipt();
     }
@@ -91,6 +95,7 @@ final class EnlistedBranch extends Branch {
   /** The program may use the connection again as soon as its rollback returns, so that waits. */
   @Override
   CompletableFuture<?> finish(boolean committed) {
+    resource.enlistedDatabase.waits.remove(id);
     if (stage == Stage.PREPARED) {
       return Workers.run(
           () -> {

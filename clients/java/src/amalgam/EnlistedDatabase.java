@@ -33,6 +33,7 @@ final class EnlistedDatabase {
   private static final int READ_ONLY = 1792;
 
   final Receipts receipts;
+  final EnlistedWaits waits;
   private final Resource resource;
   private final Tables tables;
   private final Callable<Resource.Handle> connector;
@@ -50,6 +51,7 @@ final class EnlistedDatabase {
     this.resource = resource;
     this.connector = connector;
     isUnwatched = connector == null;
+    waits = new EnlistedWaits(resource, new Chores(this::connect));
     tables = new Tables(resource.name);
     receipts = new Receipts(resource, resource.transactions.keySet(), () -> {});
   }
@@ -128,6 +130,7 @@ final class EnlistedDatabase {
 
   void close() {
     checker.close();
+    waits.lookout.close();
   }
 
   /** One check serves all who have asked before it began. */

@@ -177,7 +177,8 @@ public final class Resource {
    */
   String[] listWaits() {
     try {
-      return pool == null ? new String[0] : pool.listWaits().toArray(String[]::new);
+      var waits = pool == null ? enlistedDatabase.waits.list() : pool.listWaits();
+      return waits.toArray(String[]::new);
     } catch (SQLException error) {
       warn("its lock waits cannot be seen: " + error);
       return new String[0];
