@@ -218,6 +218,21 @@ impl Peers {
         may
     }
 
+    /// Checks a peer at once, unless it owes an answer already.
+    pub fn check(&mut self, now: Time, host: HostId) {
+        if let Some(peer) = self.peers.get_mut(host as usize) {
+            peer.wanted_at = now;
+            if !self.debtors.contains_key(&host) {
+                self.begin_check(now, host, Check::Brief);
+            }
+        }
+    }
+
+    /// Whether a peer that is not down has yet to answer a check.
+    pub fn is_awaited(&self, host: HostId) -> bool {
+        self.debtors.contains_key(&host) && self.health(host) != Health::Down
+    }
+
     /// The check that leaves for this host in this turn, if one does.
     pub fn check_of(&self, host: HostId) -> Option<Check> {
         self.checks.get(&host).copied()

@@ -434,3 +434,19 @@ fn a_standby_sends_its_guardians_little_at_a_time_while_its_forces_are_slow() {
     plot.stage.pass_ms(1000);
     assert_eq!(plot.imported(8), LARGE);
 }
+
+#[test]
+fn a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian() {
+    let mut plot = Plot::large();
+    plot.stage.lose(|_, _, it| matches!(it, Message::CopyPage(_)));
+    plot.standby(8);
+    while plot.stage.lost.is_empty() {
+        plot.stage.pass_ms(10);
+    }
+    plot.stage.lose(|from, to, _| (from, to) == (8, 11));
+    plot.stage.hop();
+    plot.stage.pass_ms(500);
+    assert!((1..=2).contains(&plot.imported(8)), "{} records are on their way", plot.imported(8));
+    plot.stage.pass_ms(2000);
+    assert_eq!(plot.imported(8), LARGE, "it waits for a guardian that is down");
+}

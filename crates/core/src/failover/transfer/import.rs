@@ -95,7 +95,8 @@ impl Import {
             None => (first, 0),
         };
         let download = Download::new(holder, outline.end, &server(), first..until, pages);
-        Self { download, window: Window::new(), importing, source, decided, fits, settlement }
+        let window = Window::new(settlement.is_some());
+        Self { download, window, importing, source, decided, fits, settlement }
     }
 
     /// True once all is written.
