@@ -25,8 +25,8 @@ That cost would have been accepted.
 
 Neither of the old bugs loses data. Both need a fault, and mislead only an owner that cannot commit. So they are less bad than what came with the fixes.
 
-## What to try next
-Take each part alone, with the whole simulator behind it.
+## Each part alone
+The two bugs' files say how their fixes fared alone. The last two points here have since been kept.
 - The proof of an id needs an answer for stalled guardians and flooded links. Every call of a root must still be logged.
 - For [an uneven network](bugs/uneven-network-holds-back-owners.md), one round trip within 10 ms of the quickest ended the pacing. That passed five seeds.
 - With slower begins, the last retries after a power loss starved at a busy key for 6.9 s, since a lock lets only one try of the backlog wait. Dropping that mark on a host without a crowd gave 4.3 s.

@@ -38,6 +38,7 @@ Short turns were tried next, in the simulator's daemon, which then took all the 
 | that search and that hold, and a slow start from the first poll that is 20 ms late | 21 | 10 |
 
 None was kept. With short turns fewer searches even began, so the members' own calls seem to wait among the rest, and the cycles to close late.
+Nor did it help to begin nothing while a host's own proof is 25 ms late: 2 of 10 cycles were broken in 20 s, as before.
 Left to try: a daemon that serves its input by the age of the transaction, so that what began before a rush is not behind it.
 
 ## Tests

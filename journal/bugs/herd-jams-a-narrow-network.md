@@ -14,7 +14,8 @@ The whole herd begins before any poll can show a queue, so [no slow start](slow-
 ## The fix
 Tried on the real daemons, in a jam of the same kind: inquiries only once a second, quick searches that outlast a silence, and no begin at all just after a sign. The last shortened the jam by about 2 s, but each run still had a late cycle.
 In the simulator, the wide fleets' limit of 50 ms kept the six hosts' decisions in time after a cut of 4 s. It was not kept, since a small fleet on a busy machine would meet it all the time.
-Left to try: let the retries that have waited for a lost host begin no faster than first tries came before the outage.
+We then let nothing begin while a host's own proof or first force was 5 or 25 ms late. The two hosts that we traced had only one to three transactions under way, and round trips still rose to 0.7 and 1.7 s.
+None of 80 cycles was in time, as before. One transaction from each cold host already fills this network for seconds, and no host can know of the others' before it begins its own.
 
 ## Tests
 `cycles_are_broken_in_time_when_many_times_what_the_network_carries_comes_at_once` is expected to fail. `decisions_are_in_time_when_the_backlog_of_a_long_cut_meets_a_narrow_network` has passed, in all 40 seeds, since the commit was rebuilt.

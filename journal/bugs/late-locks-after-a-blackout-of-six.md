@@ -13,5 +13,10 @@ Guardians now [answer for the dead hosts](../wide-starts.md), and the first comm
 We followed two of them. Their hosts were open after 1.4 s, and their retries then waited 5.3 and 5.6 s in the backlog to begin. Their reads took 20 and 50 ms.
 That cluster committed 250 a second of the 600 that it was offered, before the fault too. So what is left is that fresh work passes the backlog under overload.
 
+## What was tried
+In the simulator, twelve hosts that are offered over twice their capacity had 1,093 of 1,587 such retries late. With those put ahead of all waiting first tries, 1,160 were, so that was not kept.
+A power loss also aborts all that waited to begin, which is 5 s of the offered load. A fleet past its capacity cannot do that in 5 s, in any order.
+
 ## Tests
+`what_a_power_loss_has_aborted_on_an_overloaded_fleet_begins_again_within_five_seconds` is expected to fail. On real processes, run
 `scripts/audit --seed 21 --only blackout_leaves_one_of_six_down`

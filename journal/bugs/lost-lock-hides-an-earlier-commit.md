@@ -10,6 +10,10 @@ The news of a lost lock travels only with locks and calls.
 
 ## What was tried
 A recheck of the locks before every reply [was built and undone](../proved-ids-and-rechecks.md).
+We then built only the half that stores need, a proof of the root's log after each reply. Locks are held for a round trip more in each stage of calls, and two fault tests failed:
+`hot_keys_at_their_limit_recover_from_a_pause…` and `a_stall_at_hot_keys_turns_no_owner_away…`. So it would trade a view that cannot commit for jams in plain use.
+
+The two commits and the owner's read share no message. So unless the reader asks, the first writer must wait until the owner's host has heard of the lost lock. Behind a cut that wait has no end, or rests on clocks.
 
 ## Tests
 `an_owner_that_has_lost_a_lock_sees_commits_in_the_order_of_real_time` is expected to fail.

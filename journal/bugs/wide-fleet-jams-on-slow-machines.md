@@ -9,7 +9,7 @@ Found on 100 virtual machines. Nothing was lost. Open.
 3. **A starved machine's hosts stayed closed for 50 s**, while all other hosts sent them retries. Retries now leave a closed host alone for a while. It did not recur in three later runs, on other machines, which proves little.
 
 ## In the simulator
-Admission took a slow and uneven network for a lack of processors. [That is only partly fixed](uneven-network-holds-back-owners.md).
+Admission took a slow and uneven network for a lack of processors. [That is fixed](uneven-network-holds-back-owners.md).
 
 We then looked for a jam that feeds itself. Sixteen hosts got 2,400 transactions a second, and eight of them were paused for 60 ms of every 100, from the third second to the sixth.
 
@@ -19,7 +19,13 @@ We then looked for a jam that feeds itself. Sixteen hosts got 2,400 transactions
 | 70 | 23 ms; 30 ms | already over 1 s; 7.7 s; 3.3 s | 2,500 to 3,000 |
 
 So the fleet carried its whole load again at once, and more. But near that key's limit its backlog drains only at the rate that the key has to spare, and it decides the p99 meanwhile. At 70 a second the key is past its limit. The later figures are too low, since each run ended 3 s after its load.
-Bystanders were late too, by up to 4 s in the fifth second, most likely because their retries share one backlog and one budget with those of the hot key. That part is a fault, and is not mended. We did not repeat this on real processes, nor with 40 or 400 hosts.
+Bystanders were late too, by up to 4 s in the fifth second, most likely because their retries share one backlog and one budget with those of the hot key.
+
+On shared cores the jam did feed itself, [through the retries of hot keys](retries-of-hot-keys-kept-a-jam-up.md). That is fixed, and so is [the wait of a starved host's owners](starved-host-holds-back-its-owners.md).
+
+## What is left
+A key that is wanted 40 times a second, and can be had 50 times, needs 16 s to make up for four. No order of work changes that. Only giving up on those owners would, or shorter locks.
+The 400 hosts have not been run again, so we do not know how much of their jam remains, nor why 342 of their cycles had no victim.
 
 ## Tests
-`hosts_that_are_paused_most_of_the_time_hold_nobody_back` is expected to fail. `a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later` passes.
+`five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again` is expected to fail. `a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later` passes.

@@ -636,9 +636,23 @@ fn a_stall_on_a_slow_network_holds_nobody_back_five_seconds_later() {
     }
 }
 
-/// For four seconds every host loses 70% of its time. Before that, the processors have a third to spare.
 #[test]
 fn five_seconds_after_a_slow_spell_the_retries_of_hot_keys_delay_no_other_work() {
+    let [before, after] = around_a_slow_spell(50);
+    assert!(after < 3 * before, "the median is {after} µs, and was {before}");
+}
+
+// Known issue: journal/bugs/wide-fleet-jams-on-slow-machines.md
+#[test]
+#[should_panic(expected = "the hottest keys still have a backlog")]
+fn five_seconds_after_a_slow_spell_even_the_hottest_keys_are_prompt_again() {
+    let [before, after] = around_a_slow_spell(99);
+    assert!(before < 500_000, "p99 was {before} µs to begin with");
+    assert!(after < 1_000_000, "the hottest keys still have a backlog: p99 is {after} µs");
+}
+
+/// For four seconds every host loses 70% of its time. Gives a percentile of the latency before, and 5 to 9 s later.
+fn around_a_slow_spell(percent: usize) -> [u64; 2] {
     let pauses = (2000..6000).step_by(100).flat_map(|ms| {
         [format!("pause@{ms}ms+70ms:0-19"), format!("pause@{}ms+70ms:20-39", ms + 40)]
     });
@@ -646,7 +660,7 @@ fn five_seconds_after_a_slow_spell_the_retries_of_hot_keys_delay_no_other_work()
     let workload = Workload { hottest_rate: 40.0, faults, ..Workload::new(40, 6, 500.0, 15.0, 1) };
     let trace: Trace = workload.trace().collect();
     let (stories, _) = play(&trace, on_shared_cores(6, 42), 1);
-    let [before, after] = [1..2, 11..15].map(|seconds| {
+    [1..2, 11..15].map(|seconds| {
         let all = trace.transactions.iter().zip(&stories);
         let due = all.filter(|(it, _)| seconds.contains(&(it.at_us / 1_000_000)));
         let mut latencies = Vec::from_iter(due.map(|(it, story)| match story.end {
@@ -654,12 +668,27 @@ fn five_seconds_after_a_slow_spell_the_retries_of_hot_keys_delay_no_other_work()
             _ => u64::MAX,
         }));
         latencies.sort_unstable();
-        latencies[latencies.len() / 2]
-    });
-    assert!(after < 3 * before, "the median is {after} µs, and was {before}");
+        latencies[latencies.len() * percent / 100]
+    })
 }
 
 fn on_shared_cores(cores: u32, cpu_us: u64) -> Conditions {
     let (cpu, overheads) = (Duration::from_micros(cpu_us), Some(Overheads::measured(Some(cores))));
     Conditions { replicas: 6, cpu, overheads, ..wide(None) }
+}
+
+/// Twelve hosts are offered over twice what they can commit. They are back at 6.5 s.
+// Known issue: journal/bugs/late-locks-after-a-blackout-of-six.md
+#[test]
+#[should_panic(expected = "retries are late")]
+fn what_a_power_loss_has_aborted_on_an_overloaded_fleet_begins_again_within_five_seconds() {
+    let faults = vec!["power_loss@6s+500ms:0-11".parse().unwrap()];
+    let workload = Workload { hottest_rate: 2.0, faults, ..Workload::new(12, 2, 300.0, 18.0, 1) };
+    let conditions = Conditions { drain: Duration::ZERO, ..on_shared_cores(2, 150) };
+    let (stories, _) = play(&workload.trace().collect(), conditions, 1);
+    let struck = stories.iter().filter(|it| it.aborts.iter().any(|it| it.1 == Reason::Failure));
+    let (prompt, late): (Vec<_>, Vec<_>) =
+        struck.partition(|it| matches!(it.end, Some((..12_500_000, Ending::Done))));
+    assert!(prompt.len() > 100, "only {} are in time", prompt.len());
+    assert!(late.is_empty(), "{} retries are late, and {} in time", late.len(), prompt.len());
 }

@@ -286,3 +286,18 @@ fn a_veto_keeps_its_reason_while_a_confirmation_is_on_its_way_back() {
         assert_eq!(answer, Some(amalgam_wire::Answer::Aborted(Abort::new(Reason::Vetoed, ""))));
     }
 }
+
+// Known issue: journal/bugs/power-loss-erases-a-readers-commit.md
+#[test]
+#[should_panic(expected = "the reader's commit is erased")]
+fn a_reader_is_still_called_committed_after_a_power_loss_at_once() {
+    let mut stage = Stage::new(4);
+    let (owner, store) = owner_and_store(&mut stage);
+    stage.warm_up(owner, &[store]);
+    let txn = stage.work(owner, &[store], Vote::ReadOnly);
+    stage.commit(owner, txn);
+    assert_eq!(stage.finished(owner), Ok(Outcome::Committed));
+    stage.lose_power(0..4);
+    stage.pass_ms(3000);
+    assert!(stage.outcome(2, txn) != Outcome::Aborted, "the reader's commit is erased");
+}
