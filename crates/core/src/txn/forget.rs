@@ -92,7 +92,7 @@ impl Canvass {
             self.hosts = 0;
         }
         self.awaited.extend(std::mem::replace(&mut self.hosts, map.hosts())..map.hosts());
-        self.awaited.retain(|&host| map.state(host) != Some(State::Removed));
+        self.awaited.retain(|&host| !is_removed(map, host));
     }
 }
 
@@ -243,7 +243,9 @@ impl Forgetter {
 
     fn end_exceptions(&mut self, cx: &mut Context) {
         let (Forget { below, except }, map) = (self.forgotten(cx), &cx.config.placement);
-        if except.is_some_and(|it| it.shut_outs <= map.shut_outs()) && !map.is_unsettled() {
+        if except.is_some_and(|it| it.removed.iter().all(|&host| is_removed(map, host)))
+            && !map.is_unsettled()
+        {
             self.write(cx, Forget { below, except: None });
         }
     }
@@ -260,15 +262,20 @@ impl Forgetter {
 
 /// What must be kept for the unsettled hosts, just after all others have shown that they know of their removal.
 fn exceptions(cx: &Context, table: &Table, so_far: Forget) -> Unforgotten {
-    let shut_outs = cx.config.placement.shut_outs();
+    let map = &cx.config.placement;
+    let removed = Vec::from_iter((0..map.hosts()).filter(|&host| is_removed(map, host)));
     match so_far.except {
-        Some(except) if except.shut_outs >= shut_outs => except,
+        Some(except) if removed.iter().all(|it| except.removed.contains(it)) => except,
         except => {
             let mut ranges = except.unwrap_or_default().ranges;
             ranges.extend([so_far.below, table.peek_id(cx.config.host).stamp()]);
-            Unforgotten { shut_outs, ranges }
+            Unforgotten { removed, ranges }
         }
     }
+}
+
+fn is_removed(map: &Placement, host: HostId) -> bool {
+    map.state(host) == Some(State::Removed)
 }
 
 fn write_milestone(cx: &mut Context, table: &Table, running: Duration) {

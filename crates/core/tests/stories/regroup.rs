@@ -795,7 +795,8 @@ fn what_was_born_after_a_removal_is_forgotten_although_that_host_is_unsettled() 
     };
     let (mut sites, mut txns) = (stage.config(1).placement.sites().to_vec(), Vec::new());
     let mut hosts = Vec::from_iter(0..12);
-    for (shut_outs, removed) in [(1, 0), (2, 8)] {
+    // A restore starts the count of shut-outs again.
+    for (shut_outs, removed) in [(1, 0), (2, 8), (1, 7)] {
         txns.push(commit(&mut stage));
         stage.crash(removed);
         hosts.retain(|&it| it != removed);
@@ -808,13 +809,13 @@ fn what_was_born_after_a_removal_is_forgotten_although_that_host_is_unsettled() 
         stage.pass_ms(15_000);
     }
     let outcomes = |stage: &mut Stage| Vec::from_iter(txns.iter().map(|&it| stage.outcome(5, it)));
-    assert_eq!(outcomes(&mut stage), [Committed, Forgotten, Committed, Forgotten]);
+    assert_eq!(outcomes(&mut stage), [Committed, Forgotten].repeat(3));
     let ledger = stage.host(4).replicas().own_ledger();
     assert_eq!(amalgam_core::ledger::Ledger::decode(ledger.encode()).as_ref(), Some(ledger));
 
     stage.give_map(Placement::of(sites).with_seals(2, Vec::new()), &hosts);
     stage.pass_ms(1000);
-    assert_eq!(outcomes(&mut stage), [Forgotten; 4]);
+    assert_eq!(outcomes(&mut stage), [Forgotten; 6]);
 }
 
 #[test]
