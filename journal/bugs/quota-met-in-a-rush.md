@@ -16,7 +16,20 @@ Until a file is refused, each run counts on the room that the file system says i
 Tried: taking no entries and fetching nothing while the spares lag, and a start that counts on no new file until it has made one. The test's guardian then outlived 20 restarts, and stayed full at the next.
 Also tried: counting towards the reserve only the files that exist. The guardian still stayed full, and 14 other tests of the replicas failed.
 Entries and saves now wait for the spares, and [spares for the whole reserve](cleaning-in-the-last-file.md#the-fix) left a host full in 3 seeds of 100, in place of 69, but broke other tests.
-Left to try: making the files for a pull or a save before it is written, or asking the kernel for the quota.
+
+### More spares, and more that waits for them
+The log kept spares for its whole reserve, up to a bound, while a save still needed only the usual four. And while the spares lagged and no file had been refused, these waited: A, a backfill (`Backfill::wake_at`); B, a pass of the cleaner; C, a pull (`tick_pull`); D, the replicas' start (`put_off`). These are the seeds, of 40, in which the test below left a host full:
+
+| spares at most | nothing more waits | A and D | A, C and D | all |
+| --- | --- | --- | --- | --- |
+| 4, as now | 23 | | | 26 |
+| 5 | 11 | 6 | | |
+| 6 | 4 | 1 | | |
+| 8 | 4 | 1 | **0** | 0 |
+
+It was not kept. With B the cleaner falls behind on a slow disk. With six spares or more, an idle log whose ledger has shrunk keeps them, which fails `a_ledger_that_has_forgotten_gives_its_space_back`. With eight and all waits, the simulator's judge `Rest` failed too.
+
+Left to try: eight spares with A, C and D, and a chore that removes a surplus spare once the one before it has the latest marks.
 
 ## Tests
 `a_guardian_that_meets_its_quota_while_it_catches_up_keeps_its_reserve` is expected to fail.

@@ -382,3 +382,39 @@ fn a_guardian_whose_disk_is_too_small_for_a_checkpoint_catches_up_once_that_is_c
 fn a_checkpoint_that_does_not_fit_beside_the_last_one_stalls_nobody() {
     assert_outlives_full_disks(14, 0, 0);
 }
+
+/// The ledger is large, so a pass writes much before it frees anything.
+fn assert_outlives_a_sudden_quota(seed: u64) {
+    let mut world = open(seed, 4);
+    let write = |world: &mut World, server: &str, lsns: std::ops::Range<u64>| {
+        world.turn(world.runs[0], |Process { replicas, ward, .. }, _| {
+            lsns.clone().for_each(|lsn| replicas.write(record(server, lsn).into()));
+            replicas.write(Tail { server: server.into(), lsn: lsns.start, kept_bytes: 0 }.into());
+            ward.force(replicas);
+        });
+        assert!(world.finish_force().is_some(), "seed {seed} stays full");
+    };
+    for server in (0..150).map(|number| format!("{number:0200}")) {
+        world.force_record(Tail { server, lsn: 0, kept_bytes: 0 });
+    }
+    write(&mut world, "idle", 0..8 * RECORDS);
+    for round in 0..30 {
+        if round == 9 + seed % 10 {
+            for storage in world.processes.values_mut().map(|it| &mut it.storage) {
+                storage.set_capacity(Some(storage.used_bytes()));
+                storage.hide_capacity();
+            }
+        }
+        write(&mut world, "busy", round * RECORDS..(round + 1) * RECORDS);
+    }
+    world.pass(ms(5000));
+    let is_well = |host| !world.process(host).replicas.is_short_of_space();
+    assert!((0..4).all(is_well), "seed {seed} stays full");
+}
+
+// Known issue: journal/bugs/trim-was-skipped-or-too-short.md
+#[test]
+#[should_panic(expected = "stays full")]
+fn a_log_with_a_large_ledger_goes_on_when_it_suddenly_gets_no_more_files() {
+    (0..20).for_each(assert_outlives_a_sudden_quota);
+}

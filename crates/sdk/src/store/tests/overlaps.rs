@@ -338,3 +338,10 @@ fn parallel_calls_that_have_passed_an_old_daemon_are_serializable() {
     }
     assert!(rig.vote(1) == Vote::Abort, "they fit no serial order");
 }
+
+// Known issue: journal/bugs/parallel-get-and-add-is-vetoed.md
+#[test]
+#[should_panic(expected = "they are vetoed")]
+fn parallel_calls_that_each_get_a_key_and_then_add_to_it_commit_at_their_first_try() {
+    assert!(vote_after("1peek 2peek 2add 1add") == Vote::Recoverable, "they are vetoed");
+}
