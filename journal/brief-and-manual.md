@@ -14,17 +14,17 @@ Each "cannot" that has a bug's file is also a known issue.
 | N3 | Only one old disk after a move | Kept if a host in reach knows of the move. Otherwise [as N1](bugs/old-disks-undo-a-move.md) |
 | N4 | Backups of a smaller fleet serve old state | [As N1](bugs/epoch-revived-without-a-census.md). A single replica has nobody to catch up from |
 | N5 | Copies of different times | [Kept](bugs/copies-of-different-times-serve-halves.md): nobody reads half a transaction. A loss that no host in reach has seen [cannot](bugs/old-copies-without-a-witness.md) be noticed |
-| N6 | An added host or a new member has too few copies | Open, for [the first](bugs/added-host-has-one-copy.md) and [the second](bugs/newcomer-without-its-copy.md). Both stall, and give no wrong answer |
+| N6 | An added host or a new member has too few copies | Kept for [the first](bugs/added-host-has-one-copy.md). [The second](bugs/newcomer-without-its-copy.md) is open: it stalls, and gives no wrong answer |
 | N7 | Safety rests on the operator's word | A false word [cannot](bugs/false-word-loses-commits.md) always be noticed, and the last resort cannot bring back what no disk holds. Kept: a lost commit is [called unknown](bugs/lost-commit-is-called-aborted.md) |
 | N8 | Databases' disks are not protected | By design: the log has no redo for them. A loss is noticed in PostgreSQL and MariaDB, but for [a refilled table](bugs/postgres-refilled-table-goes-unnoticed.md), [also in Java](bugs/java-restored-table-is-served.md). In an unknown resource it [cannot](bugs/java-enlisted-resource-is-not-watched.md) be |
-| N9 | Several stolen keys fool a stale host | [Cannot](bugs/stale-host-believes-removed-keys.md) for wrong answers. The rest is open |
+| N9 | Several stolen keys fool a stale host | [Cannot](bugs/stale-host-believes-removed-keys.md), though a forged roster no longer stops it |
 | N10 | A commit whose owner heard `unknown` | [Cannot](#unknown-outcomes) |
-| N11 | A reader's commit is later called aborted | [Kept](bugs/reverted-reader-hears-two-answers.md) through rollbacks and a host's death. Open after a power loss in the next second |
+| N11 | A reader's commit is later called aborted | [Kept](bugs/reverted-reader-hears-two-answers.md) through rollbacks and a host's death. [Open](bugs/power-loss-erases-a-readers-commit.md) after a power loss in the next second |
 | N12 | A rollback repeats work, or an id | Work: [cannot](#repeated-work). Ids: [open](bugs/rollback-repeats-an-id.md) |
 | N13 | Handlers may see a mix | Kept on old copies and [after a failover](bugs/former-host-shows-a-handler-old-values.md), where the state may be old but is whole, and never commits. [Open](bugs/handler-on-a-stale-machine-sees-a-mix.md) after a rollback |
 | N14 | An owner without its lock misses a commit; an outdated veto | The first is [open](bugs/lost-lock-hides-an-earlier-commit.md). A veto [rests on no mix](bugs/veto-rests-on-a-mix.md), and no answer can stay true once its locks are gone |
 | N15 | Locks vanish before their server says so | Kept in [PostgreSQL](bugs/postgres-ended-session-shows-a-mix.md) and [Java's pools](bugs/java-aborted-transaction-sees-a-mix.md). For a connection that a program enlists, [cannot](#what-amalgam-is-not-shown) |
-| N16 | Unlocked reads see a mix | Kept for [the catalog](bugs/postgres-catalog-is-not-locked.md) and [large objects](bugs/postgres-large-objects-are-not-locked.md). Open for reads that a user leaves unlocked, and for sessions that bypass Amalgam |
+| N16 | Unlocked reads see a mix | Kept for [the catalog](bugs/postgres-catalog-is-not-locked.md) and [large objects](bugs/postgres-large-objects-are-not-locked.md). [Open](bugs/postgres-unlocked-read-sees-half-a-commit.md) for reads that a user leaves unlocked, and for sessions that bypass Amalgam |
 | N17 | One-phase servers get no promise | [Cannot](#what-amalgam-is-not-shown). They do [hear the true outcome](bugs/one-phase-server-hears-aborted-for-a-commit.md) |
 | N18 | Clients must count answers, or send digests | Kept for [`carry`](bugs/plain-carry-misses-a-rollback.md) and [the proxy](bugs/postgres-digest-is-optional.md). The gateway [cannot](bugs/gateway-client-outlives-a-rollback.md) do without the count: after a rollback only its client knows what was answered |
 | N19 | A majority in reach may still stall | Open, with [six replicas](bugs/reboot-beside-two-dead-hosts.md), with [four](bugs/power-loss-with-a-host-down.md), and [beside half a fleet](bugs/whole-group-waits-for-the-fleet.md). A rebooted disk looks like a restored one, and data comes first |
@@ -33,12 +33,12 @@ Each "cannot" that has a bug's file is also a known issue.
 | N22 | The times assume quick hosts | [Cannot](#times). A server that outruns the disks is [open](bugs/decision-waits-behind-a-servers-records.md) |
 | N23 | Late decisions under load | Open, [after a power loss](bugs/late-locks-after-a-blackout-of-six.md), [in a wide fleet](bugs/wide-fleet-jams-on-slow-machines.md) and beside a hung disk |
 | N24 | A store is prepared from its first reply | [Open](bugs/locks-outlast-their-birth-group.md), and the price of [one force](one-force.md) |
-| N25 | One dead group closes all stores | [Open](bugs/one-dead-group-closes-all-stores.md), and the same price |
+| N25 | One dead group closes all stores | Kept for a store that has had at most 16 birth hosts, and none of that group. Otherwise [open](bugs/one-dead-group-closes-all-stores.md), and the same price |
 | N26 | Cycles need servers that answer in time | [Cannot](#times) |
 | N27 | Something else may end a cycle | A deadline or fault that comes first must keep its own label, as the brief demands. `overload` in very large knots is [open](bugs/knots-on-starved-hosts.md) |
 | N28 | Late cycles | Open: [a burst](bugs/cycles-in-a-rush.md), [a narrow network](bugs/herd-jams-a-narrow-network.md), [a slow host](bugs/slow-hosts-delay-their-cycles.md), [starved hosts](bugs/knots-on-starved-hosts.md), [hostile servers](bugs/liars-of-many-users-can-shield-a-cycle.md) |
-| N29 | Databases hide waits | Kept for [outside sessions](bugs/postgres-cycle-through-an-outsider.md) and [Java on PostgreSQL](bugs/java-waits-in-postgres-are-not-seen.md). Open for [some sharers](bugs/postgres-sharer-of-an-unknown-row.md) and [some of MariaDB's locks](bugs/java-waits-that-mariadb-hides.md) |
-| N30 | Waits that nobody reports | [Cannot](#what-amalgam-is-not-shown) in general. A known issue |
+| N29 | Databases hide waits | Kept for [outside sessions](bugs/postgres-cycle-through-an-outsider.md) and [Java on PostgreSQL](bugs/java-waits-in-postgres-are-not-seen.md). Open for [some sharers](bugs/postgres-sharer-of-an-unknown-row.md) and [enlisted connections](bugs/java-waits-outside-the-pools-are-not-seen.md). [Some of MariaDB's cycles](bugs/java-waits-that-mariadb-hides.md) end as `conflict` |
+| N30 | Waits that nobody reports | [Cannot](bugs/unreported-wait-hides-a-cycle.md) |
 | N31 | A victim's cycle may have broken since | Kept: the brief asks that a real cycle *contained* it. More [cannot](#a-cycle-that-has-just-broken) be had |
 | N32 | Aborts without a cycle | Kept in that none is called a deadlock. The aborts are open, at hot keys and [on silent hosts](bugs/full-network-makes-a-host-count-as-down.md) |
 | N33 | 400 hosts miss their aim | [Open](bugs/wide-fleet-jams-on-slow-machines.md). Faults at that size are still untried |
@@ -54,7 +54,7 @@ An owner is rolled back to before it took an order, and takes it again. To every
 
 ### What Amalgam is not shown
 A one-phase server casts no vote, so it cannot stop a commit whose work it has lost. The brief lets servers choose that style.
-Likewise, the daemon sees no data and takes no locks. A server that shows unlocked data sends the same messages as one that locks, and a handler in an unreported wait sends the same as a slow one. To abort it as a deadlock would break promise 4.
+Likewise, the daemon sees no data and takes no locks. A server that shows unlocked data sends the same messages as one that locks.
 The results of an enlisted connection go from its driver straight to the program, so Amalgam can only refuse the commit.
 
 ### Times

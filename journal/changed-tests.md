@@ -518,12 +518,12 @@ No test of Python or Java, and no scenario with PostgreSQL or `reopen`, has six.
 On real processes the power loss at full load [still has no time limit](promise-checks.md#why-some-scenarios-fail-now-and-then-at-453e84da) beyond the checker's.
 
 ## A second reading of the changes since `453e84da`
-By the author of the audit's changes above, who wrote none of these. It covers every hunk up to `17c44e62` that alters a line of an existing test or judge. Nothing was run.
+By the author of the audit's changes above, who wrote none of these. It covers every hunk up to `540c8c0e` that alters a line of an existing test or judge. Nothing was run.
 No seed was removed, and no limit or load of a test that passed at `453e84da` was eased.
 
 | test | as strict? | why |
 | --- | --- | --- |
-| Java's `closeWaitsForThePoolsOwnCommit` | **No** | It is new, failed once beside a load, and was then changed. It had demanded that nothing is prepared after `close`, and now only that `close` waited. The failure was not traced |
+| Java's `closeWaitsForThePoolsOwnCommit` | **Only in runs of under 3 s** | It is new, failed once beside a load, and then demanded only that `close` waited. After this reading it again demands that nothing is prepared, unless a vote had time to be late. The failure was not traced |
 | The proxy's `a_requests_second_commit_does_not_commit_by_itself` and `a_request_that_outlasts_its_abort_commits_nothing_by_itself` | Sound, but narrower | Their request had already responded. A write after that now commits, as the guarantees say. A new case with `ROLLBACK` was later reversed, and is [an open bug](bugs/postgres-write-after-a-failed-join.md) |
 | `an_aborted_request_stops_no_job_of_its_program` | Yes, in its old case | A new case, of a slow owner on the proxy's host, was later reversed, and now demands a refusal |
 | Java's `databaseIsRefusedWhileItsDumpIsLoaded` | Sound, but narrower | Its loader was a plain bulk writer. A pool that starts before the load has reached `amalgam_branches` is no longer covered |
@@ -532,7 +532,7 @@ No seed was removed, and no limit or load of a test that passed at `453e84da` wa
 | `a_log_that_has_forgotten_a_run_is_not_taken_to_lack_it` | Yes, in what it is named for | Its bound on the list of runs is gone [with the limit](bugs/loss-is-forgotten-after-16-restarts.md), so nothing bounds that list |
 | Java's waits for a suspended transaction and for `ALTER TABLE` | Yes | Their timeouts had grown to 20 s, and are back at 4 and 8 |
 | The expected failure of a deferred constraint | Yes | For a while an early commit would have satisfied it. That is mended |
-| Liars of many users; removed keys; a dead group beside a store; Python's daemon threads and parallel tasks | Stricter | The old case must now pass, and a harder one is the expected failure |
+| Liars of many users; removed keys; a dead group beside a store; Java's enlisted cycle; Python's daemon threads and parallel tasks | Stricter | The old case must now pass, and a harder one is the expected failure |
 | Rotten labels; an uneven network; paused hosts; a slow shutdown; guardians on two branches; a restart in an upgrade; Java's unforeseen search | Stricter | They were expected failures, and keep their cases or have more |
 | Admission's rate | Stricter | It must be back in 3 s again |
 | The conformance case `payloads_arrive_byte_for_byte` | Yes | Only the new driver for the shell skips it |
@@ -542,14 +542,16 @@ No seed was removed, and no limit or load of a test that passed at `453e84da` wa
 | bug | does it hold? | why |
 | --- | --- | --- |
 | `three-bad-disks-across-reboots` for restored files, and the two that refer to it | **Only in part** | Three copied directories do look like three restored ones. But that is no ordinary fault, and groups already wait for `vouch` after far commoner ones. To wait here too would close it, so this is a choice of time over data |
-| `postgres-unset-setting-reads-as-empty`, `java-pool-cannot-read-functions-in-c`, `java-hidden-search-takes-anothers-place` | **No, and they do not claim it** | Each names a fix for a wrong answer, and rejects it unbuilt, for its cost. The last one's test uses a comment, which the pool could skip |
+| `postgres-unset-setting-reads-as-empty`, `java-pool-cannot-read-functions-in-c`, `java-hidden-search-takes-anothers-place` | **No, and they do not claim it** | Each names a fix for a wrong answer, and rejects it unbuilt, for its cost |
 | `postgres-write-after-a-failed-join` | For the proxy's view, yes | Refusing unjoined writes by default would still end it |
 | `decision-waits-behind-a-servers-records` | **Only in part** | It shows that no limit on bytes is enough. It does not say why a decision cannot pass records that are still queued |
 | `knots-on-starved-hosts`, `slow-hosts-delay-their-cycles` | Only in the limit | Some knot and some delay must be late. That does not cover their tests' sizes, or delays of 0.6 to 1.5 s |
 | `parallel-tasks-race-between-their-calls` | For futures of one task, yes | It has no argument for PostgreSQL, where nothing is checked |
+| `power-loss-erases-a-readers-commit`, `rollback-repeats-an-id`, `lost-lock-hides-an-earlier-commit`, `one-dead-group-closes-all-stores` | **Only for this design** | A force or a round trip more would end each. The middle two were built, and failed fault tests |
+| `late-locks-after-a-blackout-of-six`, `wide-fleet-jams-on-slow-machines`, `herd-jams-a-narrow-network` | For their tests' loads, yes | Those exceed the capacity. They do not cover a real run in which 100 newer transactions passed each late one, nor the 400 hosts |
 | `dead-ward-and-dead-guardian` | After the second death, yes | Lending the seat before it was not built |
 | `unreported-wait-hides-a-cycle` | Yes, against calling it a deadlock | Java ends such guessed cycles as `conflict`, which would at least end the hang |
 | `cloned-machine-beside-a-bad-disk`, `set-back-with-an-odd-number-of-replicas` | Yes | Both answer the earlier objections: an old disk loses the same commit, and a resumed image loses the same time |
 | `two-empty-disks-of-six-wait`, `stale-host-believes-removed-keys`, `old-authority-outlasts-an-upgrade`, `calls-through-an-old-daemon-are-not-ordered`, `shared-helper-writes-after-an-abort`, `middleware-swallows-an-error`, `one-abort-refuses-a-programs-other-writes`, `postgres-orm-read-after-commit-is-refused`, `postgres-deferred-wait-times-out`, `postgres-doubt-holds-up-a-snapshot`, `postgres-unlocked-read-sees-half-a-commit`, `java-enlisted-resource-is-not-watched`, `java-restored-table-is-served`, `java-outside-migration-is-taken-for-a-restore` | Yes | Each gives two histories that need different answers |
 
-`java-waits-outside-the-pools-are-not-seen` and `java-postgres-transactions-take-turns` each name a fix that was not tried. `postgres-rows-thrash` has no expected failure.
+`java-postgres-transactions-take-turns` names a fix that was not tried. `postgres-rows-thrash` has no expected failure.

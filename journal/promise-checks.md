@@ -63,14 +63,16 @@ These runs had debug builds of that commit or a little later, and four cores tha
 | `blackout_leaves_one_of_six_down` | 1 of 1 | Late probes waited 5.0 to 7.8 s to begin, while about 100 newer transactions passed each. Their calls took at most 340 ms |
 | `healthy_contention` | 1 of 1 | It committed 290 a second of 800 from the start, so its queues filled in 2 s |
 | `birth_hosts_lost`, `larger_gridlock` | 1 of 1 each | They ask several times what these cores can do. Not traced further. In the second a decision took 13 s |
-| `postgres_stalls_at_busy_rows` | 3 of 3 | **Not only the machine.** One run committed all 55 a second before the pause, and about one after it. Cycles of two stood for up to 8 s. One adapter made 38 looks at its waits in 10 s, and 416 probes for sharers within those looks. Each aborted waiter also costs a new backend, which repeats the checks of the catalog |
+| `postgres_stalls_at_busy_rows` | 3 of 3 | **[Not only the machine](bugs/postgres-rows-thrash.md).** One run committed all 55 a second before the pause, and about one after it. Cycles of two stood for up to 8 s. One adapter made 38 looks at its waits in 10 s, and 416 probes for sharers within those looks. Each aborted waiter also costs a new backend, which repeats the checks of the catalog |
 | `postgres_successor_on_an_old_database` | 3 of 3 | Each had such a late cycle. In one the successor gave another true reason for its refusal: transactions were left prepared, since the backlog outlasted the scenario's rest of 2 s. That may be the earlier failure too |
 | `news_is_held_up` | 2 of 2 | A lost lock counts only if a writer commits before the reader hears of its abort. In one run 536 of 1,260 readers got no answer at all, and 439 heard first: at the median after 0.3 s, against the writers' 0.65 s |
 | `learners_outlive_replicas` | 2 of 2 | Half of its 640 transfers had not begun when their host died |
 | `convoys_and_chains` | 1 of 1 | In two convoys the slow holder was not the first to get the lock. So it was a stall at a hot key, which is a known issue, and they turned away 466. A true convoy turned away 6 as it drained |
 | `tower_hears_late` | 0 of 1 | The rule took a handler's sleep for a wait, and [is mended](changed-tests.md#the-audits-excuses-after-453e84da) |
-| `failover_after_the_last_resort` | 1 of 2 | **A new bug.** Three exact copies of the log that was kept raised the alert about lost commits. A script that keeps the ward busy as its guardians die shows that in 2 runs of 2, and not with an idle ward |
+| `failover_after_the_last_resort` | 1 of 2 | **[A new bug](bugs/false-alert-after-a-last-resort.md).** Three exact copies of the log that was kept raised the alert about lost commits. A script that keeps the ward busy as its guardians die shows that in 2 runs of 2, and not with an idle ward |
 | `cycles`, `birth_host_and_participant_lost`, `forgotten_locks`, `no_majority`, `cycles_beside_cut_links`, `machines_are_replaced` | 0 of 1 each | Their earlier failures stay unexplained |
+
+**41 more scenarios** ran at 4f64e031 with seed 2, and 39 passed or showed only their known issues. In `reverts_among_six` and `memory_is_lost_among_six`, which ran side by side, one owner each heard of its timeout over 2 s late, and one heard `unknown` with no fault. Their drivers were then about 15 s behind. That was not traced further.
 
 **The power loss under the standard mix,** as in `replay/power_loss.rs`, took 14, 19 and 20 s to commit all that it had held up. With a hottest key of 2 a second it took 2.9 to 3.4 s. Either way the first commit came within 1.8 s. With no fault at all, but beside two other clusters, that mix had a p99 of 35 s. So the rest is the hot key's backlog, and that test cannot have a limit of 5 s on a crowded machine.
 
