@@ -98,7 +98,7 @@ Leads that nobody had followed:
 - Java's `Votes::checkpoint` may drop a counter of 1b8ef2bc if it runs before the first new step. `SET client_min_messages = debug5` once failed a Java commit beside a synchronous standby.
 - From reading the adapter: `is_lost` assumes that an update by key misses rows which another call has inserted with generated keys, so **it may lose an update**. Parallel calls that scan and then insert may be vetoed needlessly.
 - Likewise: an unlocked read passes an unfinished commit after 200 ms, which may miss a trigger's writes. A pool's `ROLLBACK` can now fail. A large cursor `WITH HOLD` is read into the proxy's memory.
-- A rollback of a gateway's machine, a `transact` within another, and clustered JetStream are untried.
+- A rollback of a gateway's machine and clustered JetStream are untried. A Python `transact` within another was tried later. It commits by itself in each try of the outer one. If it needs that one's lock, nobody reports the wait, and the outer one times out.
 - The test of a backup beside an unstarted host with five guardians passed without its fix. It now kills a true guardian, and was not run without the fix again.
 
 ## At 1b8ef2bc
@@ -152,7 +152,7 @@ Not tried: torn sectors, rollbacks of owners, and the Debian package. Leads that
 - A service may never fail over if its host's disk stays full, or if its process restarts every second.
 - After `fleet refound`, backups may fail until the dead host is replaced.
 - A paused daemon may write into the directory of its replacement on the same machine.
-- `Waits::lock` can answer `overload` without dooming its transaction.
+- `Waits::lock` can answer `overload` without dooming its transaction. By a later reading, it now dooms it.
 
 ## At 59e5f5b5, on an idle machine
 This repeats [the independent scenarios for failover, the gateway and the roll call](audit-of-failover.md), and five older ones, after the last fixes. It is not the whole audit, and an author of those fixes started it.
