@@ -11,6 +11,7 @@ It also allowed only 200 ms for each transaction, and those of a paused host tak
 
 ## The fix
 A return always says how long its server took, and the floor leaves that out. A host that is far behind adds its lull to the 200 ms.
+[A very crowded machine still holds owners back](crowded-machine-holds-back-owners.md).
 
 ## Tests
 `a_service_that_sleeps_holds_nobody_back_while_other_programs_make_the_timers_late` and `hosts_that_are_paused_most_of_the_time_hold_nobody_back`.

@@ -692,3 +692,36 @@ fn what_a_power_loss_has_aborted_on_an_overloaded_fleet_begins_again_within_five
     assert!(prompt.len() > 100, "only {} are in time", prompt.len());
     assert!(late.is_empty(), "{} retries are late, and {} in time", late.len(), prompt.len());
 }
+
+// Known issue: journal/bugs/long-stall-turns-owners-away.md
+#[test]
+#[should_panic(expected = "owners are turned away")]
+fn a_long_stall_at_hot_keys_turns_no_owner_away_that_cannot_yield() {
+    let faults = vec!["slow_disk@1s+2s:0-15/100ms".parse().unwrap()];
+    let workload = Workload { retries: 0, faults, ..Workload::new(16, 6, 800.0, 4.0, 1) };
+    let (stories, _) = play(&workload.trace().collect(), wide(None), 1);
+    let aborts = stories.iter().flat_map(|story| &story.aborts);
+    let times = Vec::from_iter(aborts.filter(|it| it.1 == Reason::Overload).map(|it| it.0));
+    assert!(times.iter().all(|&at_us| at_us > 1_000_000), "the keys are past their limit anyway");
+    assert!(times.is_empty(), "{} owners are turned away", times.len());
+}
+
+// Known issue: journal/bugs/wide-reboot-on-few-cores.md
+#[test]
+#[should_panic(expected = "still fail")]
+fn many_hosts_that_share_a_core_serve_five_seconds_after_a_power_loss() {
+    let faults = vec!["power_loss@2s+500ms:0-95".parse().unwrap()];
+    let workload =
+        Workload { retries: 0, hottest_rate: 1.0, faults, ..Workload::new(96, 2, 10.0, 9.0, 1) };
+    let trace: Trace = workload.trace().collect();
+    let conditions = Conditions { drain: Duration::from_secs(1), ..on_shared_cores(1, 150) };
+    let (stories, _) = play(&trace, conditions, 1);
+    let failed = trace
+        .transactions
+        .iter()
+        .zip(stories)
+        .filter(|it| !matches!(it.1.end, Some((_, Ending::Done))));
+    let times = Vec::from_iter(failed.map(|it| it.0.at_us));
+    assert!(times.iter().all(|&due_us| due_us > 1_000_000), "the load is too much anyway");
+    assert!(times.iter().all(|&due_us| due_us < 7_500_000), "transactions still fail");
+}

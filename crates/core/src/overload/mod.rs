@@ -368,6 +368,18 @@ mod tests {
 
     #[test]
     fn a_service_that_sleeps_holds_nobody_back_while_other_programs_make_the_timers_late() {
+        assert_eq!(waiting_beside_sleepers(210), 0, "owners still wait to begin");
+    }
+
+    // Known issue: journal/bugs/crowded-machine-holds-back-owners.md
+    #[test]
+    #[should_panic(expected = "owners still wait to begin")]
+    fn a_service_that_sleeps_holds_nobody_back_while_other_programs_delay_every_call() {
+        assert_eq!(waiting_beside_sleepers(230), 0, "owners still wait to begin");
+    }
+
+    /// Each call takes so long, of which its server sleeps for 200 ms.
+    fn waiting_beside_sleepers(call_ms: u64) -> usize {
         let (mut admission, mut out) = (Admission::new(1), Outbox::default());
         let (ms, mut sleeping) = (Duration::from_millis, VecDeque::new());
         let signals = Signals {
@@ -382,7 +394,7 @@ mod tests {
         let mut ids = (0..).map(|sequence| TxnId { birth: 0, term: 1, sequence });
         for now in (0..3000).map(|step| Time(1 << 30) + ms(4) * step) {
             while let Some((_, txn)) = sleeping.pop_front_if(|(until, _)| *until <= now) {
-                admission.handle_return(ms(210), &returned);
+                admission.handle_return(ms(call_ms), &returned);
                 admission.handle_ended(now, txn, now.0, None);
             }
             let (session, begin) = (SessionId(1), Begin { timeout_ms: 10_000, ..Begin::default() });
@@ -392,10 +404,10 @@ mod tests {
             admission.flush(now, &signals, Answers::default, &mut out);
             while let Some((admitted, txn)) = admission.poll(now, |_| false).zip(ids.next()) {
                 admission.handle_begun(now, txn, &admitted);
-                sleeping.push_back((now + ms(210), txn));
+                sleeping.push_back((now + ms(call_ms), txn));
             }
         }
-        assert_eq!(admission.len(), 0, "owners still wait to begin");
+        admission.len()
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! host, so the command must see to that itself, and then tell everybody that the group is dissolved.
 //!
 //! A server that keeps its state elsewhere may have left transactions prepared there, which an operator must
-//! then finish. Such a host is *unsettled*, and no outcome is forgotten until the operator says that it is not.
+//! then finish. Such a host is *unsettled*, and the outcomes of its time are kept until the operator says that it is not.
 
 use std::collections::BTreeSet;
 

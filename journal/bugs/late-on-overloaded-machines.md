@@ -1,0 +1,12 @@
+# On overloaded machines, some decisions, calls and locks were late for unknown reasons
+
+Found by the audit and the lab's checker. Open.
+
+| what was seen | what has been looked into |
+| --- | --- |
+| Beside a hung disk, decisions took [just over 5 s](../promise-checks.md) | `scripts/audit --only one_disk_hangs` passed in one more run, at a load average of 90. In that scenario servers write 80 MB, so [a decision may have waited behind those](decision-waits-behind-a-servers-records.md) |
+| Two calls through a newly added host [took 6 to 8 s](../changed-tests.md) | Nothing. It was seen in one run |
+| Three locks on 400 hosts were freed late | [Two were replies that the root held](../one-force-on-vms.md#a-hundred-machines). The history with the third is lost |
+
+## Tests
+None, since none of them could be made to repeat.
