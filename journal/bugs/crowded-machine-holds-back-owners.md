@@ -4,6 +4,7 @@ Found by running an independent check again, after [its fix](starved-host-holds-
 
 ## How it showed
 At a load average of 85 on 32 cores, 379 of 6,000 calls to a service that sleeps had not begun when the load ended. A bystander waited 2.7 s.
+In a second run all began at once, while only 59% did with the build from before that fix.
 
 ## The cause
 Probably most calls spent 25 ms outside their servers. A unit test shows the same with that delay. The floor takes it for harm and gives way, and sleepers then fill the limit's eight places.

@@ -234,8 +234,8 @@ fn shut_out_advice(hosts: &[HostId]) -> Option<String> {
 fn settling_advice(host: HostId) -> String {
     format!(
         "\nA service of host {host} may have left transactions prepared in a database. Finish any such as \
-         `amalgam outcome` says, and then run `amalgam fleet settle {host}`. Until then no \
-         outcome is forgotten."
+         `amalgam outcome` says, and then run `amalgam fleet settle {host}`. Until then their \
+         outcomes are kept."
     )
 }
 
