@@ -22,6 +22,10 @@ From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` wit
 
 Recovery within 5 s of a burst could not be judged, at a load average of up to 76. Two locks beside hung disks were held for 8 s, which did not repeat in 38 tries. Two took 6 s after a power loss, with round trips of 180 ms.
 
+**An hour's soak** was `amalgam bench --hosts 6 --services 3 --rate 150 --seconds 3600 --seed 77`, as a debug build on three crowded cores. Its 490,521 commits passed all checks, but 1.28 million tries aborted, nearly all as `overload`.
+Each daemon had 30 MB after a minute, 50 after 13, 56 after 37 and 67 after 49, and 75 to 83 in the last minutes, when the overload was worst. Services went from 15 to 19 MB.
+That load keeps touching new keys, a million in all, and a daemon's index grows with its 38 MB of live records. So the run shows neither a leak nor a bound. A soak on a fixed set of keys is left to do.
+
 What these checks, and those of the fixes, have found:
 - A standby whose `log_mib` is up to twice its service's size is still called ready, takes over, and refuses writes.
 - A healthy service that takes over 5 s in `recover` is evicted again and again, so a planned move takes three times as long.
