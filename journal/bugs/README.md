@@ -18,7 +18,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A reader that passed a convoy made its lock count as busy](passing-reader-counted-as-a-handover.md) | fixed |
 |  | [The first segment of a new log had half a mirror](half-a-mirror.md) | fixed |
 |  | [On a full disk, a last file that was cut short was not mended from its mirror](no-room-to-mend.md) | fixed |
-|  | [`fleet add` cannot be run again for a host that never started, once one of its guardians has restarted](add-cannot-be-repeated.md) | **open** |
+|  | [`fleet add` cannot be run again for a host that never started, once one of its guardians has restarted](add-cannot-be-repeated.md) | fixed |
 |  | [A log that has to clean in its last file does not outlive the loss of that file](cleaning-in-the-last-file.md) | fixed |
 | L5 | [Damage to the newest frames of three disks, or a missing file on each, put their data out of reach](rot-after-the-last-save.md) | fixed |
 | L5 | [One rotten bit near the end of each of three logs put their data out of reach](rot-in-the-last-frames.md) | fixed |
@@ -308,7 +308,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none](postgres-reader-waits-as-a-writer.md) | fixed |
 |  | [A read by an index that was then dropped, or by a row's address, took no lock](postgres-reads-that-no-count-shows.md) | fixed |
 |  | [A database that went back to before any service was taken as it was by a new one](postgres-restored-to-before-any-service.md) | fixed |
-|  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](postgres-rows-thrash.md) | fixed |
+|  | [Rows that many wanted in PostgreSQL thrashed for as long as the load lasted](postgres-rows-thrash.md) | **open** |
 |  | [A statement that failed after a handler's own savepoint freed its locks unnoticed](postgres-savepoint-shows-a-mix.md) | fixed |
 |  | [With warnings turned off, a vote was cast that no standby had](postgres-silent-standby.md) | fixed |
 |  | [A removed host's commit was forgotten while it was still prepared in PostgreSQL](postgres-stranded-commit-is-forgotten.md) | fixed |
@@ -440,7 +440,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that died just after its server's first record was not marked as unsettled](last-record-left-a-host-settled.md) | fixed |
 |  | [A host whose calendar began again in 1970 refused every peer](clock-in-1970-refused-all-peers.md) | fixed |
 |  | [The simulator called a server late at the instant at which it woke from a pause](judge-looked-as-a-server-woke.md) | fixed |
-|  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](restart-during-an-upgrade.md) | **open** |
+|  | [A host that restarts in the middle of an upgrade passes for moved until its next restart](restart-during-an-upgrade.md) | fixed |
 |  | [A replacement that guarded nobody crashed as it gave up its own replica](giving-up-the-only-replica-crashed.md) | fixed |
 |  | [A replacement let the small side of a cut give out a host's id, or reopen a log, a second time](replacement-made-up-a-majority.md) | fixed |
 |  | [One restored host let the small side of a cut seal, and a new host's log was set aside](seal-trusted-a-restored-host.md) | fixed |
@@ -515,7 +515,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a rescue, a service that is said to begin empty answers from an outdated copy](rescue-revives-an-outdated-copy.md) | fixed |
 |  | [The manual's restore drill does not start if the cluster has its own service named `billing`](restore-drill-fails-on-a-service-named-billing.md) | fixed |
 |  | [A restored cluster counts every host that was ever removed as silent](restored-fleet-counts-removed-hosts-as-silent.md) | fixed |
-|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | **open** |
+|  | [On a slow link, a standby's copy of a large service makes its healthy host count as down, and other work there aborts as `failure`](standbys-import-makes-its-host-seem-down.md) | fixed |
 |  | [A `Standard` server is told that a transaction aborted although its owner was told that it committed](one-phase-server-hears-aborted-for-a-commit.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |
 |  | [Python's `checkpoint` raises an abort although its work has committed](aborted-checkpoint-has-committed.md) | fixed |
@@ -760,7 +760,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [`REFRESH MATERIALIZED VIEW CONCURRENTLY` passes a reader's lock, so one transaction reads two values of a row and commits](concurrent-refresh-passes-a-reader.md) | fixed |
 |  | [If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables](interrupted-parallel-restore-is-served.md) | fixed |
 |  | [`amalgam abort` could not stop a job that made checkpoints](abort-misses-a-job-that-checkpoints.md) | fixed |
-|  | [An added host that loses its disk before it has first opened needs the last resort](added-host-has-one-copy.md) | **open** |
+|  | [An added host that loses its disk before it has first opened needs the last resort](added-host-has-one-copy.md) | fixed |
 |  | [A client that made checkpoints could hold a lock for ever](checkpoints-outlast-the-time-limit.md) | fixed |
 |  | [A handler that aborted with the reason `deadlock` vetoed the work, which was then not retried](claimed-deadlock-becomes-a-veto.md) | fixed |
 |  | [A handler's `confirm` succeeded although it had read what a forgotten call wrote](confirm-missed-a-forgotten-write.md) | fixed |
@@ -780,7 +780,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A service whose process hangs does not fail over](hung-service-does-not-fail-over.md) | fixed |
 |  | [Large replies on a slow link aborted as `failure`, with no fault](large-replies-fail-on-a-slow-link.md) | fixed |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | **open** |
-|  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | **open** |
+|  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | fixed |
 |  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | **open** |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | **open** |
 |  | [The manual's examples of `restore` and `rescue` failed for a cluster with six replicas](manuals-restore-fails-with-six-replicas.md) | fixed |
@@ -837,7 +837,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A dropped removal still takes effect through one host that was cut off, and a named service vanishes with its data](cut-off-host-lets-a-dropped-removal-in.md) | fixed |
 |  | [An old authority's key stays good while a host is down, if daemons of 0.2.0 run or that host's certificate is unknown](old-authority-outlasts-an-upgrade.md) | **open** |
 |  | [`rescue` calls a log whole if all its disks are from before their group changed members](rescue-trusts-disks-of-former-members.md) | fixed |
-|  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | **open** |
+|  | [Another cluster's segments of format 4 can pass for a host's own](segments-of-format-4-name-no-cluster.md) | fixed |
 |  | [A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data](stalled-add-hides-a-standbys-commits.md) | fixed |
 |  | [An uneven network holds owners back](uneven-network-holds-back-owners.md) | fixed |
 |  | [An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed](interrupted-readdress-cannot-be-repeated.md) | fixed |
@@ -1001,6 +1001,32 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [On a machine that was short of CPU, a slow service or long pauses held back all owners](starved-host-holds-back-its-owners.md) | fixed |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | **open** |
 |  | [While a removed host awaited `fleet settle`, no host forgot any outcome](unsettled-host-lets-outcomes-pile-up.md) | fixed |
+|  | [If other programs delay every call by 25 ms, a slow service holds back all owners](crowded-machine-holds-back-owners.md) | **open** |
+|  | [A last resort from empty replicas used terms again, so that `outcome` was wrong both ways](empty-last-resort-reuses-terms.md) | fixed |
+|  | [A disk or a service manager that hangs could freeze a whole daemon](event-loop-waits-for-files.md) | fixed |
+|  | [A Java program is refused after a migration has made one of its PostgreSQL tables anew, outside its pools and transactions](java-outside-migration-is-taken-for-a-restore.md) | **open** |
+|  | [A Java cycle lasts until a deadline if an enlisted connection and another resource's wait for each other](java-waits-outside-the-pools-are-not-seen.md) | **open** |
+|  | [Guardians called a lost commit aborted although its birth host had found the loss](known-loss-is-called-aborted-behind-a-cut.md) | fixed |
+|  | [After a last resort, `outcome` called a commit aborted whose loss had been accepted before](last-resort-forgets-an-accepted-loss.md) | fixed |
+|  | [On overloaded machines, some decisions, calls and locks were late for unknown reasons](late-on-overloaded-machines.md) | **open** |
+|  | [A stall of over a second at hot keys turns away owners that do not retry](long-stall-turns-owners-away.md) | **open** |
+|  | [A host that was restored from an old copy missed its loss after 16 restarts](loss-is-forgotten-after-16-restarts.md) | fixed |
+|  | [Lowering `log_mib` below the size of a store closed it at each write](lowered-limit-closes-a-store-at-each-write.md) | fixed |
+|  | [A service did not fail over from a crash loop or a full disk](no-failover-from-a-crash-loop.md) | fixed |
+|  | [A config with its own `metrics` address failed its pod's probes](own-metrics-port-fails-the-probes.md) | fixed |
+|  | [Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`](parallel-get-and-add-is-vetoed.md) | **open** |
+|  | [A Python owner loses an update of its own task if it reads by `gather` or `wait_for`](parent-loses-an-update-if-it-reads-by-gather.md) | fixed |
+|  | [A store with plain two-phase commit was refused standbys](plain-store-is-refused-standbys.md) | fixed |
+|  | [A power loss within a second of a reader's commit erases that commit](power-loss-erases-a-readers-commit.md) | **open** |
+|  | [A reopening after a last resort stopped all backups, and then closed healthy hosts](reopen-forgets-a-last-resort.md) | fixed |
+|  | [`restore --machines` shifted every host if an edge host was not the last](restore-shifts-hosts-off-their-machines.md) | fixed |
+|  | [A restored fleet forgot the outcomes that its next unsettled host needed](restored-fleet-forgets-an-unsettled-outcome.md) | fixed |
+|  | [`rotate --authority` deleted the old key when only one host knew the new one](rotation-deletes-the-key-that-the-majority-needs.md) | fixed |
+|  | [A service that started slowly bounced between its hosts, and each hung start slowed the next failover](slow-start-bounces-between-hosts.md) | fixed |
+|  | [Parallel parts that each check a key and then increment it are vetoed even under `transact`](sound-parallel-work-is-vetoed-for-good.md) | fixed |
+|  | [A standby whose `log_mib` was under twice its service's size took over, and refused all writes](standby-with-half-the-limit-takes-over.md) | fixed |
+|  | [Several users together could fill the 256 MiB of calls that one server has yet to answer](users-fill-a-servers-calls.md) | fixed |
+|  | [Hundreds of daemons that share a few cores need over 10 s to open after a reboot](wide-reboot-on-few-cores.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
