@@ -264,7 +264,6 @@ impl Host {
             for (server, is_imported) in transfers.flush(cx, fencing, failover.wanted(cx)) {
                 failover.handle_transferred(cx, &server, is_imported);
             }
-            txns.set_losing_majority(cx, self.stopping.costs_majority(cx));
             txns.flush(cx);
             streams.flush(cx, txns.table());
             self.routes.flush(cx, txns, failover);
@@ -342,7 +341,6 @@ impl Host {
             self.failover.wake_at(),
             self.transfers.wake_at(),
             self.stopping.wake_at(),
-            self.stopping.look_at(self.cx.now),
             self.routes.wake_at(),
             self.admission.wake_at(),
             self.cx.marks.wake_at(),

@@ -307,7 +307,7 @@ impl Host {
             Message::Locate(locate) => self.routes.handle_locate(cx, from, locate),
             Message::Located(located) => self.routes.handle_located(from, located),
 
-            Message::AskToStop(_) => self.stopping.handle_ask(cx.now, from),
+            Message::AskToStop(_) => self.stopping.handle_ask(from),
             Message::MayStop(_) => self.stopping.handle_answer(from),
 
             Message::Mark(mark) => self.succession.handle_mark(cx, txns.table(), from, mark),

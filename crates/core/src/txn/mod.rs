@@ -101,8 +101,6 @@ pub(crate) struct Manager {
     table: Table,
     shared: Shared,
     intake: Intake,
-    /// Too many of its guardians [stop](crate::stopping).
-    is_losing_majority: bool,
     /// How long a transaction and its heirs may last together, if the driver limits that.
     chain_time_max: Option<Duration>,
     /// The newest call from each peer. Calls arrive in order, so an older one is a repeat.
@@ -163,13 +161,6 @@ impl Manager {
 
     pub fn set_intake(&mut self, intake: Intake) {
         self.intake = intake;
-    }
-
-    pub fn set_losing_majority(&mut self, cx: &mut Context, is_so: bool) {
-        if !std::mem::replace(&mut self.is_losing_majority, is_so) && is_so {
-            let abort = guardians_stop(cx.config.host);
-            self.step_all(cx, Branch::is_root, |it, cx, shared| it.fail(cx, shared, abort.clone()));
-        }
     }
 
     pub fn allow_chain_time(&mut self, most: Duration) {
@@ -410,8 +401,6 @@ impl Manager {
             Abort::lost(host, format!("host {host} is about to open"))
         } else if self.intake < needs {
             Abort::lost(host, format!("host {host} is draining"))
-        } else if self.is_losing_majority && needs == Intake::All {
-            guardians_stop(host)
         } else if cx.replicas.is_short_of_space() {
             Abort::new(Reason::Overload, format!("the disk of host {host} is full"))
         } else if cx.replicas.is_blocked(cx.now) {
@@ -472,10 +461,6 @@ fn unreachable(cx: &Context, host: HostId) -> Abort {
         return Abort { reason: Reason::Overload.into(), ..Abort::lost(host, detail) };
     }
     Abort::lost(host, format!("host {host} cannot be reached"))
-}
-
-fn guardians_stop(host: HostId) -> Abort {
-    Abort::lost(host, format!("too many guardians of host {host} have been told to stop"))
 }
 
 fn lost_its_part(host: HostId) -> Abort {
