@@ -57,7 +57,7 @@ impl Evidence {
     }
 
     /// The seat that still says that the group is new.
-    fn founder(&self) -> Option<Seat> {
+    pub fn founder(&self) -> Option<Seat> {
         self.said.iter().position(Holding::founding)
     }
 }

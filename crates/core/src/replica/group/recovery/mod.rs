@@ -138,8 +138,11 @@ impl Group {
                 recovery.waited += backoff(recovery.rounds);
             }
             let tally = &recovery.tally;
-            let may_have_news =
-                |&seat: &Seat| !tally.is_up_to_date(seat) || tally.fork == Fork::Undecided;
+            // A founder may have answered before enough others had, and so not have been believed.
+            let founder = recovery.evidence.founder().filter(|_| self.store.promises.rebuilding);
+            let may_have_news = |&seat: &Seat| {
+                !tally.is_up_to_date(seat) || tally.fork == Fork::Undecided || founder == Some(seat)
+            };
             let asked = Vec::from_iter(tally.others().filter(may_have_news));
             recovery.rounds = recovery.rounds.saturating_add(1);
             recovery.ask_at = (!asked.is_empty()).then(|| turn.now + backoff(recovery.rounds));
