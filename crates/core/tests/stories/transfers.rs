@@ -450,3 +450,26 @@ fn a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian() {
     plot.stage.pass_ms(2000);
     assert_eq!(plot.imported(8), LARGE, "it waits for a guardian that is down");
 }
+
+// Known issue: journal/bugs/standby-that-is-behind-takes-over-late.md
+#[test]
+#[should_panic(expected = "the service waits for all of its records")]
+fn a_standby_that_is_far_behind_takes_over_within_five_seconds() {
+    let opens_in_time = |ms_per_page: u64| {
+        let mut plot = Plot::large();
+        plot.commit(10 * LARGE);
+        plot.stage.crash(4);
+        let standby = plot.standby(8);
+        plot.stage.lose(|_, _, it| matches!(it, Message::CopyPage(_)));
+        for _ in 0..5000 / ms_per_page {
+            plot.stage.pass_ms(ms_per_page);
+            for (from, to, page) in std::mem::take(&mut plot.stage.lost) {
+                plot.stage.input(to, amalgam_core::Input::Message(from, page));
+            }
+        }
+        assert!(plot.imported(8) > 0);
+        plot.stage.attached(standby).is_some()
+    };
+    assert!(opens_in_time(10));
+    assert!(opens_in_time(200), "the service waits for all of its records");
+}
