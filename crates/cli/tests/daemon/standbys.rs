@@ -357,6 +357,28 @@ fn a_service_that_was_removed_with_its_only_host_never_opens_from_an_old_copy() 
 }
 
 #[test]
+fn consent_to_one_loss_of_a_service_does_not_cover_the_next() {
+    let (cluster, copyset) = (Fixture::plain(8), [4, 5, 6, 7]);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[0]);
+    run(directory, "service add money --is billing@0 --dir .");
+    run(directory, "service move money --to 7 --dir .");
+    wait_until(|| run(directory, "log pins --host 0 --dir .")[0]["bytes"] == 0);
+    run(directory, "service add money --is billing@7 --dir .");
+    for _ in 0..2 {
+        cluster.deposit(7, &[7]);
+        cluster.heal(cluster.apply(Fault::Wipe, &copyset).unwrap()).unwrap();
+        copyset.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
+        for ward in copyset {
+            fleet(directory, &format!("refound {ward} --accept-data-loss"));
+        }
+        eventually_fails(&cluster, "service list --dir .", "--accept-data-loss` opens it empty");
+        run(directory, "service move money --to 7 --accept-data-loss --dir .");
+        assert_eq!(cluster.balance(7), 0);
+    }
+}
+
+#[test]
 fn consent_to_a_loss_is_not_kept_if_nothing_was_lost() {
     let cluster = Fixture::plain(4);
     cluster.deposit(0, &[1]);

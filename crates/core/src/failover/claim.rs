@@ -343,7 +343,10 @@ impl Candidate {
 
     /// The copy after the one with this number is in no log any more. Only the operator can give that up.
     fn begin_empty(&mut self, cx: &mut Context, epoch: Epoch, number: u64) {
-        let service = service_of(cx, &self.server).filter(|it| it.given_up_after >= Some(number));
+        let service = service_of(cx, &self.server).filter(|it| {
+            let has_lost_more = |&host| cx.replicas.was_refounded_since(host, it.given_up_at);
+            it.given_up_after >= Some(number) && !it.hosts.iter().any(has_lost_more)
+        });
         let Some(service) = service.filter(|it| it.candidates.contains(&cx.config.host)).cloned()
         else {
             self.setback = Some(

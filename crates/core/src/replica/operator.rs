@@ -238,6 +238,12 @@ impl Replicas {
         self.changed_rosters().filter_map(terms).collect()
     }
 
+    /// Whether the last resort has founded a group anew after the map had so many changes.
+    pub fn was_refounded_since(&self, group: HostId, changes: u64) -> bool {
+        let epoch = self.roster(group).map_or(0, |it| super::last_resort_epoch(&it));
+        epoch / super::group::EPOCHS_PER_CHANGE > changes
+    }
+
     /// Whether the birth host's log has begun a new generation since, other than by its latest last resort. That skips
     /// far more terms than a restore can have lost.
     pub fn has_accepted_loss_since(&self, txn: amalgam_wire::TxnId) -> bool {

@@ -34,6 +34,7 @@ fn map_with(candidates: &[HostId]) -> Placement {
         candidates: candidates.into(),
         hosts,
         given_up_after: None,
+        given_up_at: 0,
         outdated: None,
     };
     Placement::ring(HOSTS, 4).with_services(vec![service])

@@ -34,6 +34,7 @@ impl Plot {
             candidates: hosts.clone(),
             hosts,
             given_up_after: None,
+            given_up_at: 0,
             outdated: None,
         };
         let map = stage.config(0).placement.clone().with_services(vec![service]);

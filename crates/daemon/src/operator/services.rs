@@ -53,6 +53,7 @@ impl Fleet {
                     candidates: Vec::new(),
                     hosts: Vec::new(),
                     given_up_after: None,
+                    given_up_at: 0,
                     outdated: None,
                 },
             };

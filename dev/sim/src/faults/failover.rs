@@ -19,6 +19,7 @@ pub fn draw_service(dice: &mut Dice, first: HostId, hosts: u32) -> Service {
     }
     Service {
         given_up_after: None,
+        given_up_at: 0,
         outdated: None,
         name: ROAMING.into(),
         server: ROAMING.into(),

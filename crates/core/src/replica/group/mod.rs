@@ -49,7 +49,7 @@ use amalgam_wire::{
 use bytes::Bytes;
 
 pub use self::succession::last_resort_epoch;
-pub(super) use self::succession::{LEAP, last_resort_term};
+pub(super) use self::succession::{EPOCHS_PER_CHANGE, LEAP, last_resort_term};
 use self::{
     backfill::Backfill,
     census::Census,

@@ -17,7 +17,7 @@ pub const LEAP: u64 = 1000;
 
 /// Its epoch is also at least this much for each change of the map. The operator makes one first, so it gets
 /// past an earlier last resort that it has not heard of.
-const EPOCHS_PER_CHANGE: u64 = 1_000_000;
+pub const EPOCHS_PER_CHANGE: u64 = 1_000_000;
 
 /// The epoch in which the last resort has last founded this group anew, or 0. A reopening overwrites `founded`, but only
 /// a last resort takes that beyond a multiple of the leap.
