@@ -39,7 +39,7 @@ fn with_files(spec: Spec) -> Spec {
 }
 
 /// Restores a cut of the backup `vault`, and starts that cluster.
-fn restore(directory: &Path, cut: impl std::fmt::Display) -> Fixture {
+pub fn restore(directory: &Path, cut: impl std::fmt::Display) -> Fixture {
     let name = format!("restored-{cut}");
     let made = run(directory, &format!("restore vault --at {cut} --dir {name}"));
     let hosts = made["hosts"].as_array().unwrap().iter();

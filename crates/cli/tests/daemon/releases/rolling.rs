@@ -7,7 +7,7 @@ use amalgam_wire::{HostId, PEER_VERSION};
 use anyhow::ensure;
 
 use super::{ALL, Release, load::under_load};
-use crate::{fixture::*, upgrade::files};
+use crate::{fixture::*, standbys::ask, upgrade::files};
 
 const FINALIZE: &str = "fleet upgrade --finalize --dir .";
 const NEXT: u32 = PEER_VERSION + 1;
@@ -140,4 +140,28 @@ fn a_new_fleet_begins_with_the_latest_protocol() {
         false,
         "install a later one",
     );
+}
+
+#[test]
+#[ignore = "scripts/test-upgrades runs it"]
+fn a_busy_fleet_of_the_previous_release_rolls_to_this_one_and_its_backup_restores() {
+    let (previous, this) = (Release::named_by("AMALGAM_PREVIOUS"), Release::this());
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, cluster) = (temporary.path(), &previous.found(temporary.path(), ""));
+    // The load must be alone with its account.
+    ask(cluster, 7, "billing", "deposit early 1");
+    previous.expect(directory, "backup --dir . --to vault", true, "");
+    under_load(cluster, |load| {
+        for (release, hosts) in [(&this, &ALL[..4]), (&previous, &ALL[..4]), (&this, &ALL)] {
+            for &host in hosts {
+                release.install(directory, host);
+                cluster.heal(cluster.terminate(host).unwrap()).unwrap();
+                this.expect(directory, "fleet show --wait --timeout 60 --dir .", true, "");
+                load.wait_for_commits();
+            }
+        }
+        this.expect(directory, FINALIZE, true, "");
+        load.wait_for_commits();
+    });
+    assert_eq!(ask(&crate::backup::restore(directory, 1), 7, "billing", "balance early"), "1");
 }
