@@ -804,7 +804,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | **open** |
 |  | [A second call to a volatile store fails if that store's host is cut off from the birth host](second-volatile-call-needs-the-birth-host.md) | fixed |
 |  | [A slow service or an uneven network held back all owners of a host](slow-service-holds-back-all-owners.md) | fixed |
-|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | fixed |
+|  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | **open** |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | **open** |
 |  | [Two users together can take all of a host's transactions](two-users-fill-a-host.md) | fixed |
 |  | [Four hosts that reboot stay closed if two hosts were added and have not started yet](unstarted-hosts-keep-the-cluster-closed.md) | fixed |
@@ -1027,6 +1027,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A standby whose `log_mib` was under twice its service's size took over, and refused all writes](standby-with-half-the-limit-takes-over.md) | fixed |
 |  | [Several users together could fill the 256 MiB of calls that one server has yet to answer](users-fill-a-servers-calls.md) | fixed |
 |  | [Hundreds of daemons that share a few cores need over 10 s to open after a reboot](wide-reboot-on-few-cores.md) | **open** |
+|  | [Consent to one loss of a named service let it open empty after the next](consent-covers-a-later-loss.md) | fixed |
+|  | [The group of an added host never opens if its guardians heard the founder too early](founder-is-asked-only-once.md) | fixed |
+|  | [A large service fails over late if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
