@@ -44,13 +44,6 @@ fn await_idle(cluster: &Fixture, host: HostId) {
     });
 }
 
-/// A store waits only for the groups of hosts that have called it.
-pub fn call_host_0_from_2_and_3(cluster: &Fixture) {
-    for birth in [2, 3] {
-        cluster.deposit(birth, &[0]);
-    }
-}
-
 /// The stores of host 0 need the groups of hosts 2 and 3, which may hold their last commits.
 pub fn reopen_the_rest(cluster: &Fixture, report: &serde_json::Value) {
     assert_says(&report["message"], "2, 3 still have no majority. Until they do, the stores");
@@ -135,7 +128,6 @@ fn survivors_that_may_have_been_set_back_need_the_word() {
     let directory = cluster.directory();
     cluster.deposit(0, &ALL);
     fleet(directory, "show --wait");
-    call_host_0_from_2_and_3(&cluster);
     let paused = cluster.apply(Fault::Pause, &[2, 3]).unwrap();
     refused(directory, "reopen 0", "reverted to a snapshot");
     let report = fleet(directory, "reopen 0 1 --no-disk-was-restored --machines-off 2,3");
@@ -148,7 +140,7 @@ fn survivors_that_may_have_been_set_back_need_the_word() {
     cluster.heal(dead).unwrap();
     fleet(directory, "show --wait");
     cluster.deposit(2, &ALL);
-    assert_eq!(ALL.map(|host| cluster.balance(host)), [5, 3, 2, 2, 2, 2, 2, 2]);
+    assert_eq!(ALL.map(|host| cluster.balance(host)), [3, 3, 2, 2, 2, 2, 2, 2]);
     assert!(cluster.exits().is_empty());
 }
 

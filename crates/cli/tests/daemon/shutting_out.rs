@@ -7,11 +7,7 @@ use amalgam_wire::HostId;
 use anyhow::ensure;
 use tempfile::TempDir;
 
-use crate::{
-    fixture::*,
-    fleet::*,
-    reopen::{call_host_0_from_2_and_3, reopen_the_rest},
-};
+use crate::{fixture::*, fleet::*, reopen::reopen_the_rest};
 
 const COMMANDS: [&str; 2] = ["refound 0 --accept-data-loss", "reopen 0 --no-disk-was-restored"];
 
@@ -104,7 +100,6 @@ fn a_member_that_was_left_out_stops_when_it_returns_and_rejoins_only_by_replace(
         let cluster = Fixture::busy(8);
         let directory = cluster.directory();
         cluster.deposit(0, &[0, 2, 3]);
-        call_host_0_from_2_and_3(&cluster);
         fleet(directory, "show --wait");
         let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
         let report = fleet(directory, &format!("{command} {}", off(&[2, 3])));
@@ -118,7 +113,7 @@ fn a_member_that_was_left_out_stops_when_it_returns_and_rejoins_only_by_replace(
         readmit(&cluster, &[2, 3], false);
         cluster.heal(dead).unwrap();
         fleet(directory, "show --wait");
-        assert_eq!([0, 2, 3].map(|host| cluster.balance(host)), [4, 1, 1]);
+        assert_eq!([0, 2, 3].map(|host| cluster.balance(host)), [2, 1, 1]);
     }
 }
 

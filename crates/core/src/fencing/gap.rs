@@ -83,8 +83,7 @@ impl Gap {
         let fencing = open.fencing.get_or_insert_with(|| {
             let mut fencing = Collection::new(cx, cx.config.host, term, open.since);
             let ledger = cx.replicas.own_ledger();
-            let callers = ledger.news().hosts().filter(|&it| ledger.votes_from_memory_to(it));
-            let births = callers.chain(ledger.trusted().keys().copied()).collect();
+            let births = ledger.news().hosts().chain(ledger.trusted().keys().copied()).collect();
             fencing.ask(cx, relay, births);
             fencing
         });

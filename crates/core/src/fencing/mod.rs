@@ -3,7 +3,7 @@
 //! The birth host logs the redo of such a vote with its decision. If the voter's replicas then lose their memory,
 //! as when a site loses power, the voter's log has a *gap*: it may lack that redo, and all trace of the vote's locks.
 //!
-//! 1. A host votes from memory only to birth hosts that its ledger names.
+//! 1. A host votes from memory only to birth hosts that its ledger knows of.
 //! 2. A host that opens with a [`Gap`] keeps its stores closed. If enough of its replicas still
 //!    [remember](crate::replica::Memory), that is over in a moment. Otherwise it *fences* its earlier terms at each
 //!    of those birth hosts, and collects the parts that they have committed.
@@ -106,7 +106,7 @@ impl Fencing {
 /// Whether this host would get a vote back from that birth host, after a gap.
 pub(crate) fn would_collect(cx: &Context, birth: HostId) -> bool {
     let is_known =
-        cx.replicas.own_ledger().votes_from_memory_to(birth) || planted!("vote-to-a-stranger");
+        cx.replicas.own_ledger().news().term(birth) > 0 || planted!("vote-to-a-stranger");
     is_known && cx.replicas.backlog_bytes() <= UNLOGGED_BYTES_MAX
 }
 

@@ -223,12 +223,6 @@ impl Ledger {
         self.witnesses.as_ref()
     }
 
-    /// Whether a vote that only memory proves may go to this birth host, which a gap must therefore ask.
-    pub fn votes_from_memory_to(&self, birth: HostId) -> bool {
-        let births = self.witnesses.as_ref().and_then(|it| it.births.as_ref());
-        self.news.term(birth) > 0 && births.is_none_or(|it| it.hosts.contains(&birth))
-    }
-
     /// Whether the log may lack entries of an earlier term that were proved. See [`crate::fencing`].
     pub fn has_gap(&self) -> bool {
         self.gap_term().is_some()

@@ -14,10 +14,7 @@
 
 use std::time::Duration;
 
-use amalgam_wire::{
-    HostId,
-    record::{Births, Pledge, Witnesses},
-};
+use amalgam_wire::record::{Pledge, Witnesses};
 
 use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
 use crate::{Config, Time};
@@ -25,9 +22,6 @@ use crate::{Config, Time};
 /// The force that lets a guardian back in needs the ward's own disk, which may hang. It is given up when
 /// nothing has been forced for this long.
 const MASKING_TIME_MAX: Duration = Duration::from_millis(500);
-/// Each birth host that the record names costs a force. So beyond this number, it stands for all.
-const BIRTHS_MAX: usize = 16;
-const BIRTHS_SINCE: u32 = 11;
 
 /// Whether the witnesses of an earlier term can show that the log has all that they witnessed.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,9 +42,6 @@ pub(super) struct Witnessing {
     used_at: Option<Time>,
     idle_time: Duration,
     with_votes: bool,
-    /// Those that this run has wanted to vote to. It only grows.
-    births: Option<Births>,
-    has_new_birth: bool,
     pub is_stopping: bool,
     readmission: Option<Readmission>,
 }
@@ -83,8 +74,6 @@ impl Witnessing {
             used_at: None,
             idle_time: config.trust_idle,
             with_votes: config.coordinator_log,
-            births: (config.placement.protocol() >= BIRTHS_SINCE).then(Births::default),
-            has_new_birth: false,
             is_stopping: false,
             readmission: None,
         }
@@ -127,10 +116,6 @@ impl Witnessing {
                 writer.force();
                 State::Off
             }
-            State::On if self.has_new_birth => {
-                self.name_witnesses(term, writer, group);
-                State::On
-            }
             state => state,
         };
         group.set_masking(self.state != State::Off);
@@ -145,12 +130,10 @@ impl Witnessing {
         self.readmission.as_ref().map(|it| it.give_up_at)
     }
 
-    fn name_witnesses(&mut self, term: u64, writer: &mut Writer, group: &Group) -> Ticket {
-        self.has_new_birth = false;
-        let births = self.births.clone();
+    fn name_witnesses(&self, term: u64, writer: &mut Writer, group: &Group) -> Ticket {
         let incarnations = group.store.promises.incarnations.clone();
         let (epoch, with_votes) = (Some(group.roster().epoch), Some(self.with_votes));
-        writer.write(Witnesses { term, incarnations, epoch, with_votes, births }.into());
+        writer.write(Witnesses { term, incarnations, epoch, with_votes }.into());
         writer.force()
     }
 
@@ -194,16 +177,6 @@ fn force_pledge(what: &[u8], writer: &mut Writer) -> Ticket {
 }
 
 impl Replicas {
-    /// Has the record of the witnesses name this birth host, so that later votes to it can come from memory.
-    pub fn name_birth(&mut self, birth: HostId) {
-        let Witnessing { births, has_new_birth, .. } = &mut self.witnessing;
-        if let Some(Births { hosts }) = births.as_mut().filter(|it| !it.hosts.contains(&birth)) {
-            hosts.push(birth);
-            births.take_if(|it| it.hosts.len() > BIRTHS_MAX);
-            *has_new_birth = true;
-        }
-    }
-
     /// What the witnesses in this host's ledger say of their term.
     ///
     /// A proof was in a quorum. Those who remember must share two replicas with it, since one may have been rolled

@@ -255,9 +255,6 @@ impl Branch {
 
     /// What would prove the vote in a return, if the return can have one.
     fn basis_of_vote(&self, cx: &mut Context) -> Option<Basis> {
-        if !self.is_root() && self.participants.is_any_two_phase() && cx.config.coordinator_log {
-            cx.replicas.name_birth(self.txn.birth);
-        }
         let has_offers = self.calls.is_empty() && self.participants.have_all_voted();
         if self.is_root() || self.is_late || !has_offers || !self.participants.may_vote_unasked() {
             return None;
