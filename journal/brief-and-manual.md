@@ -33,7 +33,7 @@ Each "cannot" that has a bug's file is also a known issue.
 | N22 | The times assume quick hosts | [Cannot](#times). A server that outruns the disks is [open](bugs/decision-waits-behind-a-servers-records.md) |
 | N23 | Late decisions under load | Open, [after a power loss](bugs/late-locks-after-a-blackout-of-six.md), [in a wide fleet](bugs/wide-fleet-jams-on-slow-machines.md) and beside a hung disk |
 | N24 | A store is prepared from its first reply | [Open](bugs/locks-outlast-their-birth-group.md), and the price of [one force](one-force.md) |
-| N25 | One dead group closes all stores | Kept for a store that has had at most 16 birth hosts, and none of that group. Otherwise [open](bugs/one-dead-group-closes-all-stores.md), and the same price |
+| N25 | One dead group closes all stores | [Open](bugs/one-dead-group-closes-all-stores.md), and the same price |
 | N26 | Cycles need servers that answer in time | [Cannot](#times) |
 | N27 | Something else may end a cycle | A deadline or fault that comes first must keep its own label, as the brief demands. `overload` in very large knots is [open](bugs/knots-on-starved-hosts.md) |
 | N28 | Late cycles | Open: [a burst](bugs/cycles-in-a-rush.md), [a narrow network](bugs/herd-jams-a-narrow-network.md), [a slow host](bugs/slow-hosts-delay-their-cycles.md), [starved hosts](bugs/knots-on-starved-hosts.md), [hostile servers](bugs/liars-of-many-users-can-shield-a-cycle.md) |

@@ -1,4 +1,4 @@
-# After a power loss, a group without a majority keeps the stores closed that its host has called
+# After a power loss, a group without a majority keeps the stores of all busy hosts closed
 
 Found by an independent check of the manual, and then played in a test. Open.
 
@@ -8,12 +8,14 @@ A store's group loses power while another group has no majority. The store staye
 ## The cause
 A store's newest commits may be on disk only at their birth hosts. Its log named every host that it had had news of, so it had to ask them all.
 
-## What is fixed
-The record of the witnesses now names the birth hosts that have called since the daemon started, and only those are asked. The first vote to each is forced. Beyond 16 it stands for all, so that a wide fleet's cold start costs few forces.
+## What was tried
+In f098d4e4 the record of the witnesses named up to 16 birth hosts that had called, and only those were asked. The first vote to each was forced. Its story passed, and an independent check lost nothing in 54 power losses.
+It was undone, since three tests on real processes failed beside it. Two expect the wait. In `hosts_serve_after_the_same_copies_were_restored_twice`, a restored host stayed open although it had lost commits.
+That was not traced. Perhaps the fences are what lets such a host meet a witness.
 
-## Why no fix exists for the rest
+## Why no fix exists for groups that have called
 In one history the silent group has committed a write to any key of the store, just before the power loss. In the other it has not. All disks in reach are the same in both, so a store that opened could lose that commit.
 `coordinator_log = false` avoids the wait.
 
 ## Tests
-`after_a_power_loss_a_store_opens_without_a_group_that_never_called_it` passes. `after_a_power_loss_a_store_opens_without_a_group_that_has_called_it` and the audit's `a_restart_waits_for_nobody` are expected to fail.
+`after_a_power_loss_a_store_opens_without_a_group_that_never_called_it` and the audit's `a_restart_waits_for_nobody` are expected to fail.

@@ -1,0 +1,16 @@
+# Six hosts on a narrow network still carry less than their load 23 s after a cut
+
+Found by a fault test that had passed at 453e84da. Open.
+
+## How it showed
+Six simulated hosts with four replicas share 4,000 packets a second, and half of them are cut off for 4 s. From 23 to 29 s after the cut, about 420 of 600 transactions commit, where 540 are demanded.
+
+## The cause
+It was not found. Seven changes since 453e84da were switched off, alone and together, and the count moved between 92 and 478. With all seven off it was 414. Without only 1b434dda it was 537, and without that and its two neighbours 446.
+So no one of them explains it, and small shifts of timing decide the count. Whether 453e84da passes with other seeds was not measured. It may be a regression.
+
+## The fix
+None yet.
+
+## Tests
+`so_do_six_hosts_with_guardians_on_4000_packets_a_second` is expected to fail. It was one of four cases of `small_fleets_and_those_without_guardians_recover_from_a_full_network`, and has the same load, seed and limits.
