@@ -24,7 +24,8 @@ Recovery within 5 s of a burst could not be judged, at a load average of up to 7
 
 **An hour's soak** was `amalgam bench --hosts 6 --services 3 --rate 150 --seconds 3600 --seed 77`, as a debug build on three crowded cores. Its 490,521 commits passed all checks, but 1.28 million tries aborted, nearly all as `overload`.
 Each daemon had 30 MB after a minute, 50 after 13, 56 after 37 and 67 after 49, and 75 to 83 in the last minutes, when the overload was worst. Services went from 15 to 19 MB.
-That load keeps touching new keys, a million in all, and a daemon's index grows with its 38 MB of live records. So the run shows neither a leak nor a bound. A soak on a fixed set of keys is left to do.
+That load keeps touching new keys, a million in all, and a daemon's index grows with its 38 MB of live records. So the run shows neither a leak nor a bound.
+A second soak of 40 minutes had 1,000 keys for each service, and a build with about half of the later fixes. Daemons had 35 MB after 5 minutes, up to 51 in an overload, and 39 to 45 at the end. The disks stayed between 194 and 261 MB in all. Its history was not checked.
 
 What these checks, and those of the fixes, have found:
 - A standby whose `log_mib` is up to twice its service's size is still called ready, takes over, and refuses writes.
@@ -79,6 +80,22 @@ These runs had debug builds of that commit or a little later, and four cores tha
 **41 more scenarios** ran at 4f64e031 with seed 2, and 39 passed or showed only their known issues. In `reverts_among_six` and `memory_is_lost_among_six`, which ran side by side, one owner each heard of its timeout over 2 s late, and one heard `unknown` with no fault. Their drivers were then about 15 s behind. That was not traced further.
 
 **The power loss under the standard mix,** as in `replay/power_loss.rs`, took 14, 19 and 20 s to commit all that it had held up. With a hottest key of 2 a second it took 2.9 to 3.4 s. Either way the first commit came within 1.8 s. With no fault at all, but beside two other clusters, that mix had a p99 of 35 s. So the rest is the hot key's backlog, and that test cannot have a limit of 5 s on a crowded machine.
+- An earlier UPDATE that lists an absent key hides a lost update of the row that then draws that key.
+- A Python owner beside its own task still loses an update if it reads by `gather` or `wait_for`.
+- Sound parallel work that committed before is now vetoed for good, even under `transact`.
+- One abort wedges a Python server whose rate limiter gives its permit back by a timer; and some timers still write after an abort.
+- After a pause of 1.5 s at busy PostgreSQL rows, cycles of two stand for 3 to 8 s and commits stay near 1 a second.
+- A handler's second commit through the proxy now commits by itself, if the handler got its token from `carry`.
+- One request that reads, finds nothing and raises makes the proxy refuse its process's plain writes for good.
+- The alarm of a blocking `carry` makes another transaction raise `Timeout` although it has committed.
+- The alarm of a blocking `carry` leaves a psycopg connection unusable.
+- A Java program that enlists its own PostgreSQL connection is refused after it remakes a table on that connection.
+- A restored fleet forgets outcomes that an unsettled host needs.
+
+**Nobody has attacked** the detector's poll, the end of MariaDB's hidden waits, waits among enlisted connections, added hosts that never ran, replaced hosts' seats, crash loops, outvoted branches, the leader that makes way, or any fix after 8702396c.
+Many of the new tests for the operator's tools, PostgreSQL, the SDKs and admission were never run without their fixes, even where a bug's file says that it was played in a test.
+Of 3,000 new seeds with reverts, 10995116279382 fails, also at 453e84da: it aborts as `overload` between hosts that are well. That is not traced.
+`fleet remove` and `fleet show` were reported still to say that no outcome is forgotten before `fleet settle`.
 
 ## The fixes after 1b8ef2bc
 **Outside reproducers, at bf3bc638,** with a debug build beside the whole test suite: none of the 216 shows its bug, and all their controls pass. A few still get only a refusal or a better message. Of 14 older ones 13 pass, and the other needs a binary of 7223469.
