@@ -555,3 +555,11 @@ No seed was removed, and no limit or load of a test that passed at `453e84da` wa
 | `two-empty-disks-of-six-wait`, `stale-host-believes-removed-keys`, `old-authority-outlasts-an-upgrade`, `calls-through-an-old-daemon-are-not-ordered`, `shared-helper-writes-after-an-abort`, `middleware-swallows-an-error`, `one-abort-refuses-a-programs-other-writes`, `postgres-orm-read-after-commit-is-refused`, `postgres-deferred-wait-times-out`, `postgres-doubt-holds-up-a-snapshot`, `postgres-unlocked-read-sees-half-a-commit`, `java-enlisted-resource-is-not-watched`, `java-restored-table-is-served`, `java-outside-migration-is-taken-for-a-restore` | Yes | Each gives two histories that need different answers |
 
 `java-postgres-transactions-take-turns` names a fix that was not tried. `postgres-rows-thrash` has no expected failure.
+
+## Checks that became weaker, up to `d61fbf6d` and just after
+A second reader judged the first three. Nobody else has read the last two.
+- [One case of the full network](bugs/small-fleet-recovers-slowly-from-a-full-network.md) is now an expected failure.
+- In `bac8bf6c`, a test demands that an unjoined write succeeds 10 s after its request's own `ROLLBACK` and abort. That is [an open bug](bugs/postgres-write-after-a-failed-join.md), and needs an expected failure.
+- With an undone fix went the check that a store opens whole once a group that called it is back. It should be restored.
+- [Four seeds](bugs/seeds-that-fail.md) that had passed are now expected failures.
+- The new `a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian` fails with a patience of 250 ms, and runs only with the default one.

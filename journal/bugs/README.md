@@ -1031,6 +1031,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The group of an added host never opens if its guardians heard the founder too early](founder-is-asked-only-once.md) | fixed |
 |  | [A large service fails over late if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | **open** |
 |  | [Six hosts on a narrow network still carry less than their load 23 s after a cut](small-fleet-recovers-slowly-from-a-full-network.md) | **open** |
+|  | [Four fixed seeds of the simulator fail, two by calling a veto a failure](seeds-that-fail.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
