@@ -141,3 +141,12 @@ Three alternating runs of the same kind, with seed 5302. Since `2ed61448` a read
 | services' CPU, µs a transaction | 502, 515, 578 | 610, 622, 573 |
 
 By the medians p50 is 12% longer and p99 a third, but the ranges overlap. All processes together take 4% more CPU.
+
+### On a machine whose cores were withheld
+Five alternating runs of the same kind, with seed 4101. The hypervisor withheld the cores for 84 to 299 s in all in each run, so both builds were overloaded, and **these runs cannot show a cost.** Every transaction committed in the end.
+
+| | `f5844a5e` | `d64862be` |
+| --- | --- | --- |
+| cores withheld, s | 102, 179, 253, 84, 299 | 182, 163, 135, 84, 109 |
+| p50, ms | 89, 4,410, 5,090, 68, 15,080 | 505, 342, 498, 54, 160 |
+| p99, s | 10.6, 21.0, 31.9, 8.8, 35.9 | 22.3, 18.5, 16.8, 10.9, 13.5 |
