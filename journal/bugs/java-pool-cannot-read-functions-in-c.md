@@ -1,13 +1,23 @@
 # A Java transaction can see half of a commit if the proxy writes its table through a function in C that borrows another's rights
 
-Known from reading the code, and reproduced by its test. Open.
+Known from reading the code, and reproduced by its test. Fixed.
 
-**How it shows.** The proxy's role has no right on the table, but calls a `SECURITY DEFINER` function, which leads to a function in C that writes it. The pool does not [veto that table](java-pool-misses-the-proxys-indirect-write.md), and the proxy takes no turn.
+**How it showed.** The proxy's role had no right on the table, but called a `SECURITY DEFINER` function, which led to a function in C, or to a plain trigger's dynamic SQL, that wrote it. The pool did not [veto that table](java-pool-misses-the-proxys-indirect-write.md), and the proxy takes no turn.
 
-**Cause.** The catalog does not say what a function in C does. One that writes a table has the same entry as `uuid_generate_v4` or `gen_salt`.
+**Cause.** The catalog does not say what such code does, and the pool took it for harmless unless it was a definer itself.
 
-**What was fixed.** A volatile function in C that is itself `SECURITY DEFINER` now counts as a writer of all that its owner may write. The same search had also missed a plain trigger that fires with a definer's rights. It now reads the bodies of all trigger functions, which adds to its cost where there are many. `tableThatTheProxyMayWriteIndirectlyIsVetoed` has both. Dynamic SQL in such a plain trigger is as opaque as C.
+**Fix.** A volatile function in C, and any with dynamic SQL, counts as a writer of all that its role may write. The search finds the role that it would run as: the owner of the nearest definer, or of the table that a cascade reaches. If the proxy can get there, that role counts as one of the proxy's own. PostgreSQL's own libraries that write no table are excepted by name, so a login function may call `gen_salt`.
 
-**What was rejected.** To count every volatile function in C that a definer reaches. One login function that calls `gen_salt` would have all tables vetoed. To have the proxy take the pools' turn would make all its commits wait for any Java transaction.
+**What was rejected.** To veto all tables for any such code. A dynamic trigger and a cascading key among the proxy's own tables would have stopped every pool. To have the proxy take the pools' turn would make all its commits wait for any Java transaction.
 
-**Test,** which is expected to fail: `expectedToFailTableThatCompiledCodeWritesForTheProxyIsVetoed`.
+**What went wrong at first.** The planner took the new query for a long one, and compiled it for 1.8 s after each statement. It now runs with `jit` off.
+
+**Cost.** Only in a database that an adapter or proxy uses. A harmless library of a third party, behind a definer that the proxy may call, vetoes all tables of that definer's owner. Each statement has one more round trip. The check took these milliseconds without planning, in three runs on a busy machine:
+
+| catalog | before | after |
+| --- | --- | --- |
+| 1,000 tables and functions | 2.9, 1.4, 2.3 | 8.1, 6.2, 2.0 |
+| and a dynamic trigger on 200 of them | 5.8, 4.0, 4.0 | 28, 22, 7.8 |
+| and 51 definers | 9.3, 7.4, 5.8 | 111, 37, 24 |
+
+**Tests.** `tableThatCompiledCodeWritesForTheProxyIsVetoed`, and `opaqueCodeCountsAsWriterOfAllThatItsBorrowedRoleMayWrite`.

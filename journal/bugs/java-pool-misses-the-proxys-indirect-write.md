@@ -12,7 +12,7 @@ Found by an independent check. Fixed.
 
 **Cause:** `PostgresChecks.SHARED` asks only for that role's rights on the table itself. By the code, a cascading foreign key is missed too.
 
-**Fix:** the veto also follows views, rules, cascading keys, parent tables, triggers, and `SECURITY DEFINER` functions with those that they call. A function counts as a writer if its body names the table and has a word that writes, or has `EXECUTE`. So it can veto too much; revoking that function from the proxy's role ends that. What a function in C does cannot be read.
+**Fix:** the veto also follows views, rules, cascading keys, parent tables, triggers, and `SECURITY DEFINER` functions with those that they call. A function counts as a writer if its body names the table and has a word that writes, or has `EXECUTE`. So it can veto too much; revoking that function from the proxy's role ends that. [Functions in C came later](java-pool-cannot-read-functions-in-c.md).
 
 **Cost:** only in a database that an adapter or proxy uses. The check after each statement took 2 ms with planning on a small catalog, 5 ms with 1,000 tables and functions, and 25 ms when 51 of those were definers. A first version, which read every function's body, took 2.5 s there. The query needs PostgreSQL 12.
 

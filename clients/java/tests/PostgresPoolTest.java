@@ -313,7 +313,47 @@ public class PostgresPoolTest extends PostgresFixture {
             function + "SECURITY DEFINER AS 'SELECT FROM @'",
             definer + "'BEGIN DELETE FROM @; END'; REVOKE ALL ON FUNCTION way.g FROM PUBLIC",
             reference);
-    outside("CREATE USER deputy; CREATE TABLE amalgam_commits ()");
+    assertOnlyWritingWaysAreVetoed(writing, harmless);
+  }
+
+  @Test
+  public void opaqueCodeCountsAsWriterOfAllThatItsBorrowedRoleMayWrite() throws Exception {
+    var definer = "CREATE PROCEDURE way.g() SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN %s; END';";
+    var compiled =
+        "CREATE FUNCTION way.f() RETURNS void LANGUAGE c AS 'refint', 'check_foreign_key';";
+    var dynamic =
+        "CREATE TABLE way.t (n INT UNIQUE); CREATE TABLE way.u (n INT);"
+            + " CREATE FUNCTION way.h() RETURNS trigger LANGUAGE plpgsql"
+            + " AS 'BEGIN EXECUTE TG_ARGV[0]; END'; GRANT DELETE ON way.t, way.u TO deputy;"
+            + " CREATE TRIGGER h BEFORE DELETE ON way.u EXECUTE FUNCTION way.h();";
+    var cascade = "ALTER TABLE way.u ADD FOREIGN KEY (n) REFERENCES way.t (n) ON DELETE CASCADE;";
+    var modest = "ALTER PROCEDURE way.g OWNER TO modest; GRANT ALL ON way.u TO modest;";
+    var onward =
+        "CREATE PROCEDURE way.k() SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM @';"
+            + " REVOKE ALL ON PROCEDURE way.k FROM PUBLIC;";
+    var clear = dynamic + definer.formatted("DELETE FROM way.u");
+    var writing =
+        List.of(
+            compiled + definer.formatted("PERFORM way.f()"),
+            clear,
+            clear + modest + "GRANT DELETE ON @ TO modest",
+            clear + modest + onward + "GRANT ALL ON PROCEDURE way.k TO modest",
+            dynamic + cascade);
+    var harmless =
+        List.of(
+            "CREATE EXTENSION pgcrypto SCHEMA way; CREATE EXTENSION \"uuid-ossp\" SCHEMA way;"
+                + definer.formatted("PERFORM way.gen_salt(way.uuid_generate_v4()::text)"),
+            dynamic + "CREATE VIEW way.v AS TABLE way.u; GRANT ALL ON way.v TO deputy",
+            clear + modest + onward,
+            clear + "REVOKE ALL ON PROCEDURE way.g FROM PUBLIC",
+            dynamic + cascade + "ALTER TABLE way.u OWNER TO deputy");
+    assertOnlyWritingWaysAreVetoed(writing, harmless);
+  }
+
+  /** Each way is SQL that the proxy's role, deputy, could use to write the table @. */
+  private void assertOnlyWritingWaysAreVetoed(List<String> writing, List<String> harmless)
+      throws Exception {
+    outside("CREATE USER deputy; CREATE ROLE modest; CREATE TABLE amalgam_commits ()");
     try {
       outside("ALTER TABLE amalgam_commits OWNER TO deputy");
       for (var ways : List.of(writing, harmless)) {
@@ -326,13 +366,12 @@ public class PostgresPoolTest extends PostgresFixture {
         }
       }
     } finally {
-      outside("DROP TABLE amalgam_commits");
+      outside("DROP TABLE amalgam_commits; DROP ROLE deputy, modest");
     }
   }
 
-  /** Open: journal/bugs/java-pool-cannot-read-functions-in-c.md. */
   @Test
-  public void expectedToFailTableThatCompiledCodeWritesForTheProxyIsVetoed() throws Exception {
+  public void tableThatCompiledCodeWritesForTheProxyIsVetoed() throws Exception {
     var way =
         "CREATE USER agent; CREATE TABLE amalgam_commits ();"
             + " ALTER TABLE amalgam_commits OWNER TO agent;"
@@ -342,11 +381,11 @@ public class PostgresPoolTest extends PostgresFixture {
             + " CREATE PROCEDURE clear() SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM heads'";
     outside(way.replace("@", cell));
     try {
-      assertEquals("it should be VETOED", "committed", result(once(10, () -> count(books))));
+      assertEquals("VETOED", result(once(10, () -> count(books))));
       outside("SET ROLE agent; CALL clear()");
       assertEquals("0", count(books));
     } finally {
-      outside("DROP TABLE amalgam_commits");
+      outside("DROP TABLE amalgam_commits; DROP PROCEDURE clear");
     }
   }
 

@@ -38,25 +38,43 @@ final class PostgresChecks {
             FROM pg_proc WHERE oid >= 16384 OFFSET 0) callee WHERE word = first_word),
       privileged_ids AS MATERIALIZED (SELECT array_agg(id) FROM privileged)
       """;
+  /** PostgreSQL's own libraries whose volatile functions write no table in their transaction. */
+  private static final String HARMLESS_LIBRARIES =
+      "amcheck|autoinc|dblink|insert_username|isn|lo|moddatetime|pageinspect|pg_buffercache"
+          + "|pg_freespacemap|pg_prewarm|pg_stat_statements|pg_trgm|pg_visibility|pgcrypto"
+          + "|pgrowlocks|pgstattuple|postgres_fdw|sslinfo|tablefunc|tcn|uuid-ossp";
+  /** Code in C and dynamic SQL may write all that the role which they run as may write. */
+  private static final String OPAQUE =
+      """
+      SELECT NULL, CASE WHEN prosecdef THEN proowner END, oid, true, prosecdef, 'INSERT, UPDATE'
+        FROM pg_proc WHERE oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
+          WHEN probin IS NULL THEN prosrc ~* '[[:<:]](execute[[:>:]]|spi_)'
+          ELSE provolatile = 'v' AND probin !~ '(^|/)(%s)$' END
+      """
+          .formatted(HARMLESS_LIBRARIES);
   /**
    * The relations and functions that may write, or call, the one named `way`: by a view or rule, a
    * cascading key, a parent table, a trigger, or a function's body. The columns are those of `way`.
+   * A definer lends its owner's rights, and a cascade lends those of its table's owner.
    */
   private static final String WAYS_TO_IT =
       """
-      SELECT ev_class, false, true, 'INSERT, UPDATE' FROM pg_depend JOIN pg_rewrite w
+      SELECT NULL::oid AS lender, ev_class AS id, false AS is_function, true AS suffices,
+        'INSERT, UPDATE' AS rights FROM pg_depend JOIN pg_rewrite w
         ON w.oid = objid AND classid = 'pg_rewrite'::regclass
         WHERE refclassid = 'pg_class'::regclass AND refobjid = way.id AND NOT is_function
         AND CASE WHEN ev_class <> refobjid
           THEN ev_type <> '1' OR pg_relation_is_updatable(ev_class, false) > 0 END
-      UNION ALL SELECT confrelid, false, true, 'UPDATE' FROM pg_constraint
+      UNION ALL SELECT (SELECT relowner FROM pg_class WHERE oid = conrelid),
+        confrelid, false, true, 'UPDATE' FROM pg_constraint
         WHERE conrelid = way.id AND NOT is_function
         AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
-      UNION ALL SELECT inhparent, false, true, rights FROM pg_inherits
+      UNION ALL SELECT NULL, inhparent, false, true, rights FROM pg_inherits
         WHERE inhrelid = way.id AND NOT is_function
-      UNION ALL SELECT tgrelid, false, suffices, 'INSERT, UPDATE' FROM pg_trigger
+      UNION ALL SELECT NULL, tgrelid, false, suffices, 'INSERT, UPDATE' FROM pg_trigger
         WHERE tgfoid = way.id AND is_function AND NOT tgisinternal
-      UNION ALL SELECT p.oid, true, prosecdef AND (is_function
+      UNION ALL SELECT CASE WHEN prosecdef THEN proowner END,
+        p.oid, true, prosecdef AND (is_function
           OR has_any_column_privilege(proowner, way.id, rights)
           OR has_table_privilege(proowner, way.id, 'DELETE, TRUNCATE')), rights
         FROM pg_proc p, lower(CASE WHEN is_function
@@ -65,33 +83,42 @@ final class PostgresChecks {
         WHERE p.oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
           WHEN prosrc = '' THEN provolatile = 'v' AND way.id IN (SELECT refobjid FROM pg_depend
             WHERE classid = 'pg_proc'::regclass AND objid = p.oid)
-          WHEN probin IS NOT NULL THEN prosecdef AND provolatile = 'v' AND NOT is_function
-          WHEN NOT is_function AND (prosecdef OR prorettype <> 'trigger'::regtype)
-            AND prosrc ~* '[[:<:]]execute[[:>:]]' THEN true
+          WHEN probin IS NOT NULL THEN false
           WHEN strpos(lower(prosrc), split_part(name, '"', 1)) = 0 THEN false
           WHEN is_function OR prosrc ~* '[[:<:]](insert|update|delete|merge|truncate|copy)[[:>:]]'
           THEN regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+') || ''::text
             @> regexp_split_to_array(name, '[^[:alnum:]_]+') END
       """;
-  /**
-   * A way suffices if its user needs no right on what lies behind it. A superuser counts as a
-   * service only if it owns the service's table, or has a service's session.
-   */
-  private static final String SHARED =
-      ("WITH RECURSIVE " + PRIVILEGED + ", way (target, id, is_function, suffices, rights) AS (")
-          + (" SELECT used.oid, used.oid::oid, false, true, 'INSERT, UPDATE' FROM (" + USED)
-          + " AND relkind <> 'S' AND relname <> 'amalgam_branches') used"
-          + (" UNION SELECT target, further.* FROM way, LATERAL (" + WAYS_TO_IT + ") further)")
-          + " SELECT target FROM way WHERE suffices AND EXISTS ("
-          + ("SELECT FROM pg_roles r, (SELECT " + SERVICE_TABLE + " AS id) theirs")
+  /** A superuser counts only if it owns the service's table, or has a service's session. */
+  private static final String SERVICE_ROLES =
+      ("SELECT r.oid FROM pg_roles r, (SELECT " + SERVICE_TABLE + " AS id) theirs")
           + " WHERE rolcanlogin AND has_table_privilege(r.oid, id, 'INSERT')"
-          + " AND CASE WHEN is_function THEN has_function_privilege(r.oid, way.id, 'EXECUTE')"
-          + " AND pg_get_function_result(way.id) NOT IN ('trigger', 'event_trigger') IS NOT FALSE"
-          + " ELSE has_any_column_privilege(r.oid, way.id, rights)"
-          + " OR has_table_privilege(r.oid, way.id, 'DELETE, TRUNCATE') END"
           + " AND (NOT rolsuper OR r.oid = ALL (SELECT relowner FROM pg_class WHERE oid = id)"
           + " OR r.oid IN (SELECT usesysid FROM pg_stat_activity"
-          + " WHERE application_name LIKE 'amalgam:%')))";
+          + " WHERE application_name LIKE 'amalgam:%'))";
+  /** A way suffices if its user needs no right on what lies behind it. */
+  private static final String WRITER_MAY_TAKE_WAY =
+      """
+      suffices AND CASE WHEN is_function THEN has_function_privilege(writer.role, way.id, 'EXECUTE')
+        AND pg_get_function_result(way.id) NOT IN ('trigger', 'event_trigger') IS NOT FALSE
+        ELSE has_any_column_privilege(writer.role, way.id, rights)
+          OR has_table_privilege(writer.role, way.id, 'DELETE, TRUNCATE') END
+      """;
+  /**
+   * A way leads either to a table that the branch uses, or to opaque code, which then runs as the
+   * way's lender. The writers are the service's roles, and the lenders that they can reach.
+   */
+  private static final String SHARED =
+      ("WITH RECURSIVE " + PRIVILEGED)
+          + ", way (target, lender, id, is_function, suffices, rights) AS ("
+          + (" SELECT used.oid, NULL, used.oid::oid, false, true, 'INSERT, UPDATE' FROM (" + USED)
+          + (" AND relkind <> 'S' AND relname <> 'amalgam_branches') used UNION " + OPAQUE)
+          + " UNION SELECT target, CASE WHEN target IS NULL THEN coalesce(way.lender, next.lender)"
+          + " END, next.id, next.is_function, next.suffices, next.rights"
+          + (" FROM way, LATERAL (" + WAYS_TO_IT + ") next), writer (role) AS (" + SERVICE_ROLES)
+          + " UNION SELECT lender FROM writer, way WHERE lender IS NOT NULL AND "
+          + (WRITER_MAY_TAKE_WAY + ") SELECT target FROM writer, way WHERE target IS NOT NULL AND ")
+          + WRITER_MAY_TAKE_WAY;
   private static final String LATER_COMMIT =
       "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL client_min_messages = warning;"
           + " INSERT INTO %s VALUES ('', '%s', '', 0);"
@@ -106,9 +133,12 @@ final class PostgresChecks {
   static void vetoTablesOfService(Session branch) throws SQLException {
     String why =
         "it uses %s, which this database's adapter or proxy may write without a turn, perhaps by a"
-            + " view, a parent table, a cascading key or a SECURITY DEFINER function. Use the"
+            + " view, a parent table, a cascading key or a SECURITY DEFINER function. If those"
+            + " lead to dynamic SQL or to C, all that their owner may write counts. Use the"
             + " proxy here too, take that right from its role, or choose a weaker level";
-    vetoAny(branch, SHARED, why);
+    // The planner takes this query for a long one, and would compile it for seconds.
+    String jit = branch.value("SELECT current_setting('jit'), set_config('jit', 'off', true)");
+    vetoAny(branch, SHARED + "; SET LOCAL jit = " + jit, why);
   }
 
   /**
