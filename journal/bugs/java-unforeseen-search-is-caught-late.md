@@ -13,6 +13,6 @@ If the statement reaches another user's definition, its session's count is read 
 
 **Cost.** One more query for each statement at the default level, on a session that a pool's branches share, and two while anybody searches. If a statement that reaches another user's definition streams, or has `SQL_CALC_FOUND_ROWS`, it first locks all tables with a full-text index.
 
-**What is left.** [A hidden search that takes the place of a foreseen one](java-hidden-search-takes-anothers-place.md).
+**Fixed later.** [A hidden search that takes the place of a foreseen one](java-hidden-search-takes-anothers-place.md).
 
 **Tests.** The four in `SearchTest` that call `assertLocksOrAborts`.

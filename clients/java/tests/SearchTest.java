@@ -47,9 +47,14 @@ public class SearchTest extends Fixture {
   }
 
   private void assertKeepsWritersOut(DataSource source, String search) throws SQLException {
+    assertKeepsWritersOut(source, "SELECT 1", search);
+  }
+
+  private void assertKeepsWritersOut(DataSource source, String first, String search)
+      throws SQLException {
     Amalgam.Work<String, SQLException> work =
         txn -> {
-          Biller.sql(source, "SELECT 1");
+          Biller.sql(source, first);
           Biller.sql(source, search);
           try {
             return "it wrote " + Rig.sql(WRITE);
@@ -333,15 +338,55 @@ public class SearchTest extends Fixture {
     }
   }
 
-  /** Open: journal/bugs/java-hidden-search-takes-anothers-place.md. */
   @Test
-  public void expectedToFailHiddenSearchBesideOneThatNeverRunsKeepsWritersOut() throws Exception {
+  public void hiddenSearchBesideOneThatNeverRunsKeepsWritersOut() throws Exception {
     hideSearchBehindView(SEARCH);
     Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
-    var never = "IF 0 THEN " + SEARCH.replace("memos", "letters") + "; END IF";
-    var search = "BEGIN NOT ATOMIC " + never + "; SELECT n FROM front; END";
-    var failure = assertThrows(AssertionError.class, () -> assertKeepsWritersOut(own, search));
-    assertEquals(search, failure.getMessage());
+    var never = SEARCH.replace("memos", "letters");
+    Rig.sql("CREATE VIEW hidden.unused AS " + never);
+    for (var search :
+        List.of(
+            "BEGIN NOT ATOMIC IF 0 THEN " + never + "; END IF; SELECT n FROM front; END",
+            "SELECT n FROM front -- " + never,
+            "SELECT n /*M!999999 , (" + never + ") */ FROM front",
+            "SELECT n AS unused FROM front")) {
+      assertKeepsWritersOut(own, search);
+    }
+  }
+
+  @Test
+  public void hiddenSearchAfterOneThatNeverRunsKeepsWritersOut() throws Exception {
+    Rig.sql("CREATE TABLE hidden.letters LIKE hidden.memos");
+    Rig.sql("CREATE VIEW hidden.found AS " + SEARCH);
+    var never = "SELECT 1 -- " + SEARCH.replace("memos", "letters");
+    assertKeepsWritersOut(own, never, "SELECT FOUND_ROWS(), n FROM found");
+  }
+
+  @Test
+  public void searchThatCanHideNoOtherCommitsBesideStrangersTable() throws Exception {
+    hideSearchBehindView("SELECT 1 n");
+    Rig.sql("CREATE TABLE cellar.notes LIKE hidden.memos");
+    var join = SEARCH.replace(" WHERE", ", (SELECT n FROM hidden.tallies) t WHERE");
+    Rig.sql("CREATE VIEW hidden.hits AS " + join);
+    for (var search : List.of("SELECT n FROM hits", "SELECT n, (" + SEARCH + ") FROM front")) {
+      assertEquals(search, "committed", result(once(10, () -> Biller.sql(own, search))));
+    }
+  }
+
+  @Test
+  public void hiddenSearchOutsideTransactionsWaitsForAnAcknowledgedCommit() throws Exception {
+    hideSearchBehindView(SEARCH);
+    long back = System.nanoTime() + 3_000_000_000L;
+    hooks =
+        point -> {
+          if (point.equals("before-commit") && System.nanoTime() < back) {
+            throw new IllegalStateException("the database is away");
+          }
+        };
+    amalgam.transact(txn -> Biller.sql(pool, "INSERT hidden.memos SET memo = 'oolong'"));
+    var found = Biller.sql(own, "SELECT n FROM front");
+    Rig.awaitNothingPrepared();
+    assertEquals(List.of("1"), found);
   }
 
   @Test

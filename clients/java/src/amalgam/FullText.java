@@ -38,11 +38,11 @@ final class FullText {
 
   /**
    * The words are those of the statement, and of the readable definitions that it reaches. It is
-   * unsure if those may lead to others that the catalog lacks.
+   * unsure if those may lead to others that the catalog lacks, and may hide a search if the user
+   * could not even list those.
    */
-  record Forecast(long searches, Set<String> words, Care care, boolean isUnsure) {}
+  record Forecast(long searches, Set<String> words, Care care, boolean isUnsure, boolean mayHide) {}
 
-  /** A table with a full-text index. */
   record Table(String schema, String name) {
     @Override
     public String toString() {
@@ -52,15 +52,21 @@ final class FullText {
 
   /**
    * A statement, view, routine or trigger. It is opaque if some of its SQL cannot be read, and
-   * foreign if it has another user's rights, with which it may reach what ours cannot see.
+   * foreign if it has another user's rights, with which it may reach what ours cannot see. A view
+   * is plain if it calls no function, and reads only what our user can list.
    */
   private record Code(
-      String schema, Set<String> words, long searches, boolean isOpaque, boolean isForeign) {
-    static Code of(String schema, String sql, boolean isForeign) {
+      String schema,
+      Set<String> words,
+      long searches,
+      boolean isOpaque,
+      boolean isForeign,
+      boolean isPlain) {
+    static Code of(String schema, String sql, boolean isForeign, boolean isPlain) {
       Set<String> words = wordsOf(schema + " " + sql);
       long searches = SEARCH.matcher(sql).results().count();
       boolean isOpaque = sql.isEmpty() || words.contains("execute");
-      return new Code(schema, words, searches, isOpaque, isForeign);
+      return new Code(schema, words, searches, isOpaque, isForeign, isPlain);
     }
   }
 
@@ -81,19 +87,25 @@ final class FullText {
   private static final Pattern SEARCH = Pattern.compile("(?i)\\bagainst\\s*+[-(/#]");
   private static final Pattern DEFINES =
       Pattern.compile("Com_(create_(view|procedure|function|package_body|trigger)|rename_table)");
+  /** In a view's text, as MariaDB spells it: a stored function, or whatever rows come from. */
+  private static final Pattern SOURCE =
+      Pattern.compile("`\\(|(?:\\bfrom|join) \\(*+(?!select )(?<table>`[^`]++`\\.`[^`]++`(?!`))?");
+
   private static final Pattern SEPARATOR = Pattern.compile("(?U)\\W++");
   private static final Pattern LITERAL =
       Pattern.compile("(?s)/\\*.*?\\*/|'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|\\b\\d++\\b|[\\s,?]++");
   private static final String DEFINITIONS =
       "SET STATEMENT lock_wait_timeout = 0, max_error_count = 65535 FOR"
-          + " SELECT table_schema, table_name, view_definition, '', definer <> CURRENT_USER()"
+          + " SELECT table_schema, table_name, view_definition, '', definer <> CURRENT_USER(), 1"
           + " FROM information_schema.VIEWS WHERE table_schema NOT IN ('sys', 'mysql')"
           + " UNION ALL SELECT routine_schema, routine_name, routine_definition, '',"
-          + " definer <> CURRENT_USER()"
+          + " definer <> CURRENT_USER(), 0"
           + " FROM information_schema.ROUTINES WHERE routine_schema NOT IN ('sys', 'mysql')"
           + " UNION ALL SELECT event_object_schema, event_object_table, action_statement, 'on ',"
-          + " definer <> CURRENT_USER()"
+          + " definer <> CURRENT_USER(), 0"
           + " FROM information_schema.TRIGGERS WHERE event_object_schema NOT IN ('sys', 'mysql')";
+  private static final String LISTED =
+      "SELECT table_schema, table_name FROM information_schema.TABLES";
   private static final String DEFINING =
       "SELECT 1 FROM information_schema.PROCESSLIST WHERE id <> CONNECTION_ID()"
           + " AND LEFT(info, 2000)"
@@ -154,8 +166,12 @@ final class FullText {
     Map<String, List<Code>> definitions = new HashMap<>();
     boolean isPartial = true;
     try {
+      Set<String> listed = new HashSet<>();
+      session.rows(LISTED).forEach(row -> listed.add(new Table(row[0], row[1]).toString()));
       for (String[] row : session.rows(DEFINITIONS)) {
-        Code code = Code.of(row[0], Objects.requireNonNullElse(row[2], ""), !"0".equals(row[4]));
+        String sql = Objects.requireNonNullElse(row[2], "");
+        boolean isPlain = row[5].equals("1") && readsOnly(listed, sql);
+        Code code = Code.of(row[0], sql, !"0".equals(row[4]), isPlain);
         definitions.computeIfAbsent(row[3] + keyOf(row[1]), none -> new ArrayList<>()).add(code);
       }
       isPartial =
@@ -173,6 +189,11 @@ final class FullText {
     publish(new Catalog(isSettled ? stamp : "", schema, hasTables, isPartial, definitions), began);
   }
 
+  private static boolean readsOnly(Set<String> listed, String view) {
+    List<String> sources = SOURCE.matcher(view).results().map(it -> it.group(1)).toList();
+    return !sources.isEmpty() && listed.containsAll(sources);
+  }
+
   private synchronized void publish(Catalog read, long began) {
     if (began - lastReading < 0) {
       return;
@@ -188,7 +209,7 @@ final class FullText {
     Catalog known = catalog;
     Care care = learned.isEmpty() ? Care.NONE : learned.getOrDefault(shapeOf(sql), Care.NONE);
     if (known.definitions().isEmpty() && !known.hasTables() && !SEARCH.matcher(sql).find()) {
-      return new Forecast(0, Set.of(), care, false);
+      return new Forecast(0, Set.of(), care, false, false);
     }
     long searches = 0;
     boolean writes = false;
@@ -197,7 +218,7 @@ final class FullText {
     Set<Code> reached = Collections.newSetFromMap(new IdentityHashMap<>());
     // The driver knows the current database without a query, which would overwrite FOUND_ROWS().
     String schemas = known.schema() + " " + session.connection.getCatalog() + " " + used;
-    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(schemas, sql + ";", false)));
+    Deque<Code> next = new ArrayDeque<>(List.of(Code.of(schemas, sql + ";", false, false)));
     while (!next.isEmpty()) {
       Code code = next.pop();
       words.addAll(code.words());
@@ -219,7 +240,11 @@ final class FullText {
         }
       }
     }
-    return new Forecast(searches, words, care, isUnsure && known.hasTables());
+    // A write through even a plain view may fire a trigger.
+    boolean isRead = !writes;
+    boolean mayHide = reached.stream().anyMatch(it -> it.isForeign() && !(it.isPlain() && isRead));
+    boolean hasTables = known.hasTables();
+    return new Forecast(searches, words, care, isUnsure && hasTables, mayHide && hasTables);
   }
 
   void learn(String sql, Care care) {

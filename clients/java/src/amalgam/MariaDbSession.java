@@ -202,7 +202,8 @@ final class MariaDbSession extends Session {
   <T> Callable<T> withLocks(String sql, Pool pool, Callable<T> query) throws SQLException {
     pool.searches.refresh(this, false);
     FullText.Forecast forecast = pool.searches.forecast(sql, "", this);
-    if (!QUERY.matcher(sql).matches() || forecast.care() != FullText.Care.NONE) {
+    boolean mayHideSearch = forecast.care() != FullText.Care.NONE || forecast.mayHide();
+    if (!QUERY.matcher(sql).matches() || mayHideSearch) {
       return null;
     }
     return () -> {

@@ -23,6 +23,12 @@ final class SearchGuard {
       Pattern.compile(
           "(?s)/\\*(?!M?!).*?\\*/|(?:#|--(?=\\s))[^\n]*+|`[^`]*+`"
               + "|'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"");
+  /** One statement with no branches, and no comment that the server may or may not run. */
+  private static final Pattern SIMPLE =
+      Pattern.compile(
+          "(?is)(?!.*/\\*)[\\s(]*+(select|with|insert|update|delete|replace)\\b[^;]*+[;\\s]*+");
+
+  private static final Pattern OWN_SEARCH = Pattern.compile("(?i)\\)\\s*+against\\s*+\\(");
   private static final Pattern ABOUT_LAST_STATEMENT =
       Pattern.compile(
           "(?i)^[\\s;]*+[^;]*?\\b((found_rows|row_count)\\s*+\\(|diagnostics\\b[^;]*row_count\\b)");
@@ -50,6 +56,9 @@ final class SearchGuard {
   private String last = "";
   /** For how many searches the last statement has the locks, but for those that are denied. */
   private long covered;
+
+  /** MariaDB is sure to count each of those, so no hidden search can pass for one of them. */
+  private boolean isExact;
 
   private List<Table> denied = List.of();
   private boolean isWatched;
@@ -84,14 +93,21 @@ final class SearchGuard {
     boolean isFragile = streams || COUNTS_ROWS.matcher(sql).find();
     Care care =
         forecast.care() != Care.NONE && isFragile ? Care.LOCK_ALL_UNWATCHED : forecast.care();
+    boolean countsAll = forecast.searches() == sureSearches(bare);
     // The count would not tell a hidden search from one that can be read.
-    boolean locksAll = care != Care.NONE && (care != Care.WATCH || forecast.searches() > 0);
+    boolean locksAll =
+        care != Care.NONE && (care != Care.WATCH || forecast.searches() > 0)
+            || forecast.mayHide() && !countsAll;
     boolean locks = locksAll || forecast.searches() > 0;
     if (isAboutLast && locks) {
       String why = "its search would overwrite the last count of rows. Read that first";
       throw AbortedException.of(Reason.VETOED, why, null);
     } else if (covered > 0 && !locks && (isAboutLast || wantsWarnings)) {
       // One check then stands for both statements.
+      if (!isExact && (care == Care.WATCH || forecast.mayHide())) {
+        searches.learn(last, Care.LOCK_ALL_UNWATCHED);
+        throw conflict("a hidden full-text search could pass for one of the statement before");
+      }
       last = sql;
       isWatched = care == Care.WATCH;
       isReadable &= !isWatched;
@@ -111,11 +127,18 @@ final class SearchGuard {
     }
     last = sql;
     covered = locksAll ? Long.MAX_VALUE : forecast.searches();
+    isExact = locksAll || countsAll;
     isReadable = locks && !locksAll && !forecast.isUnsure();
     isWatched = locks ? !denied.isEmpty() && care != Care.LOCK_ALL_UNWATCHED : care == Care.WATCH;
     if (unchecked.size() < UNCHECKED_MAX) {
       unchecked.add(sql);
     }
+  }
+
+  /** MariaDB counts a statement's own searches as it resolves its names, even if they never run. */
+  private static long sureSearches(String bare) {
+    long spelled = OWN_SEARCH.matcher(bare).results().count();
+    return spelled > 0 && SIMPLE.matcher(bare).matches() ? spelled : 0;
   }
 
   /** The server counts a search that it only prepares, too. */
@@ -124,6 +147,7 @@ final class SearchGuard {
     if (forecast.searches() > 0 || forecast.care().compareTo(Care.WATCH) > 0) {
       check();
       covered = Long.MAX_VALUE;
+      isExact = true;
       denied = List.of();
       unchecked.add(sql);
     }
@@ -155,7 +179,8 @@ final class SearchGuard {
     }
     Forecast now = forecast(last);
     boolean isSame = now.searches() == before.searches() && before.words().containsAll(now.words());
-    if (now.searches() > 0 && !isSame) {
+    boolean mayHide = now.care() != Care.NONE || now.mayHide();
+    if (now.searches() > 0 && !isSame || mayHide && !isExact) {
       throw conflict("it has reached a full-text search whose definition the pool had not read");
     }
     return now.care() != Care.NONE || now.isUnsure();
