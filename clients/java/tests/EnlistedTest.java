@@ -7,6 +7,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import javax.transaction.xa.XAResource;
@@ -17,7 +21,7 @@ import org.mariadb.jdbc.MariaDbDataSource;
 /** Receipts for the connections to MariaDB and PostgreSQL that a program enlists itself. */
 public class EnlistedTest extends PostgresFixture {
   private static final String BILL = "INSERT INTO bills VALUES (1)";
-  private final List<XAConnection> opened = new ArrayList<>();
+  private final List<XAConnection> opened = new CopyOnWriteArrayList<>();
   private Resource resource;
 
   /** They are the program's own. */
@@ -41,8 +45,9 @@ public class EnlistedTest extends PostgresFixture {
   }
 
   private XAConnection connect(XADataSource database) throws SQLException {
-    opened.add(0, database.getXAConnection());
-    return opened.get(0);
+    var connection = database.getXAConnection();
+    opened.add(0, connection);
+    return connection;
   }
 
   private static void run(XAConnection own, String... statements) throws SQLException {
@@ -224,6 +229,42 @@ public class EnlistedTest extends PostgresFixture {
       resource = amalgam.register(Rig.newCell(), () -> Rig.handle(database));
       var lock = database instanceof MariaDbDataSource ? update : "LOCK " + cell;
       assertEquals("DEADLOCK committed", cycle(() -> branch(database, lock), () -> store("add")));
+    }
+  }
+
+  @Test
+  public void victimThatWaitsInTheDatabaseFreesItsRows() throws Exception {
+    for (var database : List.of(ReceiptTest.newDatabase(cell), newPostgres())) {
+      resource = amalgam.register(Rig.newCell(), () -> Rig.handle(database));
+      var table = "CREATE TABLE tills (id INT PRIMARY KEY, n INT)";
+      run(connect(database), table, "INSERT INTO tills VALUES (1, 0), (2, 0)");
+      var first = "UPDATE tills SET n = n + 1 WHERE id = 1";
+      var second = first.replace("id = 1", "id = 2");
+      var steps =
+          List.<List<Callable<?>>>of(
+              List.of(() -> store("add"), () -> branch(database, second)),
+              List.of(() -> branch(database, first), () -> store("add")),
+              List.of(() -> branch(database, second), () -> confirmed(database, first)));
+      var haveLocks = new CyclicBarrier(3);
+      var endings = new ArrayList<Future<String>>();
+      for (var own : steps) {
+        Callable<?> wait = () -> haveLocks.await(30, TimeUnit.SECONDS);
+        endings.add(once(20, () -> List.of(own.get(0).call(), wait.call(), own.get(1).call())));
+        Rig.eventually(() -> endings.size() == 3 || haveLocks.getNumberWaiting() == endings.size());
+      }
+      for (var ending : List.of("committed", "committed", "DEADLOCK")) {
+        assertEquals(ending, result(endings.remove(0)));
+      }
+    }
+  }
+
+  /** The driver's own error does not say why the transaction aborted. */
+  private Object confirmed(XADataSource database, String sql) throws Exception {
+    try {
+      return branch(database, sql);
+    } catch (SQLException error) {
+      amalgam.current().confirm();
+      throw error;
     }
   }
 

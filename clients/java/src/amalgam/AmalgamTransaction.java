@@ -347,6 +347,10 @@ public final class AmalgamTransaction implements Transaction {
     pooled.forEach(PooledBranch::interrupt);
   }
 
+  boolean isInterrupted() {
+    return isInterrupted;
+  }
+
   void abortWaitForItself(String lock) {
     List<String> names = pooled.stream().map(branch -> branch.resource.name).toList();
     String detail = "its thread waits for " + lock + ", which it holds through one of " + names;

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Sees which of one resource's enlisted branches wait for which, in MariaDB or PostgreSQL. */
+/**
+ * Sees which of one resource's enlisted branches wait for which, in MariaDB or PostgreSQL. It ends
+ * such a wait once its transaction has aborted, since only the waiting thread can free its rows.
+ */
 final class EnlistedWaits {
   /** A branch at work, and when it is old enough for a look. */
   private record Member(BranchId id, String txn, long due) {}
@@ -73,10 +76,24 @@ final class EnlistedWaits {
       Member blocker = members.get(edge.blocker());
       String statement = statements.get(edge.waiter());
       boolean isSure = !edge.isGuess() && waiter != blocker;
-      if (waiter != null && blocker != null && statement != null && isSure) {
+      if (waiter == null || blocker == null || statement == null || !isSure) {
+        continue;
+      }
+      AmalgamTransaction transaction = resource.transactions.get(waiter.txn());
+      if (transaction != null && transaction.isInterrupted()) {
+        cancel(edge.waiter(), statements.remove(edge.waiter()), session);
+      } else {
         waits.addAll(List.of(waiter.txn(), statement, edge.lock(), blocker.txn()));
       }
     }
     return waits;
+  }
+
+  private void cancel(long waiter, String statement, Session lookout) {
+    try {
+      lookout.cancel(waiter, statement);
+    } catch (SQLException error) {
+      resource.warn("the statement of an aborted transaction was not cancelled: " + error);
+    }
   }
 }

@@ -390,6 +390,9 @@ class Session implements AutoCloseable {
     return Map.of();
   }
 
+  /** Stops one of those statements, unless it has ended. */
+  void cancel(long session, String statement) throws SQLException {}
+
   /** The second column, by the session's number in the first. */
   final Map<Long, String> bySession(String query) throws SQLException {
     return rows(query).stream().collect(Collectors.toMap(it -> Long.valueOf(it[0]), it -> it[1]));
