@@ -8,4 +8,8 @@ Found by `poolWatchesTheNewPrimary`, which failed once beside a load. Fixed.
 
 **Fix.** `close` waits for it, for up to 5 s, and lets no other begin.
 
-**Test.** `closeWaitsForThePoolsOwnCommit`. Its first form demanded that nothing was prepared after `close`, and failed once at a load average of about 100. That did not recur in 16 runs. By the code, a vote that takes over 3 s or a commit of over 5 s leaves the branch to the next start, like any other. So it now demands that only if all took under 3 s.
+**A second way.** The first test failed once at a load average of about 100, and its log was not kept. 79 rounds, most beside 60 busy loops on three cores, did not repeat that. But a vote that is delayed past its 3 s gives the same failure every time: the commit aborts, its session is ended, and `close` returned at 3.1 s, before recovery had rolled the branch back. `close` now waits for that too, within the same 5 s.
+
+**Cost.** Only if that commit is under way or has failed, `close` takes up to 5 s longer. A database that is silent for longer keeps the branch until the next start.
+
+**Tests.** `closeWaitsForThePoolsOwnCommit` and `closeWaitsForTheRecoveryOfThePoolsOwnLateVote`. Each demands that nothing is prepared, unless `close` has used its 5 s.

@@ -57,31 +57,40 @@ public class SwitchoverTest extends Fixture {
 
   @Test
   public void closeWaitsForThePoolsOwnCommit() throws Exception {
+    assertCloseOutlasts(500);
+  }
+
+  @Test
+  public void closeWaitsForTheRecoveryOfThePoolsOwnLateVote() throws Exception {
+    assertCloseOutlasts(3500);
+  }
+
+  /** Closes a program while the vote of its pool's own commit is delayed. It may take 3 s. */
+  private void assertCloseOutlasts(int delayMillis) throws Exception {
     amalgam.close();
     switchOver();
     var prepared = new CompletableFuture<Object>();
-    var wentOn = new CompletableFuture<Object>();
     Hooks slow =
         point -> {
           if (point.equals("after-prepare") && prepared.complete(0)) {
+            Thread.sleep(delayMillis);
+          } else if (point.equals("before-rollback")) {
             Thread.sleep(500);
-            wentOn.complete(0);
           }
         };
-    final long began = System.nanoTime();
+    long began;
     try (var second = Rig.connect(0)) {
       reopen(second, Hooks.around(XADataSource.class, primary, slow));
       result(prepared);
+      began = System.nanoTime();
     }
-    boolean hasWaited = wentOn.isDone();
-    // A vote that takes 3 s leaves its branch to recovery all the same.
-    var left = System.nanoTime() - began < 3e9 ? Rig.sql("XA RECOVER") : List.of();
+    boolean hasUsedItsTime = System.nanoTime() - began >= 5e9;
+    var left = Rig.sql("XA RECOVER");
     try (var third = Rig.connect(0)) {
       reopen(third, primary).getConnection().close();
       Rig.awaitNothingPrepared();
     }
-    assertTrue(hasWaited);
-    assertEquals(List.of(), left);
+    assertTrue("close gave up early on " + left, left.isEmpty() || hasUsedItsTime);
   }
 
   @Test

@@ -16,6 +16,9 @@ final class Servers {
   private String newest;
   private String marked;
   private volatile boolean isClosed;
+  /** The transaction of the last of those commits. */
+  private volatile String txn;
+
   private CompletableFuture<?> marking = CompletableFuture.completedFuture(null);
 
   Servers(Pool pool) {
@@ -51,10 +54,27 @@ final class Servers {
     return marking;
   }
 
-  /** Returns the commit that may be under way, and begins no other. */
+  /** Begins no other commit. The result is done once the last one has left no branch prepared. */
   synchronized CompletableFuture<?> close() {
     isClosed = true;
-    return marking;
+    boolean hasSucceeded = marking.isDone() && !marking.isCompletedExceptionally();
+    if (hasSucceeded) {
+      return marking;
+    }
+    CompletableFuture<?> ended = marking.exceptionally(error -> null);
+    return ended.thenCompose(result -> Workers.call(this::awaitRecovery));
+  }
+
+  /** A vote that comes too late leaves its branch to recovery. A closed pool ends this wait. */
+  private Object awaitRecovery() throws SQLException, InterruptedException {
+    while (pool.observer.run(Session::prepared).stream().anyMatch(this::isOwn)) {
+      Thread.sleep(20);
+    }
+    return null;
+  }
+
+  private boolean isOwn(BranchId id) {
+    return id.global().endsWith(":" + txn);
   }
 
   /** A session for statements outside a transaction, which leave no receipt of their own. */
@@ -89,6 +109,7 @@ final class Servers {
 
   private Object commitNothing() throws Exception {
     pool.manager.begin();
+    txn = pool.manager.current().id();
     try {
       Connection connection = pool.getConnection();
       // So that it waits for no turn.
