@@ -163,30 +163,29 @@ public class HiddenCycleTest extends PostgresFixture {
 
   @Test
   public void transactionThatWaitsForTheOneThatItHasSuspendedIsAborted() throws Exception {
-    manager.setTransactionTimeout(60);
-    manager.begin();
-    addToBoth(cell);
-    final var outer = manager.suspend();
-    manager.setTransactionTimeout(20);
-    manager.begin();
-    var error = assertThrows(SQLException.class, () -> addToBoth(cell));
-    manager.rollback();
-    outer.commit();
+    var error = repeatInside(() -> addToBoth(cell), 20, SQLException.class);
     assertEquals(Reason.CONFLICT, reason(error));
   }
 
   @Test
   public void waitForKeyOfSuspendedTransactionEndsAsConflict() throws Exception {
+    var abort = repeatInside(() -> store("add"), 4, AbortedException.class);
+    assertEquals(Reason.CONFLICT, abort.reason());
+  }
+
+  /** Does the work, suspends it, and gives the error of the same work in a new transaction. */
+  private <T extends Exception> T repeatInside(Callable<?> work, int seconds, Class<T> error)
+      throws Exception {
     manager.setTransactionTimeout(600);
     manager.begin();
-    store("add");
+    work.call();
     final var outer = manager.suspend();
-    manager.setTransactionTimeout(4);
+    manager.setTransactionTimeout(seconds);
     manager.begin();
-    var abort = assertThrows(AbortedException.class, () -> store("add"));
+    var thrown = assertThrows(error, work::call);
     manager.rollback();
     outer.commit();
-    assertEquals(Reason.CONFLICT, abort.reason());
+    return thrown;
   }
 
   @Test
@@ -351,10 +350,6 @@ public class HiddenCycleTest extends PostgresFixture {
     manager.commit();
     result(change);
     return result(younger);
-  }
-
-  private static void assertStillLasts(String endings) {
-    assertSays("TIMEOUT", assertThrows(AssertionError.class, () -> assertEquals(BROKEN, endings)));
   }
 
   private String besideMonitor(Callable<?> lock) throws Exception {
