@@ -6,7 +6,7 @@ Found by an independent check. Open.
 
 **Cause.** It is the cost of [noticing a restored table](java-enlisted-restored-table-is-served.md). Those statements pass through no code of ours, a restore sends the same, and PostgreSQL does not say which session has made a table.
 
-**What was rejected.** To accept a new table while it is empty, since a restored one is empty at first. To undo that fix, since its bug lost commits in silence.
+**What was rejected.** To accept a new table while it is empty, since a restored one is empty at first. To accept one whose columns are new to the pool, since so are those of a dump from before a migration. To undo that fix, since its bug lost commits in silence.
 
 **Way around.** Replace the table in a JTA transaction, or through a pool.
 

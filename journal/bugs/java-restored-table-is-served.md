@@ -16,6 +16,6 @@ Known from reading the code, and reproduced by its test. Open.
 | `MODIFY`, or `OPTIMIZE TABLE` | the next | new |
 | the load of its dump | the next | new |
 
-So that rule would stop a program at each `OPTIMIZE TABLE`.
+So that rule would stop a program at each `OPTIMIZE TABLE`. The server's counts of statements cannot tell them apart either: they name no table, and a dump's load, like a migration, has both `CREATE TABLE` and `ALTER TABLE`.
 
 **Test,** which is expected to fail: `expectedToFailTableThatHasLostItsCommitIsRefused`.

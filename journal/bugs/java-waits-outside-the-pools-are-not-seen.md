@@ -2,7 +2,7 @@
 
 Known from the manual, and reproduced by its test. Open.
 
-**How it shows.** A member aborts as `timeout`. No answer is wrong. [The manual](../../docs/java.md#which-promises-hold) lists two rarer waits that a pool misses too.
+**How it shows.** A member aborts as `timeout`. No answer is wrong. [A pool misses three rarer waits too](java-pool-misses-rare-waits.md).
 
 **Cause.** Only a pool labels its sessions and watches their statements. Of an unknown resource, [nothing can be seen](java-enlisted-resource-is-not-watched.md).
 
@@ -12,4 +12,4 @@ Known from the manual, and reproduced by its test. Open.
 
 **Way around.** Use `dataSource`.
 
-**Test,** which is expected to fail: `expectedToFailCycleThroughEnlistedConnectionIsBroken`.
+**Test,** which is expected to fail: `expectedToFailCycleThroughConnectionsOfTwoResourcesIsBroken`.

@@ -29,6 +29,15 @@ public class CrashTest extends Fixture {
     assertEquals("0 0", Rig.both(cell));
   }
 
+  /** Open: journal/bugs/java-dead-program-keeps-its-rows.md. */
+  @Test
+  public void expectedToFailRowsOfProgramThatIsDownAreFreed() throws Exception {
+    assertEquals(9, Rig.biller(0, cell, "halt", "before-commit").waitFor());
+    var ending = result(once(6, () -> addToBoth(cell)));
+    amalgam.dataSource(cell, Rig.mariadb());
+    assertEquals("it should commit", "TIMEOUT", ending);
+  }
+
   @Test
   public void commitThatWasAppliedStays() throws Exception {
     haltAndRecover("after-commit");

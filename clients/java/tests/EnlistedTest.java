@@ -3,7 +3,9 @@ import static org.junit.Assert.assertThrows;
 
 import amalgam.AbortedException;
 import amalgam.Resource;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
+import javax.transaction.RollbackException;
 import javax.transaction.xa.XAResource;
 import org.junit.After;
 import org.junit.Test;
@@ -266,6 +269,61 @@ public class EnlistedTest extends PostgresFixture {
       amalgam.current().confirm();
       throw error;
     }
+  }
+
+  /** Enlists a new connection, and gives it at the strictest level. */
+  private Statement enlist(XADataSource database) throws Exception {
+    var own = connect(database);
+    var connection = own.getConnection();
+    connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+    resource.enlist(own.getXAResource());
+    return connection.createStatement();
+  }
+
+  private static String value(Statement statement, String query) throws SQLException {
+    var rows = statement.executeQuery(query);
+    rows.next();
+    return rows.getString(1);
+  }
+
+  /** Open: journal/bugs/java-enlisted-reads-are-not-guarded.md. */
+  @Test
+  public void expectedToFailReplyFailsOnceAnEnlistedBranchHasLostItsLocks() throws Exception {
+    var database = register(Rig.mariadb());
+    manager.setTransactionTimeout(60);
+    manager.begin();
+    var statement = enlist(database);
+    var row = value(statement, "SELECT n FROM cells WHERE name = '" + cell + "'");
+    Rig.sql("KILL " + value(statement, "SELECT CONNECTION_ID()"));
+    assertEquals("committed", result(once(20, () -> addToBoth(cell))));
+    assertEquals("the call should abort", "0 1", row + " " + store("count"));
+    assertThrows(RollbackException.class, manager::commit);
+  }
+
+  /** Open: journal/bugs/java-enlisted-reads-are-not-guarded.md. */
+  @Test
+  public void expectedToFailEnlistedReaderOfPostgresSeesNoMix() throws Exception {
+    var database = register(postgres(url));
+    manager.setTransactionTimeout(60);
+    manager.begin();
+    var rows = value(enlist(database), "SELECT count(*) FROM " + cell);
+    assertEquals("committed", result(once(20, () -> order(books))));
+    assertEquals("they should be equal", "0 1", rows + " " + store("count"));
+    manager.commit();
+  }
+
+  /** Open: journal/bugs/java-enlisted-reads-are-not-guarded.md. */
+  @Test
+  public void expectedToFailEnlistedReaderOfPostgresSeesAnAcknowledgedCommit() throws Exception {
+    var database = register(postgres(url));
+    var away = Hooks.around(XADataSource.class, database, point -> hooks.at(point));
+    var writer = amalgam.dataSource(Rig.newCell(), away);
+    hooks = Hooks.failing("before-commit");
+    amalgam.transact(txn -> order(writer));
+    var rows = amalgam.transact(txn -> value(enlist(database), "SELECT count(*) FROM " + cell));
+    hooks = point -> {};
+    Rig.eventually(() -> orders().equals("1 1"));
+    assertEquals("the right answer is 1", "0", rows);
   }
 
   /** Open: journal/bugs/java-waits-outside-the-pools-are-not-seen.md. */
