@@ -1,4 +1,5 @@
 import static org.junit.Assert.assertEquals;
+import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertThrows;
 
 import amalgam.AbortedException;
@@ -170,6 +171,44 @@ public class EnlistedTest extends PostgresFixture {
     Callable<?> fail = () -> assertThrows(SQLException.class, () -> branch(database, BILL, "?"));
     assertEquals("VETOED", result(once(20, fail)));
     assertEquals("committed", ending(database, BILL));
+  }
+
+  @Test
+  public void commitOfPostgresIsAppliedAtOnceWithAutocommitOff() throws Exception {
+    var database = register(newPostgres());
+    var own = connect(database);
+    var connection = own.getConnection();
+    connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+    connection.setAutoCommit(false);
+    var statement = connection.createStatement();
+    var wrapped = Hooks.around(XAResource.class, own.getXAResource(), point -> {});
+    int bills = 0;
+    for (var xa : List.of(own.getXAResource(), wrapped, own.getXAResource())) {
+      manager.begin();
+      resource.enlist(xa);
+      var seen = value(statement, "SELECT count(*) FROM bills");
+      statement.execute(BILL);
+      manager.commit();
+      assertEquals("" + bills++, seen);
+      assertEquals(List.of(), outside("SELECT gid FROM pg_prepared_xacts"));
+      assertFalse(connection.getAutoCommit());
+    }
+  }
+
+  @Test
+  public void recoveryOfPostgresCommitsWithAutocommitOff() throws Exception {
+    var database = newPostgres();
+    Callable<Resource.Handle> connector =
+        () -> {
+          var own = database.getXAConnection();
+          own.getConnection().setAutoCommit(false);
+          return new Resource.Handle(own.getXAResource(), own::close);
+        };
+    resource = amalgam.register(cell, connector);
+    var away = Hooks.around(XADataSource.class, database, Hooks.failing("before-commit"));
+    assertEquals("committed", ending(away, BILL));
+    var statement = connect(database).getConnection().createStatement();
+    Rig.eventually(() -> value(statement, "SELECT count(*) FROM bills").equals("1"));
   }
 
   @Test

@@ -47,7 +47,12 @@ abstract class Branch {
     int code = error.errorCode;
     boolean isRolledBack = code >= XAException.XA_RBBASE && code <= XAException.XA_RBEND;
     return (isRolledBack || code == XAException.XAER_RMERR || code == XAException.XAER_NOTA)
-        && !BranchId.preparedAt(xa()).contains(id);
+        && !isListed();
+  }
+
+  /** Whether its resource manager lists it as prepared. */
+  boolean isListed() throws XAException {
+    return BranchId.preparedAt(xa()).contains(id);
   }
 
   /** Whether the resource manager has decided by itself, and otherwise than the transaction. */

@@ -56,9 +56,17 @@ record BranchId(String global, String qualifier) implements Xid {
 
   /** The prepared branches whose Xids have our format. */
   static List<BranchId> preparedAt(XAResource xa) throws XAException {
+    return among(allPreparedAt(xa));
+  }
+
+  static List<Xid> allPreparedAt(XAResource xa) throws XAException {
     Xid[] all = xa.recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN);
+    return all == null ? List.of() : List.of(all);
+  }
+
+  static List<BranchId> among(List<Xid> all) {
     List<BranchId> ours = new ArrayList<>();
-    for (Xid xid : all == null ? new Xid[0] : all) {
+    for (Xid xid : all) {
       if (xid.getFormatId() == FORMAT) {
         String global = new String(xid.getGlobalTransactionId(), ISO_8859_1);
         ours.add(new BranchId(global, new String(xid.getBranchQualifier(), ISO_8859_1)));

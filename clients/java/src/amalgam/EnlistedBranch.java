@@ -1,9 +1,11 @@
 package amalgam;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 
 /** A branch on a connection of the program's own, of which we have only the XAResource. */
 final class EnlistedBranch extends Branch {
@@ -83,13 +85,30 @@ final class EnlistedBranch extends Branch {
         return false;
       }
       // After a failed statement, PostgreSQL takes a prepare for a rollback and reports success.
-      if (!BranchId.preparedAt(xa).contains(id)) {
+      if (!isListed()) {
         throw new XAException(XAException.XA_RBROLLBACK);
       }
       return true;
     } catch (XAException | RuntimeException error) {
       throw abortFor(error);
     }
+  }
+
+  /**
+   * With autocommit off, PostgreSQL's driver lists in a local transaction. That would block the
+   * commit, and lend its snapshot to the next branch. An empty branch takes it over and ends it,
+   * which also works through a wrapper.
+   */
+  @Override
+  boolean isListed() throws XAException {
+    List<Xid> all = BranchId.allPreparedAt(xa);
+    if (Drivers.isPostgres(xa) || all.stream().anyMatch(Drivers::isPostgres)) {
+      BranchId empty = new BranchId(id.global(), "/empty");
+      xa.start(empty, XAResource.TMNOFLAGS);
+      xa.end(empty, XAResource.TMFAIL);
+      xa.rollback(empty);
+    }
+    return BranchId.among(all).contains(id);
   }
 
   /** The program may use the connection again as soon as its rollback returns, so that waits. */

@@ -1,6 +1,7 @@
 package amalgam;
 
 import java.lang.System.Logger.Level;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -334,8 +335,25 @@ public final class Resource {
     }
     if (handle == null) {
       handle = connector.call();
+      turnOnAutoCommit(handle.xa());
     }
     return handle.xa();
+  }
+
+  /**
+   * Otherwise PostgreSQL's driver would list the branches in a transaction, and then commit none.
+   * A connection that the connector gives each time is the program's own, and must stay as it is.
+   */
+  private void turnOnAutoCommit(XAResource xa) throws Exception {
+    Connection connection = Drivers.isPostgres(xa) ? Drivers.connectionOf(xa) : null;
+    if (connection == null || connection.getAutoCommit()) {
+      return;
+    }
+    Handle another = connector.call();
+    if (Drivers.connectionOf(another.xa()) != connection) {
+      closeQuietly(another.connection());
+      connection.setAutoCommit(true);
+    }
   }
 
   private synchronized void disconnect() {

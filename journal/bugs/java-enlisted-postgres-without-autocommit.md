@@ -1,0 +1,15 @@
+# On an enlisted PostgreSQL connection with autocommit off, a commit is acknowledged before it is applied, and the next transaction misses it
+
+Found by an independent check. Fixed.
+
+**How it showed.** With no fault, each commit was left to recovery. At `SERIALIZABLE`, the connection's next transaction read the old value 1.5 s later, and committed. If recovery's connector also turned autocommit off, the branch stayed prepared for good.
+
+**Cause.** [After a prepare, we list the prepared branches](xa-silent-rollback.md). The driver ran that query in a local transaction, and left it open. It then refused the commit, and the next branch continued that transaction, with its snapshot.
+
+**Fix.** After the list, an empty branch takes that transaction over and rolls it back. That needs only XA, so it works through a wrapper. Recovery turns autocommit on for its own connection.
+
+**What was rejected.** To turn autocommit on where the connector always gives the same connection. That one is the program's, whose next statement could then commit by itself. So such a connector, or one that wraps the driver's `XAResource`, must leave autocommit on. Otherwise recovery logs a warning each minute, and commits nothing.
+
+**Cost.** One round trip for each such branch, if autocommit is off.
+
+**Tests.** `commitOfPostgresIsAppliedAtOnceWithAutocommitOff` and `recoveryOfPostgresCommitsWithAutocommitOff`.
