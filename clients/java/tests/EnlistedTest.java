@@ -4,6 +4,7 @@ import static org.junit.Assert.assertThrows;
 
 import amalgam.AbortedException;
 import amalgam.Resource;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -21,6 +22,7 @@ import javax.transaction.xa.XAResource;
 import org.junit.After;
 import org.junit.Test;
 import org.mariadb.jdbc.MariaDbDataSource;
+import org.postgresql.PGConnection;
 
 /** Receipts for the connections to MariaDB and PostgreSQL that a program enlists itself. */
 public class EnlistedTest extends PostgresFixture {
@@ -193,6 +195,44 @@ public class EnlistedTest extends PostgresFixture {
       assertEquals(List.of(), outside("SELECT gid FROM pg_prepared_xacts"));
       assertFalse(connection.getAutoCommit());
     }
+  }
+
+  @Test
+  public void secondHandleOfPostgresKeepsTheWorkOfItsBranch() throws Exception {
+    var database = register(newPostgres());
+    var own = connect(database);
+    var copy = "COPY bills FROM STDIN";
+    for (var commits : List.of(true, false, true)) {
+      manager.begin();
+      resource.enlist(own.getXAResource());
+      var first = own.getConnection();
+      first.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      first.unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader("1"));
+      run(own, BILL);
+      assertThrows(SQLException.class, own.getConnection()::rollback);
+      if (commits) {
+        manager.commit();
+      } else {
+        manager.rollback();
+      }
+    }
+    manager.begin();
+    resource.enlist(own.getXAResource());
+    var kept = own.getConnection();
+    manager.commit();
+    kept.setAutoCommit(false);
+    kept.createStatement().execute(BILL);
+    kept.rollback();
+    assertEquals("4", value(kept.createStatement(), "SELECT count(*) FROM bills"));
+  }
+
+  /** Open: journal/bugs/java-sql-ends-an-enlisted-branch.md. */
+  @Test
+  public void expectedToFailSqlCannotEndAnEnlistedBranchOfPostgres() throws Exception {
+    var database = register(newPostgres());
+    assertEquals("it should be VETOED", "committed", ending(database, BILL, "ROLLBACK", BILL));
+    var statement = connect(database).getConnection().createStatement();
+    assertEquals("1", value(statement, "SELECT count(*) FROM bills"));
   }
 
   @Test

@@ -20,6 +20,7 @@ final class EnlistedBranch extends Branch {
     super(resource, id);
     this.xa = xa;
     this.schema = schema;
+    RollbackShield.install(xa);
     xa.start(id, XAResource.TMNOFLAGS);
     Long session = schema == null ? null : Drivers.sessionOf(xa);
     if (session != null) {

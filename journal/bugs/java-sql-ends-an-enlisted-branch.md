@@ -1,0 +1,16 @@
+# A Java program's own `ROLLBACK` or `COMMIT` in SQL splits a branch on a PostgreSQL connection that it has enlisted itself
+
+Found by an independent check. Open.
+
+**How it shows.** After `ROLLBACK`, only the later work commits with the transaction. After `COMMIT`, the earlier work outlives an abort. [A second handle](java-second-handle-rolls-back-an-enlisted-branch.md) has the first effect if a wrapper hides the driver's `XAResource`.
+
+**Cause.** To PostgreSQL a branch is an ordinary transaction, and the driver silently begins another. The program's statements pass through no code of ours.
+
+**What was rejected.** None of these was built.
+- The pool's guard, or any mark at the branch's start. It opens the transaction, after which the driver refuses `setTransactionIsolation` and `setReadOnly`.
+- To count the session's transactions. Those setters count as one each.
+- To replace the driver's query executor, which is a final field. That could notice a `ROLLBACK`, but not undo a `COMMIT`.
+
+**Way around.** Use `dataSource`, which vetoes both.
+
+**Test,** which is expected to fail: `expectedToFailSqlCannotEndAnEnlistedBranchOfPostgres`.
