@@ -350,6 +350,30 @@ public class PostgresPoolTest extends PostgresFixture {
     assertOnlyWritingWaysAreVetoed(writing, harmless);
   }
 
+  @Test
+  public void functionThatDefaultOrViewCallsForDefinerCountsAsWriter() throws Exception {
+    var function =
+        "CREATE FUNCTION way.f() RETURNS int LANGUAGE sql AS 'DELETE FROM @ RETURNING 1';";
+    var definer = "CREATE PROCEDURE way.g() SECURITY DEFINER LANGUAGE sql AS '%s'";
+    var insert = definer.formatted("INSERT INTO way.t VALUES (DEFAULT)");
+    var byDefault = function + "CREATE TABLE way.t (n INT UNIQUE DEFAULT way.f());";
+    var views = function + "CREATE VIEW way.v AS SELECT way.f(); CREATE VIEW way.w AS TABLE way.v;";
+    var writing =
+        List.of(
+            byDefault + insert,
+            function + "CREATE TABLE way.t (n INT CHECK (way.f() = 1));" + insert,
+            function + "CREATE TABLE way.t (); CREATE POLICY p ON way.t USING (way.f() = 1);"
+                + definer.formatted("TABLE way.t"),
+            views + definer.formatted("TABLE way.w"));
+    var harmless =
+        List.of(
+            views + "GRANT ALL ON way.v, way.w TO deputy",
+            byDefault + "GRANT ALL ON way.t TO deputy;" + definer.formatted("TABLE way.t"),
+            byDefault + "CREATE TABLE way.u (n INT UNIQUE); GRANT DELETE ON way.u TO deputy;"
+                + "ALTER TABLE way.t ADD FOREIGN KEY (n) REFERENCES way.u (n) ON DELETE CASCADE");
+    assertOnlyWritingWaysAreVetoed(writing, harmless);
+  }
+
   /** Each way is SQL that the proxy's role, deputy, could use to write the table @. */
   private void assertOnlyWritingWaysAreVetoed(List<String> writing, List<String> harmless)
       throws Exception {

@@ -29,6 +29,10 @@ final class PostgresChecks {
       """
       privileged (id) AS (SELECT oid FROM pg_proc WHERE oid >= 16384
           AND (prosecdef OR prorettype = 'trigger'::regtype)
+        UNION SELECT refobjid FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+          WHERE refclassid = 'pg_proc'::regclass AND provolatile = 'v' AND classid IN (
+            'pg_attrdef'::regclass, 'pg_constraint'::regclass, 'pg_policy'::regclass,
+            'pg_rewrite'::regclass)
         UNION SELECT callee.oid FROM privileged,
           unnest((SELECT regexp_split_to_array(lower(CASE WHEN prosrc <> '' THEN prosrc ELSE
             (SELECT string_agg(refobjid::regproc::text, ' ') FROM pg_depend
@@ -54,38 +58,53 @@ final class PostgresChecks {
           .formatted(HARMLESS_LIBRARIES);
   /**
    * The relations and functions that may write, or call, the one named `way`: by a view or rule, a
-   * cascading key, a parent table, a trigger, or a function's body. The columns are those of `way`.
-   * A definer lends its owner's rights, and a cascade lends those of its table's owner.
+   * cascading key, a parent table, a trigger, a default, check or policy, or a function's body. A
+   * definer lends its owner's rights, and a cascade lends those of its table's owner. The rights
+   * include SELECT if even to read the relation calls the function.
    */
   private static final String WAYS_TO_IT =
       """
-      SELECT NULL::oid AS lender, ev_class AS id, false AS is_function, true AS suffices,
-        'INSERT, UPDATE' AS rights FROM pg_depend JOIN pg_rewrite w
+      SELECT NULL::oid AS lender, ev_class AS id, false AS is_function,
+        rights !~ 'SELECT' AS suffices,
+        CASE WHEN rights ~ 'SELECT' THEN rights ELSE 'INSERT, UPDATE' END AS rights
+        FROM pg_depend JOIN pg_rewrite w
         ON w.oid = objid AND classid = 'pg_rewrite'::regclass
         WHERE refclassid = 'pg_class'::regclass AND refobjid = way.id AND NOT is_function
-        AND CASE WHEN ev_class <> refobjid
-          THEN ev_type <> '1' OR pg_relation_is_updatable(ev_class, false) > 0 END
+        AND CASE WHEN ev_class <> refobjid THEN ev_type <> '1' OR rights ~ 'SELECT'
+          OR pg_relation_is_updatable(ev_class, false) > 0 END
       UNION ALL SELECT (SELECT relowner FROM pg_class WHERE oid = conrelid),
         confrelid, false, true, 'UPDATE' FROM pg_constraint
         WHERE conrelid = way.id AND NOT is_function
-        AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))
-      UNION ALL SELECT NULL, inhparent, false, true, rights FROM pg_inherits
+        AND ('d' IN (confdeltype, confupdtype)
+          OR rights <> 'INSERT' AND (confdeltype IN ('c', 'n') OR confupdtype IN ('c', 'n')))
+      UNION ALL SELECT NULL, inhparent, false, rights !~ 'SELECT', rights FROM pg_inherits
         WHERE inhrelid = way.id AND NOT is_function
       UNION ALL SELECT NULL, tgrelid, false, suffices, 'INSERT, UPDATE' FROM pg_trigger
         WHERE tgfoid = way.id AND is_function AND NOT tgisinternal
+      UNION ALL SELECT NULL, caller, false, false, needs FROM pg_depend, LATERAL (
+          SELECT adrelid, 'INSERT' FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid)
+          UNION ALL SELECT conrelid, 'INSERT, UPDATE' FROM pg_constraint
+            WHERE (tableoid, oid) = (classid, objid) AND conrelid <> 0
+          UNION ALL SELECT polrelid, 'SELECT, INSERT, UPDATE' FROM pg_policy
+            WHERE (tableoid, oid) = (classid, objid)
+          UNION ALL SELECT ev_class, 'SELECT, INSERT, UPDATE' FROM pg_rewrite
+            WHERE (tableoid, oid) = (classid, objid)) callers (caller, needs)
+        WHERE refclassid = 'pg_proc'::regclass AND refobjid = way.id AND is_function
       UNION ALL SELECT CASE WHEN prosecdef THEN proowner END,
         p.oid, true, prosecdef AND (is_function
           OR has_any_column_privilege(proowner, way.id, rights)
-          OR has_table_privilege(proowner, way.id, 'DELETE, TRUNCATE')), rights
+          OR has_table_privilege(proowner, way.id, 'DELETE, TRUNCATE')), 'INSERT, UPDATE'
         FROM pg_proc p, lower(CASE WHEN is_function
           THEN (SELECT proname FROM pg_proc WHERE oid = way.id)
           ELSE (SELECT relname FROM pg_class WHERE oid = way.id) END) name
         WHERE p.oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
-          WHEN prosrc = '' THEN provolatile = 'v' AND way.id IN (SELECT refobjid FROM pg_depend
-            WHERE classid = 'pg_proc'::regclass AND objid = p.oid)
+          WHEN prosrc = '' THEN (provolatile = 'v' OR rights ~ 'SELECT')
+            AND way.id IN (SELECT refobjid FROM pg_depend
+              WHERE classid = 'pg_proc'::regclass AND objid = p.oid)
           WHEN probin IS NOT NULL THEN false
           WHEN strpos(lower(prosrc), split_part(name, '"', 1)) = 0 THEN false
-          WHEN is_function OR prosrc ~* '[[:<:]](insert|update|delete|merge|truncate|copy)[[:>:]]'
+          WHEN is_function OR rights ~ 'SELECT'
+            OR prosrc ~* '[[:<:]](insert|update|delete|merge|truncate|copy)[[:>:]]'
           THEN regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+') || ''::text
             @> regexp_split_to_array(name, '[^[:alnum:]_]+') END
       """;
