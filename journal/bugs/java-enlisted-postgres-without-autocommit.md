@@ -8,7 +8,7 @@ Found by an independent check. Fixed.
 
 **Fix.** After the list, an empty branch takes that transaction over and rolls it back. That needs only XA, so it works through a wrapper. Recovery turns autocommit on for its own connection.
 
-**What was rejected.** To turn autocommit on where the connector always gives the same connection. That one is the program's, whose next statement could then commit by itself. So such a connector, or one that wraps the driver's `XAResource`, must leave autocommit on. Otherwise recovery logs a warning each minute, and commits nothing.
+**What is left.** [A connector that wraps the driver, or shares its connection](java-wrapped-recovery-needs-autocommit.md).
 
 **Cost.** One round trip for each such branch, if autocommit is off.
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.XAConnection;
 import javax.sql.XADataSource;
 import javax.transaction.RollbackException;
@@ -238,17 +239,37 @@ public class EnlistedTest extends PostgresFixture {
   @Test
   public void recoveryOfPostgresCommitsWithAutocommitOff() throws Exception {
     var database = newPostgres();
+    leaveCommitToRecoveryWithAutocommitOff(database, database);
+    var statement = connect(database).getConnection().createStatement();
+    Rig.eventually(() -> value(statement, "SELECT count(*) FROM bills").equals("1"));
+  }
+
+  /** Open: journal/bugs/java-wrapped-recovery-needs-autocommit.md. */
+  @Test
+  public void expectedToFailWrappedRecoveryOfPostgresCommitsWithAutocommitOff() throws Exception {
+    var database = newPostgres();
+    var tries = new AtomicInteger();
+    Hooks count = point -> tries.addAndGet(point.equals("before-commit") ? 1 : 0);
+    var wrapped = Hooks.around(XADataSource.class, database, count);
+    leaveCommitToRecoveryWithAutocommitOff(database, wrapped);
+    var prepared = "SELECT gid FROM pg_prepared_xacts";
+    Rig.eventually(() -> tries.get() > 3 || outside(prepared).isEmpty());
+    var left = outside(prepared);
+    assertEquals("none should be left", 1, left.size());
+    run(connect(database), "COMMIT PREPARED '" + left.get(0) + "'");
+  }
+
+  private void leaveCommitToRecoveryWithAutocommitOff(XADataSource database, XADataSource recovery)
+      throws Exception {
     Callable<Resource.Handle> connector =
         () -> {
-          var own = database.getXAConnection();
+          var own = recovery.getXAConnection();
           own.getConnection().setAutoCommit(false);
           return new Resource.Handle(own.getXAResource(), own::close);
         };
     resource = amalgam.register(cell, connector);
     var away = Hooks.around(XADataSource.class, database, Hooks.failing("before-commit"));
     assertEquals("committed", ending(away, BILL));
-    var statement = connect(database).getConnection().createStatement();
-    Rig.eventually(() -> value(statement, "SELECT count(*) FROM bills").equals("1"));
   }
 
   @Test
