@@ -285,8 +285,8 @@ impl World {
         let mut fences = self.health.fenced_at.range((host, 0)..=(host, HostId::MAX));
         fences.any(|(&(_, birth), &at)| {
             // A takeover takes its time, which the judge of decisions bounds.
-            let answers_from =
-                self.in_reach_of_majority_since(host, birth).max(self.health.of(birth).ill_until);
+            let unfit_until = self.health.of(birth).ill_until.max(self.network.gagged_at(birth));
+            let answers_from = self.in_reach_of_majority_since(host, birth).max(unfit_until);
             since <= at + GRUDGE && (self.is_excused(birth) || since <= answers_from + GRUDGE)
         })
     }

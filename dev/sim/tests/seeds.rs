@@ -21,16 +21,11 @@ const ONCE_FAILED: &[u64] = &[
     140963457, 770570681, 7203816, 6021898, 5003017, 25322, 104285, 201002469, 2199223258089,
     2199223263892, 2199223264365, 2199023258508, 5004371, 2199032355565, 2199031362172,
     2199032356951, 1099821695823, 1099821720803, 70368744179182, 70368744179738, 70368744179846,
-    70368744181805, 281088611,
+    70368744181805, 281088611, 1861,
 ];
 
 /// These fail today, each for its reason. The other tests leave them to `the_seeds_of_open_bugs_still_fail`.
-const OPEN_BUGS: [(u64, &str); 4] = [
-    (70368744181805, "a server vetoed it, but its hosts did not all confirm"),
-    (71468255809581, "a server vetoed it, but its hosts did not all confirm"),
-    (1861, "waits for commits that its host may lack, but {3, 4} were well"),
-    (1099511628681, "host 2 keeps 71680 bytes on its disk"),
-];
+const OPEN_BUGS: [(u64, &str); 1] = [(1099511628681, "host 2 keeps 71680 bytes on its disk")];
 
 fn is_open_bug(seed: u64) -> bool {
     OPEN_BUGS.iter().any(|&(it, _)| it == seed)

@@ -346,6 +346,37 @@ fn a_true_veto_reaches_the_owner_for_as_long_as_slow_returns_keep_coming() {
     }
 }
 
+/// The root hears nothing until returns have climbed the whole chain. The last link's cancel has stopped it at once,
+/// and the first link's has not.
+#[test]
+fn a_true_veto_reaches_the_owner_although_returns_climb_a_deep_tree_slowly() {
+    for (depth, vetoer) in [(4, 4), (12, 12), (12, 1)] {
+        for mut scene in casts().map(Scene::new) {
+            let (txn, home) = (scene.txn, scene.stateless(0, "home"));
+            let first = scene.stateless(1, "link");
+            let mut chain = vec![(first, scene.leave_call_in_hand(first))];
+            for host in 2..=depth {
+                let ((last, call), next) = (chain[chain.len() - 1], scene.stateless(host, "link"));
+                chain.push((next, scene.start_call(txn, last, Some(call), next)));
+            }
+            let (server, call) = chain[vetoer as usize - 1];
+            if vetoer == depth {
+                scene.start_call(txn, server, Some(call), home);
+            }
+            scene.stage.lose(|_, _, it| matches!(it, Message::Return(_)));
+            scene.refuse(server, call, Reason::Vetoed);
+            for _ in 0..=depth {
+                scene.stage.pass_ms(180);
+                for (from, to, message) in std::mem::take(&mut scene.stage.lost) {
+                    scene.stage.input(to, Input::Message(from, message));
+                }
+            }
+            let heard = scene.wait_for_return(scene.reader);
+            assert_eq!(heard, Err(Reason::Vetoed), "link {vetoer} of {depth}");
+        }
+    }
+}
+
 /// Host 4's branch has ended, and the root has yet to hear why, when a handler at `y` calls that host.
 #[test]
 fn the_owner_hears_the_true_reason_although_later_calls_reach_the_host_that_gave_it() {

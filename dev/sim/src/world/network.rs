@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use amalgam_core::Time;
-use amalgam_wire::{HostId, peer::Message};
+use amalgam_wire::{HostId, peer::Message, replica::Body};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -65,6 +65,8 @@ pub struct Network {
     noisy_until: FxHashMap<(HostId, HostId), Time>,
     pub cuts: Vec<Cut>,
     pub censors: Vec<Censor>,
+    /// When a censor last kept each host from hearing a fence, or from logging one.
+    gagged_at: FxHashMap<HostId, Time>,
     /// Records that one replica fetches from another take this much longer, and so does each read
     /// of a log's readback. That stands for servers with far more state than a run has time to write.
     pub fetch_delay: Duration,
@@ -101,13 +103,14 @@ impl Censor {
 impl Network {
     pub fn new(speeds: Speeds) -> Self {
         let (noise, cuts, censors, fetch_delay, last_arrivals, last_packets) = Default::default();
-        let (packet_time, busy_until, noisy_until) = Default::default();
+        let (packet_time, busy_until, noisy_until, gagged_at) = Default::default();
         Self {
             speeds,
             noise,
             noisy_until,
             cuts,
             censors,
+            gagged_at,
             fetch_delay,
             packet_time,
             busy_until,
@@ -129,6 +132,11 @@ impl Network {
             cuts.map(|cut| cut.until).chain(self.noisy_until.get(&link).copied())
         });
         troubles.max().unwrap_or_default()
+    }
+
+    /// Such a host answers no fence. But unlike one behind a cut it answers its guardians, so none takes over.
+    pub fn gagged_at(&self, host: HostId) -> Time {
+        self.gagged_at.get(&host).copied().unwrap_or_default()
     }
 
     pub fn note_noise(&mut self, from: HostId, to: HostId, until: Time) {
@@ -159,6 +167,14 @@ impl Network {
     ) -> Passage {
         if self.censors.iter().any(|censor| censor.stops(now, from, to, message)) {
             self.note_noise(from, to, now);
+            let gagged = match message {
+                Message::Fence(fence) => Some(to).filter(|&it| it == fence.birth),
+                Message::Replica(it) if matches!(it.body, Some(Body::Append(_))) => {
+                    Some(from).filter(|&host| host == it.group)
+                }
+                _ => None,
+            };
+            self.gagged_at.extend(gagged.map(|host| (host, now)));
             return Passage::Lost { noticed: false };
         }
         let mut sent = now;

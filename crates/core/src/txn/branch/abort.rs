@@ -38,6 +38,9 @@ const PATIENCE_ROUND_TRIPS: u32 = 4;
 /// The least wait for the next of those returns, if only they can tell the cause. Each may need several forces even on
 /// healthy hosts, and without them a veto is reported as a failure, which the owner retries.
 const CAUSE_PATIENCE: Duration = Duration::from_millis(400);
+/// Those returns climb the tree one host at a time, unseen by the hosts above. So a branch waits on while its callees
+/// answer, but ends well within the 5 s for a decision.
+const CAUSE_TIME_MAX: Duration = Duration::from_secs(3);
 /// A branch that is not bound waits so many times as long for the root's word, which takes a force too.
 const WORD_PATIENCES: u32 = 4;
 /// An owner hears of an abort after this long even if it is not forced, so a deadlock is reported in time.
@@ -88,7 +91,7 @@ impl Stop {
     /// Whether the root should hear of it by an objection. A veto goes up only with the returns, whose proofs
     /// show that no handler on its way was shown a stale value.
     pub fn objects(&self, now: Time) -> bool {
-        !self.cause_needs_returns() || now.since(self.since) >= PATIENCE_MAX
+        !self.cause_needs_returns() || now.since(self.since) >= CAUSE_TIME_MAX
     }
 
     /// Whether the returns of cancelled calls may bring the cause, or must prove it.
@@ -293,10 +296,8 @@ impl Branch {
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let is_hopeless = self.calls.hosts().any(|host| Some(host) == abort.lost_host);
-        let hopes_for_cause = stop.cause_needs_returns()
-            && cx.now.since(self.moved_at) < CAUSE_PATIENCE
-            && waited < PATIENCE_MAX;
-        let is_overdue = waited >= patience && !hopes_for_cause;
+        let is_overdue = waited >= patience
+            && !(stop.cause_needs_returns() && waited < CAUSE_TIME_MAX && self.expects_returns(cx));
         if !self.calls.is_empty() && (is_overdue || is_hopeless) || planted!("cancel-not-awaited") {
             cx.out.count("cancels_given_up");
             if !planted!("cancel-not-awaited") {
@@ -323,6 +324,11 @@ impl Branch {
             shared.left.insert(cx.now, self.txn);
             self.abort(cx, shared, abort, Word::None);
         }
+    }
+
+    fn expects_returns(&self, cx: &mut Context) -> bool {
+        cx.now.since(self.moved_at) < CAUSE_PATIENCE
+            || not_open(cx).is_none() && !self.calls.hosts().any(|host| self.gives_up(cx, host))
     }
 
     /// A call can have led only to calls that were made after it, so no two returns wait for each other.
@@ -362,7 +368,9 @@ impl Branch {
         let is_unsound_veto = abort.reason() == Reason::Vetoed && !stop.was_accounted_for;
         let knows_cause = has_returns || !stop.is_cause_unknown && !is_unsound_veto;
         let is_overdue = cx.now.since(stop.since) >= UNFORCED_TIME_MAX || not_open(cx).is_some();
-        if !stop.is_announced && (is_forced && knows_cause || is_overdue) {
+        if !stop.is_announced
+            && (knows_cause && (is_forced || is_overdue) || not_open(cx).is_some())
+        {
             if is_unsound_veto {
                 let detail = "a server vetoed it, but its hosts did not all confirm their calls";
                 abort = Abort::new(Reason::Failure, detail);

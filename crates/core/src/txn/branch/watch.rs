@@ -188,7 +188,7 @@ impl Branch {
     }
 
     /// A blocker does not wait out a silence. It has the host's guardians look, and gives up once they have taken over.
-    fn gives_up(&self, cx: &mut Context, host: HostId) -> bool {
+    pub(super) fn gives_up(&self, cx: &mut Context, host: HostId) -> bool {
         let (health, is_blocker) = (self.watch_peer(cx, host), cx.marks.is_blocker(self.txn));
         if is_blocker
             && health == Health::Quiet
