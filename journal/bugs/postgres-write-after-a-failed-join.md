@@ -14,4 +14,4 @@ To refuse it for good would end the plain writes of a program at its first deadl
 Only the service can tell them apart. With `amalgam.unjoined_writes = refused`, as in the manual, neither commits unless it is marked.
 
 ## Tests
-`a_request_that_ignores_its_failure_commits_nothing_by_itself` is expected to fail.
+`a_request_that_ignores_its_failure_commits_nothing_by_itself` and `a_request_that_outlasts_its_rollback_and_abort_commits_nothing_by_itself` are expected to fail.

@@ -25,13 +25,12 @@ async fn a_deferred_constraint_may_wait_until_its_deadline() {
     let holder = fleet.begin().await;
     sql(&holder, 1, "SELECT FROM cells WHERE id = 0 FOR UPDATE").await.unwrap();
     let commit = fleet.commit("INSERT INTO notes VALUES (0)");
-    let ended = tokio::time::timeout(crate::fleet::LIMIT / 2, commit).await;
-    let reason = ended.ok().map(|it| it.expect_err("it did not wait").reason());
-    assert_ne!(
-        reason,
-        Some(Some(amalgam::Reason::Conflict)),
-        "it aborted long before its deadline"
-    );
+    let Ok(ended) = tokio::time::timeout(crate::fleet::LIMIT / 2, commit).await else { return };
+    let error = ended.expect_err("it did not wait");
+    let is_cut_short = error.reason() == Some(amalgam::Reason::Conflict)
+        && error.to_string().contains("SET CONSTRAINTS");
+    assert!(is_cut_short, "another abort: {error}");
+    panic!("it aborted long before its deadline");
 }
 
 // Known issue: journal/bugs/postgres-sharer-of-an-unknown-row.md
