@@ -19,7 +19,9 @@ use tokio_postgres::{
 };
 
 use crate::{
-    Task, dial, history, lock,
+    Task, dial,
+    heard::Pooled,
+    history, lock,
     raw::{Raw, Step},
     reasons::{describe, reason},
     report::Report,
@@ -187,6 +189,7 @@ pub struct Connection {
     era: (u64, Era),
     statements: Mutex<HashMap<String, Statement>>,
     pub tables: stamps::Tables,
+    pub heard: Mutex<Pooled>,
     /// The role that a handler's statements have at first, if that is not the login role.
     pub role: Option<String>,
     pub isolation: String,
@@ -302,6 +305,7 @@ impl Address {
             latest_server,
             statements,
             tables: Default::default(),
+            heard: Default::default(),
             role,
             isolation,
             owes_begin: false.into(),
@@ -361,6 +365,7 @@ impl Connection {
     pub async fn reset(&self) -> bool {
         self.owes_begin.store(false, Relaxed);
         if !self.needs_reset.swap(false, Relaxed) {
+            lock(&self.heard).part(&[]);
             return true;
         }
         let Ok(random) = getrandom::u64() else { return false };
@@ -370,7 +375,15 @@ impl Connection {
             self.own_settings()
         );
         self.is_role_unknown.store(false, Relaxed);
-        promptly(self.texts(&script)).await.is_ok_and(|rows| rows.len() == 1)
+        if !promptly(self.texts(&script)).await.is_ok_and(|rows| rows.len() == 1) {
+            return false;
+        }
+        let question = lock(&self.heard).question();
+        let left = match question {
+            Some(question) => promptly(self.texts(&question)).await,
+            None => Ok(Vec::new()),
+        };
+        left.map(|it| lock(&self.heard).part(&it.concat())).is_ok()
     }
 
     /// The script that gives a running transaction the settings with which it began.

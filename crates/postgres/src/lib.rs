@@ -32,6 +32,7 @@ mod connection;
 mod control;
 mod dial;
 mod effects;
+mod heard;
 mod history;
 mod janitor;
 mod keyed;

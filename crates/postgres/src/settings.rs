@@ -181,6 +181,7 @@ impl Locking<'_> {
             names.extend(changed);
         }
         script.extend(settings.statement(&applied.settings, &names));
+        script.extend(lock(&connection.heard).meet(relayed.heard));
         applied.has_run_code &= !is_new;
         applied.settings.clone_from(settings);
         *lock(&self.part.applied) = applied;

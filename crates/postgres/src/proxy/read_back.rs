@@ -10,10 +10,13 @@ use super::{
     client::Client,
     commands::unsupported,
     session::{Binding, Session, Statement},
-    set_config::{Setter, dotted_names},
+    set_config::Setter,
     variables::{FIXED, Scope},
 };
-use crate::{code::Code, lock, raw::Answer, report::Report, settings::NAMED, values::literal};
+use crate::{
+    code::Code, heard::dotted_names, lock, raw::Answer, report::Report, settings::NAMED,
+    values::literal,
+};
 
 /// The adapter makes these for itself.
 const OWN: [&str; 7] = [
@@ -101,6 +104,9 @@ impl Session {
         let before = self.variables.values(&self.proxy, names, Scope::Transaction).await?;
         let mut has_changed = false;
         for ((name, value), before) in names.iter().zip(after).zip(before) {
+            if value.is_some() {
+                self.variables.heard.add(name);
+            }
             let (text, one) = (value.clone().unwrap_or_default(), std::slice::from_ref(name));
             let any = |holds: fn(&Setter) -> bool| {
                 setters.iter().any(|it| {

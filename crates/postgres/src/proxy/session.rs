@@ -466,7 +466,7 @@ impl Session {
         action: Action,
         client: &mut Client,
     ) -> Result<Done, Report> {
-        let settings = &self.variables.settings().clone();
+        let (settings, heard) = (&self.variables.settings().clone(), &self.variables.heard.clone());
         let (renewed, is_read_only) =
             (&std::mem::take(&mut self.variables.renewed), self.is_read_only());
         let is_joined = self.work.as_ref().is_some_and(Work::is_joined);
@@ -482,6 +482,7 @@ impl Session {
                 result_formats,
                 settings,
                 renewed,
+                heard,
                 lasting: lasting.as_ref(),
                 savepoints,
                 is_read_only,

@@ -173,15 +173,6 @@ fn executed(source: &str) -> Vec<String> {
     lexemes.windows(4).filter_map(start).collect()
 }
 
-/// What may be the names of the user's own settings. A long text is taken for data.
-pub fn dotted_names(text: &str) -> Vec<String> {
-    let words = text.split(|it: char| !it.is_alphanumeric() && !"_.$".contains(it)).take(1000);
-    words
-        .filter(|it| it.contains('.') && it.starts_with(char::is_alphabetic))
-        .map(str::to_ascii_lowercase)
-        .collect()
-}
-
 /// Splits what follows a call's opening bracket.
 fn arguments<'a>(lexemes: &'a [Lexeme<'a>]) -> Vec<&'a [Lexeme<'a>]> {
     let (mut arguments, mut start, mut depth) = (Vec::new(), 0, 0);

@@ -8,6 +8,7 @@ use tokio::time::timeout;
 use super::{Proxy, read_back::values_query};
 use crate::{
     connection::{Trouble, promptly},
+    heard::Heard,
     patience::COURTESY,
     report::Report,
     settings::{Renewed, Settings},
@@ -58,6 +59,7 @@ pub struct Variables {
     /// The isolation level that the database or the login role has chosen.
     isolation: String,
     pub renewed: Renewed,
+    pub heard: Heard,
     /// Code may have made these for the transaction, or for the session.
     pub of_unknown_scope: BTreeSet<String>,
     /// The only settings that are sure to be as noted here, if code may have made others unseen.
@@ -84,8 +86,9 @@ impl Variables {
         (user, database): (&str, &str),
         given: Vec<(String, String)>,
     ) -> Result<Self, Report> {
-        let mut values = Values::default();
+        let (mut values, heard) = (Values::default(), Heard::default());
         for (name, value) in given {
+            heard.add(&name.to_lowercase());
             values.put(&name.to_lowercase(), Some(value))?;
         }
         let adapter = proxy.adapter()?;
@@ -107,7 +110,7 @@ impl Variables {
             }
         }
         let [at_login, committed, session, current] = [(); 4].map(|()| values.clone());
-        Ok(Self { at_login, committed, session, current, isolation, ..Self::default() })
+        Ok(Self { at_login, committed, session, current, isolation, heard, ..Self::default() })
     }
 
     pub fn settings(&self) -> &Settings {
@@ -180,6 +183,7 @@ impl Variables {
         value: Option<String>,
         is_local: bool,
     ) -> Result<(), Report> {
+        self.heard.add(name);
         if !is_local {
             self.of_unknown_scope.remove(name);
         }

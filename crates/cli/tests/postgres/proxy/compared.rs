@@ -9,7 +9,7 @@ use super::{
     sessions::{expect, log_in, message},
 };
 use crate::{
-    fleet::{BANKS, Fleet, bump, get},
+    fleet::{BANKS, Fleet, bump, eventually, get},
     isolation::is_free,
 };
 
@@ -467,15 +467,63 @@ async fn a_cursor_with_hold_outlives_its_commit() {
     .await;
 }
 
+/// Tells an empty setting from a null one.
+const QUOTED: &str = "SELECT quote_nullable(current_setting('app.a', true))";
+
+#[tokio::test]
+async fn a_setting_that_only_another_client_has_made_is_null() {
+    let (fleet, proxy, _) = start().await;
+    let fail = "CREATE FUNCTION fail() RETURNS int LANGUAGE plpgsql AS 'BEGIN SET app.a = 1; RETURN 1 / 0; END'";
+    fleet.bypass(2).await.batch_execute(fail).await.unwrap();
+    expect(&proxy.connect().await, &[(fail, "")]).await;
+    for text in [
+        "SET app.a = 1; SELECT 1; RESET app.a",
+        "BEGIN; SET LOCAL app.a = 1; SELECT n FROM cells WHERE id = 0; ROLLBACK",
+        "SELECT set_config('app.a', '', true)",
+        "SELECT act('app.a', 'ada')",
+        "SELECT act('app.a', 'ada')::int",
+        "SELECT fail()",
+        "SET app.a = 1; RESET app.a",
+    ] {
+        let answers = async |[maker, other]: [Client; 2]| {
+            ask(&maker, text).await;
+            [ask(&other, QUOTED).await, ask(&other, "SHOW app.a").await, ask(&maker, QUOTED).await]
+        };
+        let direct = answers([fleet.bypass(2).await, fleet.bypass(2).await]).await;
+        assert_eq!(direct, ["NULL", "error 42704", "''"], "{text}");
+        let proxied = answers([proxy.connect().await, proxy.connect().await]).await;
+        assert_eq!(proxied, direct, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn clients_that_make_a_setting_in_every_transaction_keep_their_backends() {
+    let (fleet, proxy) = Proxy::start().await;
+    let (mut clients, mut pids) = (Vec::new(), std::collections::BTreeSet::new());
+    for name in ["app.a", "app.a", "app.b"] {
+        clients.push((proxy.connect().await, name));
+    }
+    for (client, name) in clients.iter().cycle().take(60) {
+        let text = format!("SELECT pg_backend_pid(), set_config('{name}', 'ada', true)");
+        pids.insert(ask(client, &text).await);
+    }
+    assert!(pids.len() < 15, "{pids:?}");
+    // Those that no client can use are closed. The adapter has a few of its own beside the pool's 16.
+    for name in 0..40 {
+        let text = format!("SELECT set_config('app.n{name}', 'ada', true)");
+        expect(&proxy.connect().await, &[(&text, "ada")]).await;
+    }
+    let backends = "SELECT pid::text FROM pg_stat_activity WHERE usename = 'clerk'";
+    eventually(async || fleet.peek(1, backends).await.len() < 24).await;
+}
+
 // Known issue: journal/bugs/postgres-unset-setting-reads-as-empty.md
 #[tokio::test]
 #[should_panic(expected = "it is not null")]
-async fn a_setting_that_only_another_client_has_made_is_null() {
+async fn a_setting_that_only_another_client_of_the_same_transaction_has_made_is_null() {
     let (fleet, proxy) = Proxy::start().await;
-    expect(&proxy.connect().await, &[("SET app.a = 1; SELECT current_setting('app.a')", "1")])
-        .await;
-    let value =
-        ask(&proxy.connect().await, "SELECT quote_nullable(current_setting('app.a', true))").await;
-    drop(fleet);
+    let txn = fleet.begin().await;
+    joined(&txn, &proxy.connect().await, "SET LOCAL app.a = 1; SELECT 1; COMMIT").await.unwrap();
+    let value = joined(&txn, &proxy.connect().await, &format!("{QUOTED}; COMMIT")).await.unwrap();
     assert_ne!(value, "''", "it is not null");
 }

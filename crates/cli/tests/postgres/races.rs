@@ -1,0 +1,116 @@
+//! Parallel parts of one transaction that read a row in one call, and write it in another.
+
+use std::sync::Arc;
+
+use amalgam::{
+    Bytes, Caller, Reason, Result, Style,
+    server::{Server, serve},
+};
+use tokio::sync::{Mutex, watch};
+
+use crate::fleet::{Fleet, bump, get, sql};
+
+const SET: &str = "UPDATE cells SET n = $ WHERE id = 0";
+
+/// Makes a call for each line, in which `;` parts statements, and `$` is one more than the first call's answer.
+/// The first two handlers both read before either goes on.
+#[derive(Clone, Default)]
+struct Relay {
+    reads: watch::Sender<u32>,
+    turn: Arc<Mutex<()>>,
+}
+
+impl Server for Relay {
+    async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
+        let mut calls = str::from_utf8(&request).unwrap().lines();
+        let read: u64 = sql(&txn, 1, calls.next().unwrap()).await?.parse().unwrap();
+        self.reads.send_modify(|it| *it += 1);
+        self.reads.subscribe().wait_for(|&it| it >= 2).await.unwrap();
+        let _turn = self.turn.lock().await;
+        for call in calls {
+            sql(&txn, 1, &call.replace('$', &(read + 1).to_string()).replace(';', "\n")).await?;
+        }
+        Ok(Bytes::new())
+    }
+}
+
+impl Relay {
+    async fn start() -> (Fleet, Self) {
+        let (fleet, relay) = (Fleet::start(2).await, Self::default());
+        fleet.alter("ALTER TABLE cells ADD note bigint").await;
+        let (socket, server) = (fleet.cluster.socket(3), relay.clone());
+        let start = move |_| std::future::ready(Ok(server.clone()));
+        tokio::spawn(serve(socket, "relay", Style::Stateless, start));
+        fleet.wait_for_servers(3, 2).await;
+        (fleet, relay)
+    }
+}
+
+async fn both(txn: &Caller, [one, other]: &[String; 2]) -> Result<()> {
+    tokio::try_join!(txn.call(3, "relay", one.clone()), txn.call(3, "relay", other.clone())).map(drop)
+}
+
+#[tokio::test]
+async fn parallel_handlers_that_overwrite_what_the_other_has_written_are_vetoed() {
+    let (fleet, relay) = Relay::start().await;
+    let (row, scan) = (&*get(0), "SELECT sum(n)::text FROM cells");
+    let upsert = "INSERT INTO cells VALUES (99, $) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
+    let unkeyed = |cell| format!("UPDATE cells SET n = $ WHERE id + 0 = {cell}");
+    let mut wrong = Vec::new();
+    for (read, writes, is_vetoed) in [
+        (row, [SET; 2], true),
+        (scan, [SET; 2], true),
+        (scan, [upsert; 2], true),
+        (row, [&*format!("{row};{SET}"); 2], true),
+        (row, [&*bump(0); 2], false),
+        (row, [&*format!("{row}\n{SET}\n{SET}"); 2], false),
+        (row, [SET, "UPDATE cells SET note = $ WHERE id = 0"], false),
+        (scan, [SET, "UPDATE cells SET n = $ WHERE id = 1"], false),
+        (scan, [&unkeyed(0), &unkeyed(1)], false),
+        (&get(1), [SET; 2], false),
+    ] {
+        relay.reads.send_replace(0);
+        let ended = both(&*fleet.begin().await, &writes.map(|it| format!("{read}\n{it}"))).await;
+        if ended.clone().map_err(|it| it.reason()).err() != is_vetoed.then_some(Some(Reason::Vetoed)) {
+            wrong.push(format!("{read}, {writes:?}: {ended:?}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+#[tokio::test]
+async fn transact_makes_handlers_that_have_raced_for_a_row_one_by_one() {
+    let (fleet, _) = Relay::start().await;
+    let requests = &[(); 2].map(|()| format!("{}\n{SET}", get(0)));
+    fleet.hosts[0].transact(|txn| async move { both(&txn, requests).await }).await.unwrap();
+    assert_eq!(fleet.read(1, 0).await, 2);
+}
+
+#[tokio::test]
+async fn futures_whose_reads_of_a_row_overlap_lose_no_update() {
+    let (fleet, row, set) = (Fleet::start(2).await, &*get(0), &*SET.replace('$', "1"));
+    let work = |txn: Caller| async move {
+        tokio::try_join!(sql(&txn, 1, row), sql(&txn, 1, row))?;
+        sql(&txn, 1, set).await?;
+        sql(&txn, 1, set).await
+    };
+    assert_eq!(fleet.hosts[0].transact(work).await.unwrap_err().reason(), Some(Reason::Vetoed));
+    // One task may write twice, after reads in turn or with a read in between.
+    let txn = fleet.begin().await;
+    for call in [row, row, set, set] {
+        sql(&txn, 1, call).await.unwrap();
+    }
+    tokio::try_join!(sql(&txn, 1, row), sql(&txn, 1, row)).unwrap();
+    for call in [set, row, set] {
+        sql(&txn, 1, call).await.unwrap();
+    }
+}
+
+// Known issue: journal/bugs/parallel-tasks-race-between-their-calls.md
+#[tokio::test]
+#[should_panic(expected = "an update is lost")]
+async fn parallel_handlers_lose_no_update_of_a_row_that_no_key_names() {
+    let (fleet, _) = Relay::start().await;
+    let requests = [(); 2].map(|()| format!("{}\nUPDATE cells SET n = $ WHERE id < 1", get(0)));
+    assert!(both(&*fleet.begin().await, &requests).await.is_err(), "an update is lost");
+}
