@@ -17,6 +17,7 @@ use crate::{
     lock,
     locking::Locking,
     query::{Done, Query},
+    races::Races,
     reach::Reach,
     values::Arguments,
 };
@@ -42,6 +43,7 @@ pub struct Calls {
     unnamed: Reach,
     /// Rows that the part has written, and that are none of those.
     named: Reach,
+    races: Races,
 }
 
 struct Call {
@@ -186,6 +188,17 @@ impl Calls {
         is_named
     }
 
+    fn note_race(&mut self, number: u64, query: Query<'_>, done: &Done) -> Result<(), Trouble> {
+        let Some(Call { caller, .. }) =
+            self.by_number.get(&number).filter(|it| it.caller.has_lineage())
+        else {
+            return Ok(());
+        };
+        let parent = |call: &u64| self.by_number.get(call)?.caller.parent_call();
+        let own = Vec::from_iter(std::iter::successors(Some(number), parent));
+        self.races.note((caller, &own), query, done, result_list(query).is_some())
+    }
+
     /// A statement that returns rows has read all that it touched. See [`Locking::older_rows`] for `older`.
     pub fn note(
         &mut self,
@@ -231,6 +244,7 @@ impl Calls {
                        calls one after the other";
             return Err(Trouble::Refused(Reason::Vetoed, why.into()));
         }
+        self.note_race(number, query, done)?;
         let Some(Call { reads, .. }) = self.by_number.get_mut(&number) else { return Ok(()) };
         let is_lost = |it: &Write| {
             it.rows.overlaps(changed)

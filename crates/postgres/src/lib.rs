@@ -50,6 +50,7 @@ mod pool;
 mod promises;
 pub mod proxy;
 mod query;
+mod races;
 mod raw;
 mod reach;
 mod reasons;

@@ -2,7 +2,7 @@
 
 use std::{error::Error as _, io, sync::Arc};
 
-use amalgam::{Abort, HostId, Reason, TxnId, Wait};
+use amalgam::{Abort, HostId, Reason, TxnId, Wait, store::RACE};
 use tokio_postgres::Error;
 
 use crate::{
@@ -62,7 +62,12 @@ impl Place {
     /// What a transaction's owner is told.
     pub fn explain(&self, trouble: &Trouble) -> Abort {
         let Self { host, service } = self;
-        let detail = format!("the database of {service:?} on host {host}: {trouble}");
+        let place = format!("the database of {service:?} on host {host}");
+        let detail = match trouble {
+            // By these first words, an owner knows to try again.
+            Trouble::Refused(_, why) if why.starts_with(RACE) => format!("{why} ({place})"),
+            _ => format!("{place}: {trouble}"),
+        };
         match reason(trouble) {
             Reason::Failure => Abort::lost(*host, detail),
             reason => Abort::new(reason, detail),

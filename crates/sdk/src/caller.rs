@@ -8,7 +8,7 @@ use std::{
 };
 
 use amalgam_wire::{
-    Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, Reason, TxnId,
+    Abort, Answer, HostId, Marks, PAYLOAD_BYTES_MAX, Reason, TxnId, UNNAMED_TASK,
     local::{Call, Confirm, Invoke, Notice, Prepare, Quit, Recall, Request, Returned},
 };
 use bytes::Bytes;
@@ -42,6 +42,8 @@ pub struct Caller {
     pub(crate) within: Option<u64>,
     parent: Option<u64>,
     has_lineage: bool,
+    /// That call's `callers` and `tasks`, if it has any.
+    origins: Option<Arc<[u64]>>,
     /// What was left of the transaction's time when that call came.
     pub(crate) timeout_ms: Option<u32>,
     late: bool,
@@ -113,6 +115,7 @@ impl Caller {
             within: None,
             parent: None,
             has_lineage: false,
+            origins: None,
             timeout_ms: None,
             late: false,
             marks: Marks::empty(),
@@ -137,6 +140,8 @@ impl Caller {
             within,
             parent,
             has_lineage: invoke.has_lineage(),
+            origins: (invoke.callers.len() + invoke.tasks.len() > 0)
+                .then(|| invoke.callers.iter().chain(&invoke.tasks).copied().collect()),
             timeout_ms,
             late,
             marks,
@@ -178,6 +183,16 @@ impl Caller {
     /// Whether [`Self::parent_call`] can be relied on. It cannot if the call has passed a daemon of 0.2.0.
     pub fn has_lineage(&self) -> bool {
         self.has_lineage
+    }
+
+    /// For a handler: a number for each handler and each named task from within which its call was made.
+    pub fn origins(&self) -> impl Iterator<Item = u64> {
+        self.origins.iter().flat_map(|it| it.iter().copied()).filter(|&it| it != UNNAMED_TASK)
+    }
+
+    /// For a handler: whether its call, or one that has led to it, was made while its caller had another outstanding.
+    pub fn is_beside_another(&self) -> bool {
+        self.origins.as_ref().is_some_and(|it| it.contains(&UNNAMED_TASK))
     }
 
     /// When its first try began, in microseconds. The youngest in a deadlock is the victim.

@@ -20,6 +20,7 @@ mod pairs;
 mod promotions;
 mod proxy;
 mod queues;
+mod races;
 mod restore_points;
 mod restored_log;
 mod rivals;

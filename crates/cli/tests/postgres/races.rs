@@ -47,7 +47,8 @@ impl Relay {
 }
 
 async fn both(txn: &Caller, [one, other]: &[String; 2]) -> Result<()> {
-    tokio::try_join!(txn.call(3, "relay", one.clone()), txn.call(3, "relay", other.clone())).map(drop)
+    tokio::try_join!(txn.call(3, "relay", one.clone()), txn.call(3, "relay", other.clone()))
+        .map(drop)
 }
 
 #[tokio::test]
@@ -71,7 +72,9 @@ async fn parallel_handlers_that_overwrite_what_the_other_has_written_are_vetoed(
     ] {
         relay.reads.send_replace(0);
         let ended = both(&*fleet.begin().await, &writes.map(|it| format!("{read}\n{it}"))).await;
-        if ended.clone().map_err(|it| it.reason()).err() != is_vetoed.then_some(Some(Reason::Vetoed)) {
+        if ended.clone().map_err(|it| it.reason()).err()
+            != is_vetoed.then_some(Some(Reason::Vetoed))
+        {
             wrong.push(format!("{read}, {writes:?}: {ended:?}"));
         }
     }

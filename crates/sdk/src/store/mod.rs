@@ -55,7 +55,7 @@ use crate::{
 };
 
 /// Begins the detail of a veto of calls that may pass if they are made one after the other. Python knows it too.
-pub(crate) const RACE: &str = "one of its calls changed a key";
+pub const RACE: &str = "one of its calls changed a key";
 
 /// `None` deletes.
 type Writes = BTreeMap<Bytes, Option<Bytes>>;
