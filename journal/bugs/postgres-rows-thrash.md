@@ -53,4 +53,8 @@ These pairs ran side by side, in debug builds, on 32 cores at a load average of 
 | 21 | all three, on 8 cores each at a load of 115 | 237, 277 | 565, 227 | 247, 519 |
 | 22 | the same | 276, 263 | 415, 213 | 263, 598 |
 
-So more cycles end before their deadlines, but **that does not end the thrashing:** in no run did any work after the stall commit in time. Left to try: count readers in a row's queue, and have its waits make birth hosts hold work back, as a store's do. Only the audit shows the bug, and no expected failure does.
+So more cycles end before their deadlines, but **that does not end the thrashing:** in no run did any work after the stall commit in time. Left to try: count readers in a row's queue, and have its waits make birth hosts hold work back, as a store's do.
+
+Since then the search asks only those who may have the row: their keys or tables meet the waiter's, or they have written and a foreign key's lock would stop it. With eight idle transactions, it asks two in place of eight. The test is `the_search_for_a_rows_sharers_asks_nobody_whose_keys_name_other_rows`. The audit's scenario was not run again.
+
+Only the audit shows the thrashing itself. `readers_that_can_yield_are_turned_away_from_a_long_queue_for_a_row` counts one thing that feeds it, and is expected to fail: readers behind one writer take every connection, and none is turned away.

@@ -15,7 +15,7 @@ A session that locks a row which it has already needs no new transaction id. So 
 
 If the first sharer has only read rows by their keys, whoever shares all of those counts at once. [Two cases are left](postgres-sharer-of-an-unknown-row.md).
 
-It costs one round trip for each idle transaction, for each wait of over 500 ms. That was not timed under load.
+It costs one round trip for each idle transaction that may have the row, for each wait of over 500 ms. That was not timed under load.
 
 ## What was tried before
 A search was built (939ca9a2, 13b8ca06, eff6d75a), and undone. It read the row's list of lockers by `xmax` and `pg_get_multixact_members`. That list has the ids of savepoints, so each part looked at `pg_locks` as it released one.

@@ -64,9 +64,13 @@ impl Search {
         let queries =
             rows.iter().map(|it| it.get(0)).chain(waiter.rows.wanted().and_then(|it| it.sharing));
         let queries: Vec<String> = queries.collect();
+        let reach = lock(&waiter.rows.reach).clone();
         for part in others {
             let (activity, mut has_it) = (part.activity(), false);
-            for query in &queries {
+            let may_meet = reach.overlaps(&lock(&part.rows.reach));
+            // Beyond its reach, a part has only the locks of foreign keys, and those only if it has written.
+            let may_refer = |query: &str| query.ends_with("KEY SHARE") && part.may_have_written();
+            for query in queries.iter().filter(|it| may_meet || may_refer(it)) {
                 has_it = has_it || has_lock(part, query).await;
             }
             self.answers.insert(part.serial, (activity, has_it));

@@ -4,7 +4,7 @@ use amalgam::Reason;
 use tokio::time::timeout;
 
 use crate::{
-    fleet::{Fleet, bump, get, sql},
+    fleet::{Fleet, bump, eventually, get, sql},
     isolation::{is_free, just_after},
 };
 
@@ -240,5 +240,45 @@ async fn a_waiter_that_aborts_frees_its_rows_and_costs_no_backend() {
             fleet.commit(pid).await.unwrap() == before || wait != bump(0),
             "it has a new backend"
         );
+    }
+}
+
+#[tokio::test]
+async fn the_search_for_a_rows_sharers_asks_nobody_whose_keys_name_other_rows() {
+    let (fleet, mut idle) = (Fleet::start(9).await, Vec::new());
+    fleet.alter("CREATE TABLE notes (n int)").await;
+    let lines = (0..7).map(|it| if it % 2 == 0 { bump(it) } else { get(it) });
+    for line in lines.chain(["TABLE notes".into()]) {
+        idle.push(fleet.begin().await);
+        sql(idle.last().unwrap(), 1, &line).await.unwrap();
+    }
+    let (waiter, row) = (fleet.begin().await, bump(0));
+    let asked = "SELECT query FROM pg_stat_activity WHERE query LIKE 'ROLLBACK TO amalgam_look%'";
+    // The row's holder may be asked, and so may the one whose rows no key names.
+    let search = async {
+        eventually(async || fleet.peek(1, asked).await.len() >= 2).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    };
+    tokio::select! {
+        ended = sql(&waiter, 1, &row) => panic!("{ended:?}"),
+        () = search => assert_eq!(fleet.peek(1, asked).await.len(), 2),
+    }
+}
+
+// Known issue: journal/bugs/postgres-rows-thrash.md
+#[tokio::test]
+#[should_panic(expected = "one row's queue has taken every connection")]
+async fn readers_that_can_yield_are_turned_away_from_a_long_queue_for_a_row() {
+    let (fleet, row) = (Fleet::start(16).await, &*get(0));
+    let holder = fleet.begin().await;
+    sql(&holder, 1, &bump(0)).await.unwrap();
+    let host = fleet.hosts[0].with_yielding(true);
+    let read = async || sql(&*host.begin().await?, 1, row).await;
+    let mut reads = futures::stream::FuturesUnordered::from_iter((0..15).map(|_| read()));
+    tokio::select! {
+        Some(ended) = futures::StreamExt::next(&mut reads) => {
+            assert_eq!(ended.unwrap_err().reason(), Some(Reason::Overload));
+        }
+        () = fleet.wait_until_blocked(1, 15) => panic!("one row's queue has taken every connection"),
     }
 }
