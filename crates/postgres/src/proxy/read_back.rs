@@ -10,12 +10,12 @@ use super::{
     client::Client,
     commands::unsupported,
     session::{Binding, Session, Statement},
-    set_config::Setter,
+    set_config::{Setter, may_run_script},
     variables::{FIXED, Scope},
 };
 use crate::{
-    code::Code, heard::dotted_names, lock, raw::Answer, report::Report, settings::NAMED,
-    values::literal,
+    code::Code, heard::dotted_names, lock, raw::Answer, reach::Reach, report::Report,
+    settings::NAMED, values::literal,
 };
 
 /// The adapter makes these for itself.
@@ -29,6 +29,15 @@ const OWN: [&str; 7] = [
     "max_parallel_workers_per_gather",
 ];
 
+/// A query for each column of text that the client may read, in a table that is small enough to search every time.
+const TEXT_COLUMNS: &str = r#"
+    SELECT format('SELECT %I::text COLLATE "C" FROM ONLY %s.%I', attname, relnamespace::regnamespace, relname)
+    FROM pg_class t JOIN pg_attribute ON attrelid = t.oid
+    WHERE CASE WHEN t.oid >= 16384 AND relkind = 'r' AND atttypid IN ('text'::regtype, 'varchar'::regtype)
+               THEN has_schema_privilege(relnamespace, 'USAGE') AND has_column_privilege(attrelid, attnum, 'SELECT')
+                    AND NOT row_security_active(attrelid) AND pg_table_size(attrelid) <= 1024 * 1024 END"#;
+const SETS: &str = r"set(_config\s*\(\s*'|\s+(local\s+|session\s+)?)\w+\.\w";
+
 impl Session {
     /// Runs a statement, and makes what it has set the client's own, as if that had said `SET`.
     pub(super) async fn run_code(
@@ -39,14 +48,15 @@ impl Session {
     ) -> Result<Answer, Report> {
         let done = self.run(statement, binding, client).await?;
         if let Some(code) = &done.code {
-            Box::pin(self.read_back(code, statement, binding, client)).await?;
+            Box::pin(self.read_back((code, &done.touched.read), statement, binding, client))
+                .await?;
         }
         Ok(done.answer)
     }
 
     async fn read_back(
         &mut self,
-        code: &Code,
+        (code, read): (&Code, &Reach),
         statement: &Statement,
         binding: &Binding,
         client: &mut Client,
@@ -56,7 +66,11 @@ impl Session {
                 binding.values.iter().filter_map(|it| str::from_utf8(it.bytes.as_ref()?).ok());
             code.strings(&statement.text).chain(values.map(str::to_owned))
         };
-        let setters = Setter::all(code, statement, binding, strings())?;
+        let mut setters = Setter::all(code, statement, binding, strings())?;
+        if code.sources.iter().any(|it| may_run_script(it)) {
+            let scripts = self.scripts(read, client).await?;
+            setters.extend(scripts.iter().flat_map(|it| Setter::in_script(it)));
+        }
         let has_computed = setters.iter().any(|it| it.name.is_none());
         let mut names = BTreeSet::from_iter(setters.iter().filter_map(|it| it.name.clone()));
         if has_computed
@@ -91,6 +105,29 @@ impl Session {
             self.work.iter().for_each(|it| lock(&it.sql.part.applied).note_unseen());
         }
         Ok(())
+    }
+
+    /// The texts in these tables that may make a setting of the user's.
+    async fn scripts(
+        &mut self,
+        tables: &Reach,
+        client: &mut Client,
+    ) -> Result<Vec<String>, Report> {
+        let ids = Vec::from_iter(tables.ids().iter().map(u32::to_string)).join(", ");
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let columns = self.consult(format!("{TEXT_COLUMNS} AND t.oid IN ({ids})"), client).await?;
+        let columns =
+            Vec::from_iter(columns.first_column().into_iter().flatten()).join(" UNION ALL ");
+        if columns.is_empty() {
+            return Ok(Vec::new());
+        }
+        let query = format!(
+            "SELECT script FROM ({columns}) AS texts (script) WHERE script ~* {} LIMIT 1000",
+            literal(SETS)
+        );
+        Ok(self.consult(query, client).await?.first_column().into_iter().flatten().collect())
     }
 
     /// True if there were any.

@@ -122,6 +122,12 @@ impl Setter {
         Ok(all)
     }
 
+    /// Those of the user's own settings, in a text that a table holds. It may be mere data.
+    pub fn in_script(text: &str) -> impl Iterator<Item = Self> {
+        let all = Self::in_source(text, false).into_iter();
+        all.filter(|it| it.name.as_ref().is_some_and(|it| it.contains('.')))
+    }
+
     /// Unless the source `is_a_start` of a statement, its `SET` may be a piece of an `UPDATE`.
     fn in_source(source: &str, is_a_start: bool) -> Vec<Self> {
         let lexemes = Vec::from_iter(lex(";").chain(lex(source)));
@@ -156,6 +162,14 @@ impl Setter {
         }
         all
     }
+}
+
+/// Whether it runs a statement whose start it does not spell.
+pub fn may_run_script(source: &str) -> bool {
+    let lexemes = || lex(source).filter(|it| !(it.is("(") || it.is("format") || it.is("concat")));
+    lexemes()
+        .zip(lexemes().skip(1))
+        .any(|(word, next)| word.is("execute") && next.kind != Kind::String)
 }
 
 /// The strings with which the dynamic statements in this source begin: those after `EXECUTE`, and those that put

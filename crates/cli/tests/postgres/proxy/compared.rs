@@ -422,13 +422,39 @@ async fn the_last_part_of_a_portal_counts_only_its_own_rows() {
     assert!(String::from_utf8_lossy(&answer).contains("SELECT 2\0"));
 }
 
-// Known issue: journal/bugs/postgres-setting-that-nothing-spells.md
 #[tokio::test]
-#[should_panic(expected = r#"[("SELECT concat(current_setting('app.a', true))", ["", "bob"])]"#)]
 async fn a_setting_lasts_although_only_a_table_spells_its_name() {
     assert_alike(
         "CREATE TABLE scripts AS SELECT 'SET app.a = bob' AS text
          DO 'BEGIN EXECUTE (TABLE scripts); END'
+         SELECT concat(current_setting('app.a', true))
+         UPDATE scripts SET text = 'SELECT set_config(''app.b'', ''cy'', false); SET LOCAL app.c = 1'
+         DO 'DECLARE s text; BEGIN FOR s IN TABLE scripts LOOP EXECUTE s; END LOOP; END'
+         SELECT concat(current_setting('app.b', true), current_setting('app.c', true))",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_script_that_does_not_run_or_is_local_keeps_no_joined_client_from_committing() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = r#"CREATE TABLE scripts AS VALUES (1, 'SET LOCAL app.a = 1'), (2, 'SET app.b = 1'),
+                      (3, 'Reset e.g. this; SELECT set_config(name, ''x'', false); SET app.%s = "')"#;
+    fleet.alter(schema).await;
+    let (txn, client) = (fleet.begin().await, proxy.connect().await);
+    let call = "DO 'BEGIN EXECUTE (SELECT column2 FROM scripts WHERE column1 = 1); END'; SHOW app.a; COMMIT";
+    assert_eq!(joined(&txn, &client, call).await.unwrap(), "1");
+    txn.commit().await.unwrap();
+    expect(&client, &[("SHOW app.a", ""), ("SHOW app.b", "error 42704")]).await;
+}
+
+// Known issue: journal/bugs/postgres-setting-that-nothing-spells.md
+#[tokio::test]
+#[should_panic(expected = r#"[("SELECT concat(current_setting('app.a', true))", ["", "bob"])]"#)]
+async fn a_setting_lasts_although_nothing_spells_its_name() {
+    assert_alike(
+        "CREATE TABLE scripts AS SELECT reverse('SET app.a = bob') AS text
+         DO 'BEGIN EXECUTE reverse((TABLE scripts)); END'
          SELECT concat(current_setting('app.a', true))",
     )
     .await;
