@@ -2,7 +2,7 @@
 
 Found by an independent check. Fixed.
 
-**How it showed.** With no fault, each commit was left to recovery. At `SERIALIZABLE`, the connection's next transaction read the old value 1.5 s later, and committed. If recovery's connector also turned autocommit off, the branch stayed prepared for good.
+**How it showed.** With no fault, each commit was left to recovery. At `SERIALIZABLE`, the connection's next transaction read the old value 1.5 s later, and committed. If recovery's connector also turned autocommit off, the branch stayed prepared for good, and so did one in MariaDB.
 
 **Cause.** [After a prepare, we list the prepared branches](xa-silent-rollback.md). The driver ran that query in a local transaction, and left it open. It then refused the commit, and the next branch continued that transaction, with its snapshot.
 
@@ -12,4 +12,4 @@ Found by an independent check. Fixed.
 
 **Cost.** One round trip for each such branch, if autocommit is off.
 
-**Tests.** `commitOfPostgresIsAppliedAtOnceWithAutocommitOff` and `recoveryOfPostgresCommitsWithAutocommitOff`.
+**Tests.** `commitOfPostgresIsAppliedAtOnceWithAutocommitOff`, `recoveryOfPostgresCommitsWithAutocommitOff` and `recoveryOfMariaDbCommitsWithAutocommitOff`.

@@ -244,6 +244,15 @@ public class EnlistedTest extends PostgresFixture {
     Rig.eventually(() -> value(statement, "SELECT count(*) FROM bills").equals("1"));
   }
 
+  @Test
+  public void recoveryOfMariaDbCommitsWithAutocommitOff() throws Exception {
+    var database = ReceiptTest.newDatabase(cell);
+    leaveCommitToRecoveryWithAutocommitOff(database, database);
+    opened.remove(0).close();
+    Rig.awaitNothingPrepared();
+    assertEquals(List.of("1"), Biller.sql(database, "SELECT count(*) FROM bills"));
+  }
+
   /** Open: journal/bugs/java-wrapped-recovery-needs-autocommit.md. */
   @Test
   public void expectedToFailWrappedRecoveryOfPostgresCommitsWithAutocommitOff() throws Exception {

@@ -341,11 +341,11 @@ public final class Resource {
   }
 
   /**
-   * Otherwise PostgreSQL's driver would list the branches in a transaction, and then commit none.
+   * Without autocommit, MariaDB refuses to finish a branch, and PostgreSQL's driver to commit one.
    * A connection that the connector gives each time is the program's own, and must stay as it is.
    */
   private void turnOnAutoCommit(XAResource xa) throws Exception {
-    Connection connection = Drivers.isPostgres(xa) ? Drivers.connectionOf(xa) : null;
+    Connection connection = Drivers.connectionOf(xa);
     if (connection == null || connection.getAutoCommit()) {
       return;
     }
