@@ -94,7 +94,7 @@ These runs had debug builds of that commit or a little later, and four cores tha
 
 **Nobody has attacked** the detector's poll, the end of MariaDB's hidden waits, waits among enlisted connections, added hosts that never ran, replaced hosts' seats, crash loops, outvoted branches, the leader that makes way, or any fix after 8702396c.
 Many of the new tests for the operator's tools, PostgreSQL, the SDKs and admission were never run without their fixes, even where a bug's file says that it was played in a test.
-Of 3,000 new seeds with reverts, 10995116279382 fails, also at 453e84da: it aborts as `overload` between hosts that are well. That is not traced.
+Of 3,000 new seeds with reverts, 10995116279382 fails, also at 453e84da: it aborts as `overload` between hosts that are well. That is [fixed](bugs/host-that-is-back-passes-for-overloaded.md).
 `fleet remove` and `fleet show` were reported still to say that no outcome is forgotten before `fleet settle`.
 
 ## The fixes after 1b8ef2bc

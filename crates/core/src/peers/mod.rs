@@ -6,7 +6,8 @@
 //!
 //! Lateness must not feed itself, so three rules bound the checks:
 //!
-//! 1. A peer has one check outstanding. It is repeated only after a long silence, since a link loses nothing unless it breaks.
+//! 1. A peer has one check outstanding. It is repeated only after a long silence, or once for a peer that sends in bulk
+//!    instead, since a link loses nothing unless it breaks.
 //! 2. The checks for a wait get rarer as it gets older, and as all answers get slower.
 //! 3. Each awaited peer gets a check a second. Any more come out of one budget, of which half is kept for pressing waits.
 //!
@@ -129,6 +130,8 @@ struct Debtor {
     was_lost: bool,
     /// The size of what it has sent while it was quiet.
     sent_bytes: usize,
+    /// When that became bulk, and it was checked again. It may have been away when the earlier checks came.
+    rechecked_at: Option<Uptime>,
 }
 
 pub(crate) struct Peers {
@@ -308,6 +311,10 @@ impl Peers {
         let was_down = health == Health::Down;
         if let Some(debtor) = self.debtors.get_mut(&host).filter(|_| health == Health::Quiet) {
             debtor.sent_bytes += message.encoded_len();
+            if debtor.sent_bytes >= BULK_BYTES && debtor.rechecked_at.is_none() {
+                debtor.rechecked_at = Some(self.uptime.1);
+                self.begin_check(now, host, Check::Brief);
+            }
         }
         let is_answer =
             matches!(message, Message::Pong(_) | Message::Return(_) | Message::Voted(_));
@@ -387,7 +394,8 @@ impl Peers {
             return false;
         };
         let keeps_sending = self.uptime_since(peer.spoke_at) < self.patience / 2;
-        keeps_sending && !debtor.was_lost && debtor.sent_bytes >= BULK_BYTES
+        let is_overdue = |at| self.uptime_since(at) >= TICK;
+        keeps_sending && !debtor.was_lost && debtor.rechecked_at.is_some_and(is_overdue)
     }
 
     /// Whether a call to this host should fail at once.

@@ -202,15 +202,40 @@ fn a_host_whose_answers_queue_behind_its_other_messages_is_overloaded() {
     stage.write_once(owner, store);
     for _ in 0..40 {
         stage.pass_ms(50);
-        let data =
-            amalgam_wire::record::Data { data: vec![0; 64 << 10].into(), ..Default::default() };
-        let page = amalgam_wire::peer::CopyPage { records: vec![data], ..Default::default() };
-        stage.input(0, amalgam_core::Input::Message(6, page.into()));
+        stage.input(0, bulk_from(6));
     }
     assert_eq!(stage.returned(owner), Err(Reason::Overload));
     let txn = stage.begin(owner);
     stage.send_call(owner, None, txn, store);
     assert_eq!(stage.returned(owner), Err(Reason::Overload));
+}
+
+fn bulk_from(host: amalgam_wire::HostId) -> amalgam_core::Input {
+    let data = amalgam_wire::record::Data { data: vec![0; 64 << 10].into(), ..Default::default() };
+    let page = amalgam_wire::peer::CopyPage { records: vec![data], ..Default::default() };
+    amalgam_core::Input::Message(host, page.into())
+}
+
+/// The pings were lost with the call. No answer is in any queue.
+#[test]
+fn a_host_that_is_back_from_an_outage_and_sends_much_is_not_called_overloaded() {
+    for percent in (50..120).step_by(2) {
+        let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
+        let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+        stage.warm_up(owner, &[store]);
+        stage.lose(|from, to, _| (from, to) == (0, 6));
+        let txn = stage.begin(owner);
+        stage.send_call(owner, None, txn, store);
+        let outage_ms = stage.patience_ms() * percent / 100;
+        stage.pass_ms(outage_ms);
+        stage.heal();
+        for _ in 0..100 {
+            stage.input(0, bulk_from(6));
+            stage.pass_ms(10);
+        }
+        stage.pass_ms(2000);
+        assert_ne!(stage.returned(owner), Err(Reason::Overload), "after {outage_ms} ms");
+    }
 }
 
 #[test]
