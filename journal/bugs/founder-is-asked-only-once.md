@@ -12,4 +12,4 @@ A guardian of six believes that the group is new only when the founder answers a
 A replica that still counts as lost goes on asking a founder. That costs a message in each round of that wait.
 
 ## Tests
-The three campaigns with those seeds fail without it. It has no story that is independent of its seed.
+`the_group_of_an_added_host_opens_although_its_guardians_hear_the_founder_first` fails without it. The three seeds no longer play the bug.

@@ -399,6 +399,27 @@ fn a_slow_guardian_of_an_added_host_takes_the_operators_word() {
     world.force(1);
 }
 
+/// The operator has vouched for the founder, so it is up to date. Three guardians hear it before they hear each other.
+#[test]
+fn the_group_of_an_added_host_opens_although_its_guardians_hear_the_founder_first() {
+    let (mut world, mut first_disk) = (World::new(0, 6, 6), MemoryStorage::new());
+    amalgam_core::replica::Replicas::join(&world.config(0), &mut first_disk).unwrap();
+    world.runs.clone().into_iter().for_each(|run| world.kill(run));
+    world.newcomers.clear();
+    world.start_from(0, first_disk);
+    world.pass(ms(500));
+    world.assure([0], NO_DISK_WAS_RESTORED);
+    world.weather.withholds = Some(|from, to, body| {
+        from != 0 && (1..4).contains(&to) && matches!(body, Body::Rebuilding(_) | Body::Holding(_))
+    });
+    (1..6).for_each(|host| world.start_from(host, MemoryStorage::new()));
+    world.pass(ms(2000));
+
+    world.weather = Default::default();
+    assert!(world.reopen().is_some(), "three guardians still count as lost disks");
+    world.force(1);
+}
+
 #[test]
 fn an_empty_disk_that_such_a_founder_has_misled_does_not_even_after_a_reboot() {
     let mut world = after_a_second_founding(true);
