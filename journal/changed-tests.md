@@ -560,6 +560,6 @@ No seed was removed, and no limit or load of a test that passed at `453e84da` wa
 A second reader judged the first three. Nobody else has read the last two.
 - [One case of the full network](bugs/small-fleet-recovers-slowly-from-a-full-network.md) is now an expected failure.
 - In `bac8bf6c`, a test demands that an unjoined write succeeds 10 s after its request's own `ROLLBACK` and abort. That is [an open bug](bugs/postgres-write-after-a-failed-join.md), and needs an expected failure.
-- With an undone fix went the check that a store opens whole once a group that called it is back. It should be restored.
+- With an undone fix went the check that a store opens whole once a group that called it is back. It is restored, as `after_a_power_loss_a_store_opens_whole_once_every_group_is_back`.
 - [Four seeds](bugs/seeds-that-fail.md) that had passed are now expected failures.
-- The new `a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian` fails with a patience of 250 ms, and runs only with the default one.
+- The new `a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian` failed with a patience of 250 ms, since it demanded a wait of 500 ms for a guardian that counts as down by then. It now demands half a patience, which by default is the same, and runs with both.

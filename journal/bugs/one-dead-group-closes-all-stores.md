@@ -18,4 +18,5 @@ In one history the silent group has committed a write to any key of the store, j
 `coordinator_log = false` avoids the wait.
 
 ## Tests
-`after_a_power_loss_a_store_opens_without_a_group_that_never_called_it` and the audit's `a_restart_waits_for_nobody` are expected to fail.
+`after_a_power_loss_a_store_opens_without_a_group_that_never_called_it`, its twin for a group that has called, and the audit's `a_restart_waits_for_nobody` are expected to fail.
+`after_a_power_loss_a_store_opens_whole_once_every_group_is_back` passes.

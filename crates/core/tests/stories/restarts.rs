@@ -89,9 +89,28 @@ fn redo_that_was_never_forced_comes_back_in_the_order_of_its_locks() {
 #[test]
 #[should_panic(expected = "it waits for a group that never called it")]
 fn after_a_power_loss_a_store_opens_without_a_group_that_never_called_it() {
+    assert!(opens_without_host_8(false), "it waits for a group that never called it");
+}
+
+// Known issue: journal/bugs/one-dead-group-closes-all-stores.md
+#[test]
+#[should_panic(expected = "it waits for a group that has called it")]
+fn after_a_power_loss_a_store_opens_without_a_group_that_has_called_it() {
+    assert!(opens_without_host_8(true), "it waits for a group that has called it");
+}
+
+#[test]
+fn after_a_power_loss_a_store_opens_whole_once_every_group_is_back() {
+    for is_caller in [false, true] {
+        opens_without_host_8(is_caller);
+    }
+}
+
+/// In any case the store must open whole once that group is back.
+fn opens_without_host_8(is_caller: bool) -> bool {
     let (mut stage, owner, store) = one_store();
     let (stranger, other) = (stage.owner(8), stage.server(0, "store"));
-    stage.warm_up(stranger, &[other]);
+    stage.warm_up(stranger, &[if is_caller { store } else { other }]);
     let txn = stage.transact(owner, &[store]);
     stage.pass_ms(1000);
     crash_all(&mut stage, 8..10);
@@ -104,7 +123,7 @@ fn after_a_power_loss_a_store_opens_without_a_group_that_never_called_it() {
     stage.pass_ms(5000);
     assert!(has_opened || stage.attached(store).is_some());
     assert_eq!(committed(&mut stage, store), [Some(txn)]);
-    assert!(has_opened, "it waits for a group that never called it");
+    has_opened
 }
 
 // Known issue: journal/bugs/locks-outlast-their-birth-group.md

@@ -446,7 +446,8 @@ fn a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian() {
     }
     plot.stage.lose(|from, to, _| (from, to) == (8, 11));
     plot.stage.hop();
-    plot.stage.pass_ms(500);
+    // After a whole patience, that guardian counts as down.
+    plot.stage.pass_ms(plot.stage.patience_ms() / 2);
     assert!((1..=2).contains(&plot.imported(8)), "{} records are on their way", plot.imported(8));
     plot.stage.pass_ms(2000);
     assert_eq!(plot.imported(8), LARGE, "it waits for a guardian that is down");
