@@ -21,27 +21,8 @@ const ONCE_FAILED: &[u64] = &[
     140963457, 770570681, 7203816, 6021898, 5003017, 25322, 104285, 201002469, 2199223258089,
     2199223263892, 2199223264365, 2199023258508, 5004371, 2199032355565, 2199031362172,
     2199032356951, 1099821695823, 1099821720803, 70368744179182, 70368744179738, 70368744179846,
-    70368744181805, 281088611, 1861,
+    70368744181805, 281088611, 1861, 1099511628681,
 ];
-
-/// These fail today, each for its reason. The other tests leave them to `the_seeds_of_open_bugs_still_fail`.
-const OPEN_BUGS: [(u64, &str); 1] = [(1099511628681, "host 2 keeps 71680 bytes on its disk")];
-
-fn is_open_bug(seed: u64) -> bool {
-    OPEN_BUGS.iter().any(|&(it, _)| it == seed)
-}
-
-// Known issue: journal/bugs/seeds-that-fail.md
-#[test]
-fn the_seeds_of_open_bugs_still_fail() {
-    for (seed, why) in OPEN_BUGS {
-        let violation = run(seed, None, None).violation;
-        assert!(
-            violation.as_ref().is_some_and(|it| it.detail.contains(why)),
-            "seed {seed}: {violation:?}"
-        );
-    }
-}
 
 #[test]
 fn two_thousand_seeds_break_no_promise_and_reach_every_rare_path() {
@@ -78,10 +59,8 @@ fn owners_hear_the_true_reason_when_servers_veto_beside_many_calls() {
 fn run_two_thousand_seeds(first: u64) {
     let seeds = first..first + 2 * SEEDS_FOR_RARE_PATHS;
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let campaign = Campaign::run(seeds, None, threads, |seed, report| {
-        report.violation.is_none() || is_open_bug(seed)
-    });
-    if let Some((seed, violation)) = campaign.violations.iter().find(|it| !is_open_bug(*it.0)) {
+    let campaign = Campaign::run(seeds, None, threads, |_, report| report.violation.is_none());
+    if let Some((seed, violation)) = campaign.violations.first_key_value() {
         panic!("seed {seed}: {violation}");
     }
     assert_eq!(campaign.missed_paths(), [""; 0]);
@@ -98,7 +77,7 @@ fn the_twin_of_each_seed_that_once_failed_passes() {
 }
 
 fn assert_once_failed_pass(twin: u64) {
-    for seed in ONCE_FAILED.iter().map(|&seed| seed | twin).filter(|&seed| !is_open_bug(seed)) {
+    for seed in ONCE_FAILED.iter().map(|&seed| seed | twin) {
         assert_eq!(run(seed, None, None).violation, None, "seed {seed}");
     }
 }

@@ -175,6 +175,26 @@ fn the_reserve_has_room_for_the_frames_of_a_save() {
     }
 }
 
+/// In a shortage it keeps its whole reserve as spare files, which others cannot take.
+#[test]
+fn a_log_gives_back_the_spares_of_a_shortage_once_it_has_room_and_goes_on() {
+    let [was_short, never_short] = [Some(70), None].map(|segments: Option<u64>| {
+        let mut world = with_a_long_ledger(8);
+        for (segments, lsns) in [(segments, 0..300), (None, 300..600)] {
+            let storage = &mut world.processes.get_mut(&world.runs[3]).unwrap().storage;
+            storage.set_capacity(segments.map(|it| it * u64::from(SHORT_SEGMENT_BYTES)));
+            for lsn in lsns {
+                world.force_record(record("busy", lsn));
+                world.force_record(Tail { server: "busy".into(), lsn, kept_bytes: 0 });
+            }
+            world.pass(ms(30_000));
+        }
+        assert_eq!(world.count("log_disk_full") > 0, segments.is_some());
+        world.process(3).storage.used_bytes() / u64::from(SHORT_SEGMENT_BYTES)
+    });
+    assert!(was_short <= never_short + 4, "it keeps {was_short} segments, not {never_short}");
+}
+
 #[test]
 fn saves_fill_only_a_few_segments_a_second() {
     let mut world = with_a_long_ledger(8);
