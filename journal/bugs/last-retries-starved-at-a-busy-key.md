@@ -11,5 +11,8 @@ A retry that has been failing for a second was marked as backlog, and a lock let
 ## The fix
 Those get no such mark. Others get it only while their host has a crowd waiting to begin, or lacks spare room or budget. Otherwise they queue like first tries.
 
+## What it costs
+On a calm host, old retries now take places in a lock's queue that first tries had, and can lengthen their wait. That was not measured by itself. A commit has no further message or force.
+
 ## Tests
 `what_a_power_loss_has_held_up_commits_within_five_seconds_of_the_start`.

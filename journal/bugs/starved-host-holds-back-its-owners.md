@@ -13,5 +13,8 @@ It also allowed only 200 ms for each transaction, and those of a paused host tak
 A return always says how long its server took, and the floor leaves that out. A host that is far behind adds its lull to the 200 ms.
 [A very crowded machine still holds owners back](crowded-machine-holds-back-owners.md).
 
+## What it costs
+A return from a host that is short of CPU carries one more number, of a few bytes. Such a host also admits more work while its servers are slow, so more transactions hold locks there. Neither was timed.
+
 ## Tests
 `a_service_that_sleeps_holds_nobody_back_while_other_programs_make_the_timers_late` and `hosts_that_are_paused_most_of_the_time_hold_nobody_back`.
