@@ -11,6 +11,7 @@ from contextlib import suppress
 import anyio
 import httpx
 import pytest
+import uvloop
 from helpers import once_async, serving
 from mock_daemon import daemon_for, txn
 
@@ -105,17 +106,10 @@ async def test_a_task_that_a_library_starts_for_itself_outlives_an_abort(cluster
     code = "def start(): return asyncio.create_task(asyncio.Event().wait())"
     exec(compile(code, "/lib/site-packages/pool.py", "exec"), library)
 
-    class Client(Sign):
-        async def handle(self, call, request):
-            self.task = library["start"]()
-            raise Vetoed("no")
+    async def start(_):
+        return library["start"]()
 
-    server, host = Client(), AsyncHost(cluster.socket(0))
-    async with host, serving(cluster, 1, "sign", Style.TWO_PHASE, server):
-        with pytest.raises(Vetoed):
-            await once_async(host, 1, "sign", "")
-        await server.ended.wait()
-        assert server.task.cancel()
+    assert (await abort_after(cluster, start)).started.cancel()
 
 
 @pytest.mark.parametrize("to_thread", [asyncio.to_thread, anyio.to_thread.run_sync])
@@ -252,6 +246,15 @@ async def test_an_abort_waits_for_a_timer_that_is_nearly_due(cluster):
     assert (await abort_after(cluster, start)).events == ["released", "ended"]
 
 
+def test_a_handler_may_set_a_timer_that_is_due_at_once_under_uvloop(cluster):
+    async def start(sign):
+        loop = asyncio.get_running_loop()
+        loop.call_later(0, lambda: sign.events.append("later"))
+        loop.call_at(loop.time(), lambda: sign.events.append("at"))
+
+    assert uvloop.run(abort_after(cluster, start)).events == ["later", "at", "ended"]
+
+
 async def test_a_shielded_task_keeps_no_locks_for_ever(cluster, monkeypatch):
     monkeypatch.setattr("amalgam.server._offspring._DAEMON_WAIT_S", 0)
 
@@ -336,4 +339,14 @@ async def test_a_thread_that_loops_changes_no_volatile_state_after_its_abort(clu
         "ended",
         "painted",
     ]:
+        raise Stands
+
+
+# Known issue: journal/bugs/near-timer-keeps-an-aborts-locks.md
+@pytest.mark.xfail(raises=Stands, strict=True)
+async def test_an_abort_does_not_wait_for_a_timer_that_is_seconds_away(cluster):
+    async def start(sign):
+        asyncio.get_running_loop().call_later(4, lambda: sign.events.append("expired"))
+
+    if (await abort_after(cluster, start)).events[0] == "expired":
         raise Stands

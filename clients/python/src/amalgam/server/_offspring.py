@@ -201,14 +201,16 @@ def _note_timer(call: Call, offspring: Offspring, args: Any, handle: Any) -> Any
         return handle
     code = getattr(args[1], "__code__", None) if args[1:] else None
     repeats = code and {"call_at", "call_later"} & set(code.co_names)
-    is_near = handle.when() < loop.time() + _DAEMON_WAIT_S
+    # For a time that has come, uvloop returns the handle of `call_soon`.
+    when = handle.when() if hasattr(handle, "when") else loop.time()
+    is_near = when < loop.time() + _DAEMON_WAIT_S
     if repeats and (not is_near or starter.f_code is code):
         return handle
     timer, has_run = _Timer(handle), asyncio.Event()
     offspring.add(timer, lambda: handle.cancelled() or has_run.is_set())
     if is_near:
         _shielded.add(timer)
-        loop.call_at(handle.when() + _POLL_S, has_run.set)
+        loop.call_at(when + _POLL_S, has_run.set)
     return handle
 
 
@@ -272,4 +274,5 @@ def _is_agent(frame: FrameType) -> bool:
     """The search must not go on past the event loop, to the code that runs that."""
     module = frame.f_globals.get("__name__")
     is_loop = module in ("asyncio.events", "asyncio.runners")
-    return module == __name__ or (_package_of(frame) in _AGENTS and not is_loop)
+    is_wrapper = module in (__name__, "amalgam._strands")
+    return is_wrapper or (_package_of(frame) in _AGENTS and not is_loop)
