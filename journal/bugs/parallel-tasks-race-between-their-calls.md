@@ -16,7 +16,7 @@ The adapter checked only reads and writes of one call, so even parallel handlers
 A veto by the second rule is not retried: calls that went one by one would read, read, write and write again, without the mark.
 
 ## What is open
-Tasks without names whose reads do not overlap, or whose setter looks at the key first. The futures of one `join!`, or the clients of one gateway handle, then make the very calls of a single task, from the same task. So does a Python owner that blocks, beside one thread of its own.
+Tasks without names whose reads do not overlap, or whose setter looks at the key first. The futures of one `join!`, or the clients of one gateway handle, then make the very calls of a single task, from the same task. So does a Python owner beside one plain `Thread` of its own. A Python task can also [miss a race with its own child](fan-out-hides-a-lost-update.md) over many calls, and a thread [after a transaction of its own](own-transaction-hides-a-lost-update.md).
 
 Giving each call the name of the last one to return was thought through. It misses tasks that sleep between their calls, and vetoes a single task that reads, writes in a `join!` and writes again. Tokio's task ids and Java's threads were not used: nothing says which has started which, so a parent that awaits its child would be vetoed.
 

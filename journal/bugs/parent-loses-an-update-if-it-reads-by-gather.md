@@ -6,4 +6,6 @@ Found by an independent check of [a fix](parallel-tasks-race-between-their-calls
 
 **Fix.** It takes the number when it makes the call's coroutine.
 
-**Test.** `test_an_owner_that_reads_by_gather_loses_no_update_of_its_task`.
+**Cost.** Each call looks up its task twice, which was not timed. A call that `gather` runs beside another child carries 8 bytes more.
+
+**Test.** `test_an_owner_loses_no_update_of_a_task_that_runs_beside_it`, with `reads_by_gather`.

@@ -4,9 +4,11 @@
 import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from helpers import once_async, storing
+from test_runtimes import GEVENT, run
 
 from amalgam import AsyncHost, Caller, Host, Vetoed
 from amalgam.server import Server, Style, Vote, serve
@@ -122,6 +124,22 @@ async def count_up(tx, between):
     await tx.call(2, "cell", str(count + 1))
 
 
+async def count_up_after(tx, event):
+    await event.wait()
+    await count_up(tx, event.wait)
+
+
+def count(tx, between):
+    seen = int(tx.call(2, "cell", ""))
+    between()
+    tx.call(2, "cell", str(seen + 1))
+
+
+async def transact_blocking(cluster, work):
+    with Host(cluster.socket(0)) as host:
+        await asyncio.to_thread(host.transact, work)
+
+
 async def test_an_owners_parallel_tasks_lose_no_update_between_their_calls(owner):
     both_have_read = asyncio.Barrier(2).wait
     with pytest.raises(Vetoed, match="one after the other"):
@@ -129,27 +147,25 @@ async def test_an_owners_parallel_tasks_lose_no_update_between_their_calls(owner
             await asyncio.gather(count_up(tx, both_have_read), count_up(tx, both_have_read))
 
 
-async def test_an_owner_loses_no_update_of_a_task_that_runs_beside_it(owner):
-    may_begin = asyncio.Event()
-
-    async def beside(tx):
-        await may_begin.wait()
-        await count_up(tx, may_begin.wait)
+@pytest.mark.parametrize("reads_by_gather", [False, True])
+async def test_an_owner_loses_no_update_of_a_task_that_runs_beside_it(owner, reads_by_gather):
+    has_read = asyncio.Event()
 
     with pytest.raises(Vetoed, match="one after the other"):
         async with owner.transaction() as tx:
-            task = asyncio.create_task(beside(tx))
-            await count_up(tx, lambda: may_begin.set() or task)
+            task = asyncio.create_task(count_up_after(tx, has_read))
+            reading = tx.call(2, "cell", "")
+            [seen] = await asyncio.gather(reading) if reads_by_gather else [await reading]
+            has_read.set()
+            await task
+            await tx.call(2, "cell", str(int(seen) + 1))
 
 
 async def test_parallel_threads_lose_no_update_between_their_calls(cluster, owner):
     has_read, has_written = threading.Event(), threading.Event()
 
     def slow(tx):
-        count = int(tx.call(2, "cell", ""))
-        has_read.set()
-        has_written.wait()
-        tx.call(2, "cell", str(count + 1))
+        count(tx, lambda: has_read.set() or has_written.wait())
 
     def quick(tx):
         has_read.wait()
@@ -187,22 +203,6 @@ async def test_steps_that_follow_each_other_may_run_in_any_task_or_thread(owner)
     assert await once_async(owner, 2, "cell", "") == "5"
 
 
-async def test_an_owner_that_reads_by_gather_loses_no_update_of_its_task(owner):
-    has_read = asyncio.Event()
-
-    async def beside(tx):
-        await has_read.wait()
-        await count_up(tx, has_read.wait)
-
-    with pytest.raises(Vetoed, match="one after the other"):
-        async with owner.transaction() as tx:
-            task = asyncio.create_task(beside(tx))
-            [count] = await asyncio.gather(tx.call(2, "cell", ""))
-            has_read.set()
-            await task
-            await tx.call(2, "cell", str(int(count) + 1))
-
-
 async def test_a_handlers_tasks_that_have_raced_go_one_by_one_in_the_retry(cluster, owner):
     waits = iter([asyncio.Barrier(2).wait, lambda: asyncio.sleep(0)])
 
@@ -219,14 +219,150 @@ async def test_a_handlers_tasks_that_have_raced_go_one_by_one_in_the_retry(clust
 async def test_transact_runs_threads_that_have_raced_one_by_one(cluster, owner):
     waits = iter([threading.Barrier(2).wait, lambda: threading.Event().wait(0.02)])
 
-    def count(tx, wait):
-        seen = int(tx.call(2, "cell", ""))
-        wait()
-        tx.call(2, "cell", str(seen + 1))
-
     def work(tx):
         list(ThreadPoolExecutor(2).map(count, [tx] * 2, [next(waits)] * 2))
 
-    with Host(cluster.socket(0)) as host:
-        await asyncio.to_thread(host.transact, work)
+    await transact_blocking(cluster, work)
     assert await once_async(owner, 2, "cell", "") == "2"
+
+
+@pytest.mark.parametrize("rival", ["sibling", "child"])
+async def test_a_task_that_fans_out_between_its_read_and_its_write_loses_no_update(
+    cluster, owner, rival
+):
+    has_read, has_written = asyncio.Event(), asyncio.Event()
+
+    async def beside(tx):
+        await count_up_after(tx, has_read)
+        has_written.set()
+
+    async def fan_out(tx):
+        for _ in range(3 if rival == "sibling" else 1):
+            async with asyncio.TaskGroup() as group:
+                for _ in range(8):
+                    group.create_task(tx.call(1, "lines", ""))
+                if rival == "sibling":
+                    await tx.call(1, "lines", "")
+        has_read.set()
+        await has_written.wait()
+
+    async def order(tx):
+        child = asyncio.create_task(beside(tx) if rival == "child" else asyncio.sleep(0))
+        await count_up(tx, lambda: fan_out(tx))
+        await child
+
+    async def save(access, _):
+        return b""
+
+    async with storing(cluster, 1, "lines", save):
+        with pytest.raises(Vetoed, match="one after the other"):
+            async with owner.transaction() as tx:
+                sibling = beside(tx) if rival == "sibling" else asyncio.sleep(0)
+                await asyncio.gather(order(tx), sibling)
+
+
+async def test_transact_runs_an_owner_and_its_child_one_by_one(owner):
+    waits = iter([asyncio.Barrier(2).wait, lambda: asyncio.sleep(0.02)])
+
+    async def work(tx):
+        wait = next(waits)
+        child = asyncio.create_task(count_up(tx, wait))
+        await count_up(tx, wait)
+        await child
+
+    await owner.transact(work)
+    assert await once_async(owner, 2, "cell", "") == "2"
+
+
+async def test_transact_runs_greenlets_that_have_raced_one_by_one(cluster, owner):
+    program = """
+        import gevent
+
+        def count(tx):
+            seen = int(tx.call(2, "cell", ""))
+            gevent.sleep(0.05)
+            tx.call(2, "cell", str(seen + 1))
+
+        def work(tx):
+            counts = [gevent.spawn(count, tx) for _ in range(2)]
+            gevent.joinall(counts, raise_error=True)
+
+        gevent.get_hub().exception_stream = None
+        host.transact(work)
+    """
+    await asyncio.to_thread(run, cluster, program, GEVENT)
+    assert await once_async(owner, 2, "cell", "") == "2"
+
+
+async def test_a_blocking_owner_loses_no_update_of_a_job_that_runs_beside_it(cluster, owner):
+    patiences = iter([60, 0])
+
+    def work(tx):
+        has_read, patience = threading.Event(), next(patiences)
+
+        def beside():
+            has_read.wait(patience)
+            count(tx, lambda: None)
+
+        with ThreadPoolExecutor(1) as pool:
+            job = pool.submit(beside)
+            count(tx, lambda: has_read.set() or job.result())
+
+    await transact_blocking(cluster, work)
+    assert await once_async(owner, 2, "cell", "") == "2"
+
+
+async def test_a_blocking_owner_may_hand_steps_to_threads_beside_a_long_job(cluster, owner):
+    def work():
+        is_over = threading.Event()
+        with (
+            Host(cluster.socket(0)) as host,
+            host.transaction() as tx,
+            ThreadPoolExecutor() as pool,
+        ):
+            pool.submit(is_over.wait, 60)
+            tx.call(2, "cell", "")
+            pool.submit(tx.call, 2, "cell", "1").result()
+            thread = threading.Thread(target=tx.call, args=[2, "cell", "2"])
+            thread.start()
+            thread.join()
+            tx.call(2, "cell", "3")
+            is_over.set()
+
+    await asyncio.to_thread(work)
+    assert await once_async(owner, 2, "cell", "") == "3"
+
+
+@pytest.mark.parametrize(("depth", "when"), [(0, "first"), (8, "between"), (14, "between")])
+async def test_tasks_that_have_transactions_of_their_own_lose_no_update(owner, depth, when):
+    both_have_read = asyncio.Barrier(2)
+
+    async def own_work(now):
+        if now == when:
+            await owner.transact(lambda tx: tx.confirm())
+        await both_have_read.wait()
+
+    async def part(tx, depth):
+        if depth:
+            return await asyncio.create_task(part(tx, depth - 1))
+        await own_work("first")
+        await count_up(tx, lambda: own_work("between"))
+
+    with pytest.raises(Vetoed, match="one after the other"):
+        async with owner.transaction() as tx:
+            await asyncio.gather(part(tx, depth), part(tx, depth))
+
+
+# Known issue: journal/bugs/slow-parts-race-again-in-the-retry.md
+@pytest.mark.xfail(raises=Vetoed, strict=True)
+async def test_transact_commits_tasks_that_take_over_a_second_between_their_calls(owner):
+    async def work(tx):
+        both_have_read = asyncio.Barrier(2)
+
+        async def slow_step():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(both_have_read.wait(), 20)
+
+        await asyncio.gather(count_up(tx, slow_step), count_up(tx, slow_step))
+
+    await owner.transact(work)

@@ -233,8 +233,9 @@ class Host:
     @contextmanager
     def _block(self, request: Opening) -> Iterator[Transaction]:
         bridge = background()
-        _strands.begin()
+        owner = _strands.begin_blocking()
         tx = bridge.wait(self._host._open(request))
+        tx._blocking_owner = owner
         try:
             yield Transaction(tx)
             bridge.wait(tx._finish())

@@ -106,6 +106,8 @@ class AsyncCaller:
         #: For the retry of work whose parallel tasks have raced.
         self._one_by_one: OneByOne | None = None
         self._last_task: tuple[int, ...] = ()
+        #: The thread, job or greenlet of an owner that blocks.
+        self._blocking_owner: object = None
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a transaction cannot be copied to another process: use `hand_over`")
@@ -156,15 +158,16 @@ class AsyncCaller:
 
     async def _await_turn(self) -> None:
         if self._one_by_one and (task := asyncio.current_task()):
-            await self._one_by_one.await_turn(self._operations.root, task)
+            await self._one_by_one.await_turn(self._operations.root, task, self._blocking_owner)
             self._ensure_open()
 
     def _tasks(self) -> list[int]:
-        """Nothing says who has started a thread, so it counts as part of the last task to call."""
+        """A thread whose starter is unknown counts as part of the last task or owner to call."""
         numbers = _strands.numbers()
-        if not _strands.is_thread():
+        if _strands.principal() in (None, self._blocking_owner):
             self._last_task = numbers
-        return list(dict.fromkeys(self._last_task + numbers))
+        starters = _strands.numbers_at_submission(self._blocking_owner)
+        return list(dict.fromkeys((self._last_task if starters is None else starters) + numbers))
 
     @must_start
     async def confirm(self) -> None:

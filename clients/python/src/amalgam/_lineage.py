@@ -42,10 +42,13 @@ class OneByOne:
         #: With each, whether it is over.
         self._callers: dict[object, Callable[[], bool]] = {}
         self._queue = asyncio.Lock()
+        self._lets_children_go_first = True
 
-    async def await_turn(self, root: _Task | None, task: _Task) -> None:
+    async def await_turn(self, root: _Task | None, task: _Task, blocking_owner: object) -> None:
+        await self._await_children()
         tasks = [task, *between(root, task)]
-        own = _strands.calling_thread() | {it: it.done for it in tasks if it is not root}
+        own = _strands.calling_thread(blocking_owner)
+        own |= {it: it.done for it in tasks if it is not root}
         # The children of one that has the turn must not wait behind those who wait for that.
         queue = asyncio.Lock() if own.keys() & self._callers.keys() else self._queue
         if self._has_rival(own):
@@ -58,6 +61,14 @@ class OneByOne:
                         await asyncio.sleep(_POLL_S)
         self._callers |= own
 
+    async def _await_children(self) -> None:
+        """A child cannot wait for its parent's end, since the parent may be awaiting it."""
+        limit = time.monotonic() + _TURN_S
+        while self._lets_children_go_first and _strands.has_child_beside():
+            await asyncio.sleep(_POLL_S)
+            if limit < time.monotonic():
+                self._lets_children_go_first = False
+
     def _has_rival(self, own: dict[object, Callable[[], bool]]) -> bool:
         self._callers = {it: is_over for it, is_over in self._callers.items() if not is_over()}
         return bool(self._callers.keys() - own.keys())
@@ -68,9 +79,10 @@ class _Traced:
         self._create_task = create_task
 
     def __call__(self, *args: Any, **kwargs: Any) -> _Task:
-        children = _strands.children() if asyncio._get_running_loop() else []
+        children = _strands.children() if asyncio._get_running_loop() else None
         task: _Task = self._create_task(*args, **kwargs)
-        children.append(weakref.ref(task))
+        if children:
+            children.add(task)
         if parent := asyncio.current_task(task.get_loop()):
             _parents[task] = weakref.ref(parent)
         return task

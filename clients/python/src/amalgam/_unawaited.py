@@ -95,12 +95,12 @@ def must_finish(method: F) -> F:
 
 
 def _tracked(method: F, must_finish: bool) -> F:
-    is_call = method.__name__ in ("call", "carry", "request")
+    is_call = method.__name__ in _strands.CALLS
 
     @functools.wraps(method)
     def track(self: Any, /, *args: Any, **kwargs: Any) -> Coroutine[Any, Any, Any]:
         if is_call and asyncio._get_running_loop():
-            _strands.numbers()  # `gather` or `wait_for` may give it to a task that inherits those.
+            _strands.expect_call(self._operations.root)
         operation = method(self, *args, **kwargs)
         self._operations.add(operation, must_finish)
         return operation
