@@ -12,6 +12,8 @@ Known from reading the code, and reproduced by its test. Fixed.
 
 **What went wrong at first.** The planner took the new query for a long one, and compiled it for 1.8 s after each statement. It now runs with `jit` off.
 
+It also [vetoed too much behind a cascade](java-word-in-a-trigger-vetoes-every-table.md).
+
 **Cost.** Only in a database that an adapter or proxy uses. A harmless library of a third party, behind a definer that the proxy may call, vetoes all tables of that definer's owner. Each statement has one more round trip. The check took these milliseconds without planning, in three runs on a busy machine:
 
 | catalog | before | after |

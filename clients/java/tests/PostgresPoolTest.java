@@ -351,6 +351,34 @@ public class PostgresPoolTest extends PostgresFixture {
   }
 
   @Test
+  public void cascadeLendsRightsOnlyToDynamicSqlThatItRuns() throws Exception {
+    var schema =
+        "CREATE TABLE way.t (n INT UNIQUE); GRANT DELETE ON way.t TO deputy;"
+            + " CREATE TABLE way.u (n INT REFERENCES way.t (n) ON %s);"
+            + " CREATE FUNCTION way.h() RETURNS trigger LANGUAGE plpgsql AS $f$BEGIN %s; END$f$;"
+            + " CREATE TRIGGER h %s ON way.u FOR EACH ROW EXECUTE FUNCTION way.h();";
+    var dynamic = "EXECUTE TG_ARGV[0]";
+    var definer = "CREATE PROCEDURE way.g() SECURITY DEFINER LANGUAGE sql AS 'DELETE FROM way.t'";
+    var after = schema.formatted("DELETE CASCADE", dynamic, "AFTER DELETE");
+    var writing = new ArrayList<>(List.of(after + definer));
+    var harmless = new ArrayList<String>();
+    boolean isLate = outside("SHOW server_version_num").get(0).compareTo("180000") < 0;
+    (isLate ? harmless : writing).add(after);
+    writing.add(schema.formatted("DELETE SET NULL", dynamic, "BEFORE UPDATE"));
+    writing.add(schema.formatted("UPDATE CASCADE", dynamic, "BEFORE UPDATE"));
+    harmless.add(schema.formatted("DELETE CASCADE", dynamic, "BEFORE INSERT OR UPDATE"));
+    harmless.add(schema.formatted("DELETE SET NULL", dynamic, "BEFORE DELETE"));
+    for (var text : List.of("'it''s --'", "E'it\\'s'", "$$it's$$", "1 /* /* */ it's */")) {
+      var body = "PERFORM " + text + "; -- it's\n" + dynamic + "; PERFORM ''";
+      writing.add(schema.formatted("DELETE CASCADE", body.replace("-- it's", ""), "BEFORE DELETE"));
+      writing.add(schema.formatted("DELETE CASCADE", body, "BEFORE DELETE"));
+    }
+    var words = "-- don't execute\n /* execute */ RAISE 'cannot execute this'";
+    harmless.add(schema.formatted("DELETE CASCADE", words, "BEFORE DELETE"));
+    assertOnlyWritingWaysAreVetoed(writing, harmless);
+  }
+
+  @Test
   public void functionThatDefaultOrViewCallsForDefinerCountsAsWriter() throws Exception {
     var function =
         "CREATE FUNCTION way.f() RETURNS int LANGUAGE sql AS 'DELETE FROM @ RETURNING 1';";

@@ -27,54 +27,73 @@ final class ServiceWrites {
   private static final String HARMLESS_LIBRARIES =
       "amcheck|autoinc|dblink|insert_username|isn|lo|moddatetime|pageinspect|pg_buffercache"
           + "|pg_freespacemap|pg_prewarm|pg_stat_statements|pg_trgm|pg_visibility|pgcrypto"
-          + "|pgrowlocks|pgstattuple|postgres_fdw|sslinfo|tablefunc|tcn|uuid-ossp";
+          + "|pgrowlocks|pgstattuple|postgres_fdw|sslinfo|tablefunc|tcn|tsm_system_rows"
+          + "|tsm_system_time|uuid-ossp";
+  /** A function's body, without its comments and quoted text if those are simple to tell. */
+  private static final String CODE =
+      """
+      CASE WHEN prosrc ~ $r$\\\\'|\\$\\w*\\$|/\\*([^*]|\\*+[^*/])*/\\*$r$
+        OR prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('sql', 'plpgsql'))
+        THEN prosrc ELSE regexp_replace(prosrc,
+          $r$--[^\\n\\r]*|/\\*([^*]|\\*+[^*/])*\\*+/|'[^']*'|"[^"]*"$r$, ' ', 'g') END
+      """;
   /** Code in C and dynamic SQL may write all that the role which they run as may write. */
   private static final String OPAQUE =
       """
-      SELECT NULL, CASE WHEN prosecdef THEN proowner END, oid, true, prosecdef, 'INSERT, UPDATE'
-        FROM pg_proc WHERE oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
-          WHEN probin IS NULL THEN prosrc ~* '[[:<:]](execute[[:>:]]|spi_)'
-          ELSE provolatile = 'v' AND probin !~ '(^|/)(%s)$' END
+      SELECT NULL, CASE WHEN prosecdef THEN proowner END, oid, true, prosecdef,
+        'INSERT, UPDATE', 0 FROM pg_proc WHERE oid = ANY ((TABLE privileged_ids)::oid[]) AND CASE
+          WHEN probin IS NOT NULL THEN provolatile = 'v' AND probin !~ '(^|/)(%s)$'
+          WHEN prosrc ~* 'execute|spi_' THEN %s ~* '[[:<:]](execute[[:>:]]|spi_)' END
       """
-          .formatted(HARMLESS_LIBRARIES);
+          .formatted(HARMLESS_LIBRARIES, CODE);
   /**
    * The relations and functions that may write, or call, the one named `way`: by a view or rule, a
    * cascading key, a parent table, a trigger, a default, check or policy, or a function's body. A
    * definer lends its owner's rights, and a cascade lends those of its table's owner. The rights
    * include SELECT if even to read the relation calls the function.
+   *
+   * <p>The events say which cascades lead on, with the bits of a trigger's type: 8 for a delete, 16
+   * for an update, and 2 if the code runs during the cascade. 128 is for SET DEFAULT. Before
+   * PostgreSQL 18, an AFTER trigger runs later, as the role of the statement that began it all. An
+   * update of a parent table may move a row, by a delete and an insert (4).
    */
   private static final String WAYS_TO_IT =
       """
       SELECT NULL::oid AS lender, ev_class AS id, false AS is_function,
         rights !~ 'SELECT' AS suffices,
-        CASE WHEN rights ~ 'SELECT' THEN rights ELSE 'INSERT, UPDATE' END AS rights
+        CASE WHEN rights ~ 'SELECT' THEN rights ELSE 'INSERT, UPDATE' END AS rights, 26 AS events
         FROM pg_depend JOIN pg_rewrite w
         ON w.oid = objid AND classid = 'pg_rewrite'::regclass
         WHERE refclassid = 'pg_class'::regclass AND refobjid = way.id AND NOT is_function
         AND CASE WHEN ev_class <> refobjid THEN ev_type <> '1' OR rights ~ 'SELECT'
           OR pg_relation_is_updatable(ev_class, false) > 0 END
-      UNION ALL SELECT (SELECT relowner FROM pg_class WHERE oid = conrelid),
-        confrelid, false, true, 'UPDATE' FROM pg_constraint
-        WHERE conrelid = way.id AND NOT is_function
-        AND ('d' IN (confdeltype, confupdtype)
-          OR rights <> 'INSERT' AND (confdeltype IN ('c', 'n') OR confupdtype IN ('c', 'n')))
-      UNION ALL SELECT NULL, inhparent, false, rights !~ 'SELECT', rights FROM pg_inherits
+      UNION ALL SELECT (SELECT relowner FROM pg_class WHERE oid = conrelid AND events & 2 > 0),
+        confrelid, false, true, 'UPDATE', causes | (events & 2) FROM pg_constraint, LATERAL (
+          SELECT 8 * (events & CASE confdeltype WHEN 'c' THEN 8 WHEN 'n' THEN 16
+              WHEN 'd' THEN 144 ELSE 0 END > 0)::int
+            + 16 * (events & CASE confupdtype WHEN 'c' THEN 16 WHEN 'n' THEN 16
+              WHEN 'd' THEN 144 ELSE 0 END > 0)::int AS causes) parent
+        WHERE conrelid = way.id AND NOT is_function AND causes > 0
+      UNION ALL SELECT NULL, inhparent, false, rights !~ 'SELECT', rights,
+        events | CASE WHEN events & 12 > 0 THEN 16 ELSE 0 END FROM pg_inherits
         WHERE inhrelid = way.id AND NOT is_function
-      UNION ALL SELECT NULL, tgrelid, false, suffices, 'INSERT, UPDATE' FROM pg_trigger
-        WHERE tgfoid = way.id AND is_function AND NOT tgisinternal
-      UNION ALL SELECT NULL, caller, false, false, needs FROM pg_depend, LATERAL (
-          SELECT adrelid, 'INSERT' FROM pg_attrdef WHERE (tableoid, oid) = (classid, objid)
-          UNION ALL SELECT conrelid, 'INSERT, UPDATE' FROM pg_constraint
-            WHERE (tableoid, oid) = (classid, objid) AND conrelid <> 0
-          UNION ALL SELECT polrelid, 'SELECT, INSERT, UPDATE' FROM pg_policy
+      UNION ALL SELECT NULL, tgrelid, false, suffices, 'INSERT, UPDATE', (tgtype & 30)
+          | CASE WHEN current_setting('server_version_num')::int >= 180000 THEN 2 ELSE 0 END
+        FROM pg_trigger WHERE tgfoid = way.id AND is_function AND NOT tgisinternal
+      UNION ALL SELECT NULL, caller, false, false, needs, causes FROM pg_depend, LATERAL (
+          SELECT adrelid, 'INSERT, UPDATE', 134 FROM pg_attrdef
             WHERE (tableoid, oid) = (classid, objid)
-          UNION ALL SELECT ev_class, 'SELECT, INSERT, UPDATE' FROM pg_rewrite
-            WHERE (tableoid, oid) = (classid, objid)) callers (caller, needs)
+          UNION ALL SELECT conrelid, 'INSERT, UPDATE', 22 FROM pg_constraint
+            WHERE (tableoid, oid) = (classid, objid) AND conrelid <> 0
+          UNION ALL SELECT polrelid, 'SELECT, INSERT, UPDATE', 0 FROM pg_policy
+            WHERE (tableoid, oid) = (classid, objid)
+          UNION ALL SELECT ev_class, 'SELECT, INSERT, UPDATE', 26 FROM pg_rewrite
+            WHERE (tableoid, oid) = (classid, objid)) callers (caller, needs, causes)
         WHERE refclassid = 'pg_proc'::regclass AND refobjid = way.id AND is_function
       UNION ALL SELECT CASE WHEN prosecdef THEN proowner END,
         p.oid, true, prosecdef AND (is_function
           OR has_any_column_privilege(proowner, way.id, rights)
-          OR has_table_privilege(proowner, way.id, 'DELETE, TRUNCATE')), 'INSERT, UPDATE'
+          OR has_table_privilege(proowner, way.id, 'DELETE, TRUNCATE')), 'INSERT, UPDATE', 0
         FROM pg_proc p, lower(CASE WHEN is_function
           THEN (SELECT proname FROM pg_proc WHERE oid = way.id)
           ELSE (SELECT relname FROM pg_class WHERE oid = way.id) END) name
@@ -110,11 +129,12 @@ final class ServiceWrites {
    */
   static final String SHARED =
       ("WITH RECURSIVE " + PRIVILEGED)
-          + ", way (target, lender, id, is_function, suffices, rights) AS ("
-          + (" SELECT used.oid, NULL, used.oid::oid, false, true, 'INSERT, UPDATE' FROM (" + USED)
+          + ", way (target, lender, id, is_function, suffices, rights, events) AS ("
+          + " SELECT used.oid, NULL, used.oid::oid, false, true, 'INSERT, UPDATE', 26"
+          + (" FROM (" + USED)
           + (" AND relkind <> 'S' AND relname <> 'amalgam_branches') used UNION " + OPAQUE)
           + " UNION SELECT target, CASE WHEN target IS NULL THEN coalesce(way.lender, next.lender)"
-          + " END, next.id, next.is_function, next.suffices, next.rights"
+          + " END, next.id, next.is_function, next.suffices, next.rights, next.events"
           + (" FROM way, LATERAL (" + WAYS_TO_IT + ") next), writer (role) AS (" + SERVICE_ROLES)
           + " UNION SELECT lender FROM writer, way WHERE lender IS NOT NULL AND "
           + (WRITER_MAY_TAKE_WAY + ") SELECT target FROM writer, way WHERE target IS NOT NULL AND ")
