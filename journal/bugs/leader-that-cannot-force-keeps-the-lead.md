@@ -9,7 +9,7 @@ Of six replicas one disk hung, and the ward was cut from two guardians. A commit
 A leader showed that it was in charge by a poll, which needs no disk. So the guardians' doubt was dispelled each time.
 
 ## The fix
-A leader leaves probes unanswered once its next entry has waited for half a second, if the followers that it cannot reach would complete the quorum. Slow disks alone depose nobody, since no other leader would do better.
+A leader leaves probes unanswered once its next entry has waited for [two seconds](ward-that-made-way-deposes-every-successor.md), if the followers that it cannot reach would complete the quorum. Slow disks alone depose nobody, since no other leader would do better.
 
 ## What it costs
 Nothing without those two faults.

@@ -45,6 +45,60 @@ fn a_guardian_whose_disk_hangs_does_not_keep_four_of_six_from_taking_over() {
     }
 }
 
+/// Six replicas, whose ward is cut from the last two. Their disks take 45 ms, and host 1's so long.
+fn with_a_ward_that_needs_one_disk(seed: u64, disk_ms: u64) -> World {
+    let mut world = open(seed, 6);
+    world.force(5);
+    world.pass(ms(2000));
+    world.weather.slow_disks.extend([(4, ms(45)), (5, ms(45))]);
+    world.weather.slow_disks.insert(1, ms(disk_ms));
+    world.weather.cuts.extend([(0, 4), (4, 0), (0, 5), (5, 0)]);
+    world
+}
+
+fn doubt_ward(world: &mut World, hosts: std::ops::Range<usize>) {
+    let now = world.now;
+    for host in hosts {
+        world.turn(world.runs[host], |it, _| it.replicas.doubt(now, 0, &mut it.out));
+    }
+}
+
+#[test]
+fn a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding() {
+    for seed in 0..10 {
+        for disk_ms in [450, 900, 1050, 1200, 1500, 3000, HOUR_MS] {
+            let mut world = with_a_ward_that_needs_one_disk(seed, disk_ms);
+            let txn = world.start_force(1);
+            let is_decided = |world: &World| {
+                let outcome = |host| world.process(host).replicas.ledger(0).unwrap().outcome(txn);
+                (2..6).any(|host| outcome(host) != Outcome::Undecided)
+            };
+            let is_in_time = (0..50).any(|_| {
+                doubt_ward(&mut world, 2..6);
+                world.pass_until(ms(100), is_decided).is_some()
+            });
+            assert!(is_in_time, "undecided after 5 s, with seed {seed} and a disk of {disk_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_slow_disk_beside_two_dead_guardians_deposes_no_ward() {
+    for (seed, disk_ms) in (0..5).flat_map(|seed| [450, 600].map(|it| (seed, it))) {
+        let mut world = with_a_ward_that_needs_one_disk(seed, disk_ms);
+        (4..6).for_each(|host| world.kill(world.runs[host]));
+        for _ in 0..300 {
+            if !world.process(0).ward.is_waiting() {
+                world.start_force(1);
+            }
+            doubt_ward(&mut world, 1..4);
+            world.pass(ms(100));
+            assert!(world.process(0).ward.is_open, "deposed beside a disk of {disk_ms} ms");
+        }
+        assert_eq!(world.count("probes_left_for_the_disk"), 0, "it makes way at {disk_ms} ms");
+    }
+}
+
 const RECORDS: u64 = 40;
 
 fn record(server: &str, lsn: u64) -> Data {

@@ -27,7 +27,8 @@ const SILENCES_UNTIL_THROTTLED: u32 = 3;
 const SILENCES_UNTIL_LOST: u32 = 4;
 
 /// A leader that lacks only unreachable followers for a force makes way once it has been probed for this long.
-const FORCE_PATIENCE: Duration = Duration::from_millis(500);
+/// An entry mostly waits for at most two fsyncs, and a disk counts as stuck only after a second.
+const FORCE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Leader {
     /// The latest round of polls.
@@ -272,8 +273,8 @@ impl Group {
 
     pub(super) fn handle_probe(&mut self, from: Seat, turn: &mut Turn) {
         // A poll needs no disk. But a leader that cannot append decides nothing, and must make way.
-        let is_mute = !turn.disk.is_durable(self.post.term_frame) && turn.disk.is_stuck(turn.now);
-        let is_stuck = is_mute || turn.disk.is_blocked(turn.now) || self.lacks_disks(turn.now);
+        let is_stuck =
+            self.is_mute(turn) || turn.disk.is_blocked(turn.now) || self.lacks_disks(turn.now);
         if is_stuck && !planted!("stuck-leader-stays") {
             return turn.out.count("probes_left_for_the_disk");
         }
@@ -282,6 +283,11 @@ impl Group {
         follower.silences = 0;
         follower.awaits_round.get_or_insert(leader.round + 1);
         self.poll_all(turn);
+    }
+
+    /// Whether its term waits for a stuck disk, so that it can neither append nor vote.
+    pub(super) fn is_mute(&self, turn: &Turn) -> bool {
+        !turn.disk.is_durable(self.post.term_frame) && turn.disk.is_stuck(turn.now)
     }
 
     /// Whether an entry has long waited for a hung disk, and followers that this leader cannot reach would make up for that.
