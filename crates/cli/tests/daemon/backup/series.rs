@@ -217,3 +217,32 @@ fn a_restored_cluster_still_tells_its_services_so_after_a_rescue() {
     });
     assert_eq!((new.restored_in, new.rescued_in()), (Some(drill.first_term), Some(new.first_term)));
 }
+
+#[test]
+fn an_added_host_does_not_pass_for_empty_if_one_guardian_lags_and_another_has_lost_its_disk() {
+    let hosts = amalgam_lab::cluster::Hosts::New { count: 12, replicas: Some(4) };
+    let cluster = Fixture::start(12, |spec| amalgam_lab::cluster::Spec { hosts, ..spec });
+    let directory = cluster.directory();
+    add(directory);
+    let map = amalgam_daemon::Cluster::load(&cluster.layout().cluster_file()).unwrap();
+    let &[late, lost, down] = map.placement().guardians(12) else { panic!("it has three") };
+    let away = cluster.apply(Fault::Kill, &[late]).unwrap();
+    let added = std::thread::scope(|scope| {
+        let starting = scope.spawn(|| crate::fleet::start(directory, 12));
+        wait_until(|| {
+            crate::fleet::try_fleet(directory, "vouch --no-disk-was-restored");
+            starting.is_finished()
+        });
+        starting.join().unwrap()
+    });
+    eventually(|| {
+        let mut txn = Txn::begin(&cluster.layout().socket(12))?;
+        txn.call(12, "billing", "deposit acme 1").and_then(|_| txn.commit())
+    });
+    drop(added);
+    let _dead = cluster.apply(Fault::Kill, &[down]).unwrap();
+    let wiped = cluster.apply(Fault::Wipe, &[lost]).unwrap();
+    [away, wiped].into_iter().for_each(|fault| cluster.heal(fault).unwrap());
+    [late, lost].into_iter().for_each(|host| _ = eventually(|| cluster.try_deposit(host, &[host])));
+    refused(directory, &format!("{BACK_UP} --timeout 5"), "neither host 12");
+}

@@ -44,9 +44,6 @@ const WASTE_MAX: Duration = Duration::from_secs(10);
 /// Another machine that adds cuts may have a clock that is so far ahead.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 
-/// So many guardians of a log may have lost their disks at once.
-const LOST_DISKS_MAX: usize = 2;
-
 /// What each host has said when it confirmed a cut.
 type Replies = BTreeMap<HostId, BackupReply>;
 
@@ -330,19 +327,19 @@ impl Backup {
     }
 }
 
-/// Whether a host was added and has never run. Every commit would be on one of the guardians that answer.
+/// Whether a host was added and has never run. Every commit would be on one of the guardians that answer and have
+/// kept their disks.
 fn is_unborn(fleet: &Fleet, host: HostId) -> bool {
     let guardians = fleet.cluster.placement().guardians(host).to_vec();
     let answering = guardians.iter().filter(|&&it| fleet.reply(it).is_some()).count();
     let replicas = Vec::from_iter(fleet.replicas().filter(|(_, it)| it.group == host));
-    let may_have_lost =
-        replicas.iter().filter(|(_, it)| !it.is_untouched()).count().min(LOST_DISKS_MAX);
+    let may_have_lost = replicas.iter().filter(|(_, it)| !it.is_untouched()).count();
     let seats = guardians.len() + 1;
     !fleet.is_running(host)
         && !fleet.cluster.is_founder(host)
         && fleet.epoch(host) == 0
         && replicas.iter().all(|(_, it)| it.index == 0)
-        && answering > may_have_lost.max(seats - quorum(seats))
+        && answering > may_have_lost + seats - quorum(seats)
 }
 
 /// All at once. Each runs to its end, also if another fails.
