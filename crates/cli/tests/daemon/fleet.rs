@@ -1,8 +1,8 @@
 //! `amalgam fleet` and SIGTERM, one change at a time. `upheaval.rs` has them all at once, under load.
 
-use std::{collections::BTreeSet, fs, path::Path, thread};
+use std::{collections::BTreeSet, fs, path::Path, process::Command, sync::mpsc, thread};
 
-use amalgam_daemon::{Cluster, setup};
+use amalgam_daemon::{Cluster, operator::Fleet, setup};
 use amalgam_lab::{
     cluster::{Hosts, LocalCluster, Spec},
     faults::Fault,
@@ -300,13 +300,16 @@ fn a_guardian_moves_to_a_host_that_runs_and_one_that_never_did_can_be_removed() 
     assert_eq!(cluster.balance(0), 1);
 }
 
+fn first_guardian(cluster: &Fixture, ward: HostId) -> HostId {
+    let map = Cluster::load(&cluster.directory().join("cluster.toml")).unwrap();
+    map.placement().guardians(ward)[0]
+}
+
 /// A host is added and never started, and then one of its guardians has a fault. Returns its address.
 fn add_and_strike_a_guardian(cluster: &Fixture, fault: Fault) -> String {
     let address = free_address();
     fleet(cluster.directory(), &format!("add {address}"));
-    let map = Cluster::load(&cluster.directory().join("cluster.toml")).unwrap();
-    let guardian = map.hosts[4].guardians[0].trim_start_matches("host-").parse().unwrap();
-    cluster.during(fault, &[guardian], || ());
+    cluster.during(fault, &[first_guardian(cluster, 4)], || ());
     (0..4).for_each(|host| _ = cluster.deposit(host, &[0, 1, 2, 3]));
     address
 }
@@ -318,6 +321,53 @@ fn a_host_that_never_started_can_be_added_again_after_a_guardian_has_restarted()
     let (succeeded, said) = try_fleet(cluster.directory(), &format!("add {address}"));
     assert!(succeeded, "the command cannot be run again: {said}");
     let _added = start(cluster.directory(), 4);
+    cluster.deposit(0, &[4]);
+}
+
+#[test]
+fn a_repeated_add_waits_for_a_guardian_that_misses_an_answer() {
+    let cluster = Fixture::plain(4);
+    let (site, (tell, told)) = (&setup::loopback_sites(1).unwrap()[0], mpsc::channel());
+    let narrate = move |line: &str| _ = tell.send(line.to_owned());
+    let open = || Fleet::open(cluster.layout().clone(), LIMIT, narrate.clone()).unwrap();
+    open().add(site, None).unwrap();
+    let (mut again, guardian) = (open(), first_guardian(&cluster, 4));
+    drop(narrate);
+    thread::scope(|scope| {
+        let adding = cluster.during(Fault::Kill, &[guardian], || {
+            let adding = scope.spawn(move || again.add(site, None));
+            told.iter().find(|line| line.contains("is a guardian of host 4"));
+            adding
+        });
+        assert_eq!(adding.join().unwrap().unwrap().host, 4);
+    });
+    let _added = start(cluster.directory(), 4);
+    cluster.deposit(0, &[4]);
+}
+
+#[test]
+fn a_host_that_has_run_without_opening_can_be_added_again() {
+    let cluster = Fixture::plain(4);
+    let (directory, address) = (cluster.directory(), free_address());
+    fleet(directory, &format!("add {address}"));
+    let guardian = first_guardian(&cluster, 4);
+    cluster.during(Fault::Kill, &[guardian], || {
+        let mut daemon = Command::new(BINARY);
+        daemon.arg("daemon").arg(cluster.layout().config(4));
+        let _first = crate::access::Process(daemon.spawn().unwrap());
+        let has_met_it =
+            |host| cluster.status(host).unwrap().counters.contains_key("groups_founded");
+        crate::backup::wait_until(|| {
+            (0..4).filter(|&it| it != guardian && has_met_it(it)).count() == 2
+        });
+    });
+    eventually(|| {
+        let (_, said) = try_fleet(directory, "replace 4");
+        ensure!(said.contains("`amalgam fleet add` it again"), "{said}");
+        Ok(())
+    });
+    fleet(directory, &format!("add {address}"));
+    let _added = start(directory, 4);
     cluster.deposit(0, &[4]);
 }
 

@@ -72,10 +72,17 @@ impl Fleet {
         let _lock = self.lock_for_equipping(host, serial)?;
         let aside = unfinished.map(|host| self.put_aside(host)).transpose()?.flatten();
         self.equip(host, serial, &options)?;
-        let settings = HostConfig::load(&self.layout.config(host))?.settings;
-        let name = crate::certificate::fingerprint(&self.first_authority);
-        let core = settings.core_config(name, host, self.cluster.placement());
-        Host::join(&core, &mut Files::open(&self.layout.log(host))?)?;
+        // The earlier directory may have run for a moment, and a second founder would pass for an old copy of it.
+        // An empty disk founds the group on the word of all guardians.
+        let untouched = self.replicas().filter(|(_, it)| it.group == host && it.is_untouched());
+        if unfinished.is_none()
+            || untouched.count() < self.cluster.placement().guardians(host).len()
+        {
+            let settings = HostConfig::load(&self.layout.config(host))?.settings;
+            let name = crate::certificate::fingerprint(&self.first_authority);
+            let core = settings.core_config(name, host, self.cluster.placement());
+            Host::join(&core, &mut Files::open(&self.layout.log(host))?)?;
+        }
         Ok(NewDirectory { host, config, aside })
     }
 
