@@ -17,4 +17,6 @@ All other calls of the loop were read. The marker stays there: it is written onl
 The first force in each segment takes two more switches between threads.
 
 ## Tests
-`a_segment_that_does_not_open_holds_up_only_its_forces` and `a_service_manager_that_does_not_read_holds_no_daemon_up`. No test hangs the other two, since that needs root.
+`a_segment_that_does_not_open_holds_up_only_its_forces` and `a_service_manager_that_does_not_read_holds_no_daemon_up`.
+`a_write_of_the_machine_file_that_hangs_holds_up_no_commit` and `a_look_at_the_kept_files_of_a_damaged_log_that_hangs_holds_up_no_commit` hang one call through a preloaded library.
+`a_host_that_turns_out_to_be_a_replacement_is_held_until_its_disk_says_so` shows when outputs are to be held back, but no test shows that the loop holds them.

@@ -274,9 +274,36 @@ fn decode_generation(bytes: &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
+    use amalgam_core::{Config, Placement, log::MemoryStorage};
     use amalgam_wire::replica::Mark;
 
     use super::*;
+
+    #[test]
+    fn a_host_that_turns_out_to_be_a_replacement_is_held_until_its_disk_says_so() {
+        let (config, disk) = (Config::new(0, Placement::ring(4, 4)), &mut MemoryStorage::new());
+        Host::init(&config, disk).unwrap();
+        let mut host = Host::recover(config, disk, Time(0), 0).unwrap();
+        host.recall(None, true).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("machine");
+        fs::write(&file, "dock").unwrap();
+        let mut machine = Machine {
+            marker: None,
+            stored: None,
+            generation: None,
+            file: file.clone(),
+            name: "dock".into(),
+            is_replacement: false,
+            changing: None,
+        };
+        assert!(!machine.store(Time(0), host.replicas()).unwrap());
+        while !machine.store(Time(0), host.replicas()).unwrap() {
+            assert!(machine.wake_at(Time(0)).is_some());
+            thread::yield_now();
+        }
+        assert!(!file.exists());
+    }
 
     #[test]
     fn whoever_takes_the_directorys_name_first_takes_no_marker_away() {

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
+    os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     process::Command,
 };
@@ -33,15 +34,46 @@ impl Lone {
         self.0.path().join("host-0").join(name)
     }
 
-    fn spawn(&self) -> Process {
+    fn command(&self) -> Command {
         let mut daemon = Command::new(BINARY);
         daemon.arg("daemon").arg(self.path("amalgam.toml"));
-        Process(daemon.stderr(File::create(self.path("said")).unwrap()).spawn().unwrap())
+        daemon.stderr(File::create(self.path("said")).unwrap());
+        daemon
+    }
+
+    fn spawn(&self) -> Process {
+        Process(self.command().spawn().unwrap())
+    }
+
+    /// The daemon's calls on this path hang from [`Self::lay_pipe`] on.
+    fn spawn_to_hang_at(&self, name: &str) -> Process {
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/daemon/hang.c");
+        let (mut cc, library) = (Command::new("cc"), self.path("hang.so"));
+        cc.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library);
+        assert!(cc.status().unwrap().success());
+        let paths = [("HANG_AT", self.path(name)), ("HANG_PIPE", self.path("pipe"))];
+        Process(self.command().env("LD_PRELOAD", library).envs(paths).spawn().unwrap())
+    }
+
+    fn lay_pipe(&self) {
+        nix::unistd::mkfifo(&self.path("pipe"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    }
+
+    /// Returns once a call hangs. That goes on when the result is dropped.
+    fn await_hang(&self) -> File {
+        let mut options = File::options();
+        options.write(true).custom_flags(nix::libc::O_NONBLOCK);
+        eventually(|| options.open(self.path("pipe")).context("no call hangs"))
+    }
+
+    #[track_caller]
+    fn commit(&self) {
+        eventually(|| Txn::begin(&self.path("socket"))?.commit());
     }
 
     fn start(&self) -> (Process, Probe) {
         let daemon = self.spawn();
-        eventually(|| Txn::begin(&self.path("socket"))?.commit());
+        self.commit();
         (daemon, Probe::connect(&self.path("socket"), LIMIT).unwrap())
     }
 
@@ -179,4 +211,28 @@ fn a_service_manager_that_does_not_read_holds_no_daemon_up() {
     daemon.args(["daemon", "host-0/amalgam.toml"]).current_dir(directory);
     let _daemon = crate::access::Process(daemon.env("NOTIFY_SOCKET", &path).spawn().unwrap());
     eventually(|| Txn::begin(&directory.join("host-0/socket"))?.commit());
+}
+
+#[test]
+fn a_write_of_the_machine_file_that_hangs_holds_up_no_commit() {
+    let lone = Lone::new(|config| config);
+    lone.lay_pipe();
+    let _daemon = lone.spawn_to_hang_at("machine");
+    let hang = lone.await_hang();
+    lone.commit();
+    assert!(!lone.path("machine").exists());
+    drop(hang);
+    eventually(|| Ok(fs::read(lone.path("machine"))?));
+}
+
+#[test]
+fn a_look_at_the_kept_files_of_a_damaged_log_that_hangs_holds_up_no_commit() {
+    let lone = Lone::new(|config| config);
+    // The daemon cannot delete a directory, so it keeps looking.
+    fs::create_dir_all(lone.path("log/00000009.segment.damaged-1/full")).unwrap();
+    let _daemon = lone.spawn_to_hang_at("log");
+    lone.commit();
+    lone.lay_pipe();
+    let _hang = lone.await_hang();
+    lone.commit();
 }
