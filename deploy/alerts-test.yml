@@ -200,7 +200,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, job: one }
             exp_annotations:
-              summary: "A removed host is unsettled, so outcomes pile up on all hosts. See `amalgam fleet show`."
+              summary: "A removed host is unsettled, and may have left transactions prepared. See `amalgam fleet show`."
 
   - name: a total outage
     interval: 1m

@@ -141,7 +141,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "A removed host is unsettled, so outcomes pile up on all hosts. See `amalgam fleet show`."
+          summary: "A removed host is unsettled, and may have left transactions prepared. See `amalgam fleet show`."
 
       - alert: AmalgamCertificateExpiring
         expr: amalgam_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -11,5 +11,10 @@ A ledger told a new removal by the map's count of shut-outs, which a restore sta
 ## The fix
 It lists the removed hosts that its exceptions allow for.
 
+`fleet show`, the help of `fleet settle` and the alert said that outcomes pile up until then. Only those from before the removal are kept.
+
+## What it costs
+While any host is unsettled, each ledger's exceptions list every removed host, at one or two bytes each. That field is written only under peer protocol 11.
+
 ## Tests
 The third removal in `what_was_born_after_a_removal_is_forgotten_although_that_host_is_unsettled`.

@@ -63,8 +63,8 @@ pub(super) enum Command {
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// Give your word that a removed host has left nothing prepared in a database, so that outcomes
-    /// may be forgotten again
+    /// Give your word that a removed host has left nothing prepared in a database, so that the
+    /// outcomes from before its removal may be forgotten
     Settle { host: HostId },
     /// Shut a dead machine out, and make the directory of one that takes over its host and its data
     Replace {

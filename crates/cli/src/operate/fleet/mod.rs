@@ -92,7 +92,7 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
                 }
                 // This is no reason to hold up a rolling restart.
                 _ if !unsettled.is_empty() => {
-                    done(format!("Any one host may be stopped, but outcomes pile up.{unsettled}"))
+                    done(format!("Any one host may be stopped.{unsettled}"))
                 }
                 _ if fleet.is_growing() => done(
                     "Any one host may be stopped, but not every log has six replicas yet. Run \
