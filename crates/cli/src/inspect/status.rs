@@ -258,7 +258,16 @@ impl<'a> Status<'a> {
         if risky.len() > rows_max {
             writeln!(out, "and {} more", risky.len() - rows_max)?;
         }
-        if risky.iter().any(|group| group.can_reopen) {
+        let can_reopen = risky.iter().any(|group| group.can_reopen);
+        let down = self.hosts.iter().filter(|host| host.state == State::Down).count();
+        // `reopen` needs those that answer to outnumber the rest by two.
+        if can_reopen && self.hosts.len() < 2 * down + 2 {
+            writeln!(
+                out,
+                "If the missing hosts stay down, turn their machines off, and run `amalgam fleet replace N \
+                 --old-machine-is-off` for each. Too few hosts answer to reopen a log without them."
+            )?;
+        } else if can_reopen {
             let groups = text::hosts(risky.iter().filter(|it| it.can_reopen).map(|it| it.group));
             writeln!(
                 out,

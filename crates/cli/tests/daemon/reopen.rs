@@ -15,7 +15,8 @@ use crate::{
 const ALL: [HostId; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 
 fn status(cluster: &Fixture) -> String {
-    amalgam(cluster.directory(), &["status", "--dir", "host-7"]).1
+    let last = format!("host-{}", cluster.hosts().len() - 1);
+    amalgam(cluster.directory(), &["status", "--dir", &last]).1
 }
 
 fn await_status(cluster: &Fixture, part: &str) -> String {
@@ -231,4 +232,22 @@ fn it_leaves_a_group_alone_once_a_missing_host_has_returned() {
         (&operator.survey().groups[0].members[..], cluster.balance(0)),
         (&[0, 1, 2, 3][..], 2)
     );
+}
+
+#[test]
+fn a_fleet_that_is_too_small_to_reopen_a_log_is_told_to_replace_its_hosts() {
+    let cluster = Fixture::plain(5);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[0, 2, 3]);
+    let dead = cluster.apply(Fault::Kill, &[2, 3]).unwrap();
+    let said = await_status(&cluster, "If the missing hosts stay down");
+    assert_says(said, "`amalgam fleet replace N --old-machine-is-off`");
+    refused(directory, "show", "has no majority; see `amalgam fleet replace`");
+    refused(directory, "reopen --no-disk-was-restored --machines-off 2,3", "needs most hosts");
+
+    [2, 3]
+        .into_iter()
+        .for_each(|it| _ = fleet(directory, &format!("replace {it} --old-machine-is-off")));
+    cluster.heal(dead).unwrap();
+    assert_eq!([0, 2, 3].map(|host| cluster.balance(host)), [1; 3]);
 }

@@ -143,6 +143,9 @@ impl Fleet {
             let missing = list(&Vec::from_iter(missing.copied()));
             let stalled = match Reopening::begin(&self.states(group.ward), true) {
                 _ if group.has_majority() => "",
+                Ok(_) if self.ensure_majority().is_err() => {
+                    ", and has no majority; see `amalgam fleet replace`"
+                }
                 Ok(_) => ", and has no majority; see `amalgam fleet reopen`",
                 Err(_) => ", and has no majority",
             };
