@@ -178,6 +178,19 @@ impl Site {
         said
     }
 
+    fn cluster_with_a_small_last_disk(&self, hosts: u32, mib: u32) -> Fixture {
+        let cluster = Fixture::start(hosts, |mut spec| {
+            spec.settings.segment_bytes = Some(2 << 20);
+            spec
+        });
+        let log = cluster.layout().log(hosts - 1).display().to_string();
+        let shrink = format!(
+            "cp -a {log} kept; mount -t tmpfs -o size={mib}m log {log}; cp -a kept/. {log}"
+        );
+        cluster.during(amalgam_lab::faults::Fault::Kill, &[hosts - 1], || self.must(&shrink));
+        cluster
+    }
+
     fn renumber_all(&mut self) {
         let hosts = Vec::from_iter(self.pods.keys().copied());
         hosts.iter().for_each(|&host| self.evict(host));
@@ -304,14 +317,7 @@ fn a_backup_whose_disk_is_full_deletes_its_expired_cuts_and_goes_on() {
 #[test]
 fn a_standby_with_a_small_disk_is_not_ready() {
     in_a_site(|site| {
-        let cluster = Fixture::start(8, |mut spec| {
-            spec.settings.segment_bytes = Some(2 << 20);
-            spec
-        });
-        let log = cluster.layout().log(7).display().to_string();
-        let shrink =
-            format!("cp -a {log} kept; mount -t tmpfs -o size=24m log {log}; cp -a kept/. {log}");
-        cluster.during(amalgam_lab::faults::Fault::Kill, &[7], || site.must(&shrink));
+        let cluster = site.cluster_with_a_small_last_disk(8, 24);
         let _stores = [0, 7].map(|host| crate::backup::start_store(&cluster, host, "shelf"));
         for key in 0..40 {
             crate::standbys::ask(&cluster, 0, "shelf", &format!("{key}={}", "x".repeat(500_000)));
@@ -326,16 +332,25 @@ fn a_standby_with_a_small_disk_is_not_ready() {
 }
 
 #[test]
+fn a_service_that_outgrows_its_disk_fails_over() {
+    in_a_site(|site| {
+        let cluster = site.cluster_with_a_small_last_disk(8, 48);
+        let _first = crate::backup::start_store(&cluster, 7, "shelf");
+        crate::standbys::ask(&cluster, 7, "shelf", "tea=1");
+        let command = "service add stock --is shelf@7 --standby 0 --dir .";
+        crate::backup::run(cluster.directory(), command);
+        let _standby = crate::backup::start_store(&cluster, 0, "shelf");
+        for key in 0..500 {
+            crate::standbys::ask(&cluster, 7, "shelf", &format!("{key}={}", "x".repeat(100_000)));
+        }
+        assert!(cluster.status(0).unwrap().servers.contains(&"shelf".into()));
+    });
+}
+
+#[test]
 fn a_server_that_waits_for_no_force_cannot_fill_the_disk() {
     in_a_site(|site| {
-        let cluster = Fixture::start(1, |mut spec| {
-            spec.settings.segment_bytes = Some(2 << 20);
-            spec
-        });
-        let log = cluster.layout().log(0).display().to_string();
-        let shrink =
-            format!("cp -a {log} kept; mount -t tmpfs -o size=32m log {log}; cp -a kept/. {log}");
-        cluster.during(amalgam_lab::faults::Fault::Kill, &[0], || site.must(&shrink));
+        let cluster = site.cluster_with_a_small_last_disk(1, 32);
         let _store = crate::backup::start_store(&cluster, 0, "shelf");
         let mut torrent = crate::greed::server(&cluster, "torrent");
         let write =

@@ -43,7 +43,11 @@ impl Watchdog {
     pub fn look(&mut self, cx: &Context, txns: &Table, id: ServerId) {
         let server = &cx.servers[id];
         self.look_for_crashes(cx.now, server);
-        self.look_at_disk(cx.now, server, cx.replicas.is_short_of_space());
+        // Redo is refused long before the disk is full, to leave room for a checkpoint.
+        let has_outgrown_disk = server.cramped_at.is_some_and(|then| {
+            cx.replicas.room_on_disk() < Some(then + u64::from(cx.config.segment_bytes))
+        });
+        self.look_at_disk(cx.now, server, has_outgrown_disk || cx.replicas.is_short_of_space());
         if self.is_starting != (server.has_started() && server.ready().is_none()) {
             self.start_time = self.start_time_so_far(cx.now);
             (self.is_starting, self.overdue_since) = (!self.is_starting, None);

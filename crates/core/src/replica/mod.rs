@@ -290,7 +290,8 @@ impl Replicas {
         self.groups[OWN].least_room()
     }
 
-    fn room_on_disk(&self) -> Option<u64> {
+    /// The same, of this host's own disk.
+    pub fn room_on_disk(&self) -> Option<u64> {
         let disk = &self.shared.disk;
         let records: u64 = self.groups.iter().map(|group| group.store.index.live_bytes()).sum();
         let overhead = cleaner::WORKING_SEGMENTS * disk.limits.frame_bytes as u64;

@@ -62,6 +62,8 @@ pub(crate) struct Server {
     pub steps: u64,
     /// How many processes have let go of its name.
     pub exits: u64,
+    /// The room on this host's own disk, if its last redo was refused for lack of that.
+    pub cramped_at: Option<u64>,
     /// When its present process began to recover, and how long that took.
     pub started_at: Time,
     pub start_time: Duration,
@@ -285,6 +287,10 @@ impl Servers {
         self.servers[id.0].duty = duty;
     }
 
+    pub fn note_cramped(&mut self, id: ServerId, room: Option<u64>) {
+        self.servers[id.0].cramped_at = room;
+    }
+
     pub fn start_recovery(&mut self, now: Time, id: ServerId) {
         self.servers[id.0].started_at = now;
         let presence = &mut self.servers[id.0].presence;
@@ -314,6 +320,7 @@ impl Servers {
             pauses,
             duty: server.duty,
             exits: server.exits + 1,
+            cramped_at: server.cramped_at,
             ..Server::default()
         };
         self.vacant.extend(server.name.is_empty().then_some(id));

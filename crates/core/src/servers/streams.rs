@@ -315,9 +315,13 @@ impl Streams {
         let mut record = Data { server: cursor.server.clone(), lsn, txn, data, ..Data::default() };
         if let Some((txn, server)) = txn.zip(cx.servers.of(session)) {
             record.void = is_refused || !txns.note_record(cx, server, txn, &record);
+            cx.servers.note_cramped(server, None);
             if is_refused {
                 let (name, host) = (&cursor.server, cx.config.host);
                 let why = if quota.0 < limit.0 || !is_over_quota {
+                    let room = cx.replicas.room_on_disk();
+                    let room = room.filter(|&it| it == cx.replicas.room_for_records());
+                    cx.servers.note_cramped(server, room);
                     "its disk is too small"
                 } else {
                     "limits.log_mib"
