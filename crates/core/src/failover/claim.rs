@@ -464,6 +464,7 @@ impl Candidate {
         match self.role {
             Role::Standby | Role::Draining(..) => return true,
             Role::Serving(epoch, _) => {
+                self.policy.note_relief(cx, &self.server);
                 let handover = Handover::begin(cx.now, self.policy.is_able(cx));
                 self.enter(cx, Role::Draining(epoch, handover))
             }

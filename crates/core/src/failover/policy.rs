@@ -30,6 +30,8 @@ pub(super) struct Policy {
     claim_at: Time,
     /// How much later than that it claims, so that the standbys before it on the list go first.
     deference: Duration,
+    /// The number of the last copy that this host gave up because it could not serve.
+    failed_copy: Option<u64>,
     /// The other candidates that have answered since their links were last lost.
     heard: BTreeSet<HostId>,
     /// Until then an operator wants the service here.
@@ -56,6 +58,12 @@ impl Policy {
 
     pub fn forget_owner(&mut self) {
         (self.owner, self.deference) = (None, Duration::ZERO);
+    }
+
+    /// This host hands the service over.
+    pub fn note_relief(&mut self, cx: &Context, server: &str) {
+        let number = cx.replicas.own_ledger().copy_number(server);
+        self.failed_copy = number.filter(|_| !self.is_able(cx));
     }
 
     /// While another host serves, the claim waits until this one has nearly all of its records.
@@ -105,11 +113,17 @@ impl Policy {
             Some(_) if !answer.is_active => return self.note_gone(cx.now, host),
             Some(copy) => {
                 let (number, candidates) = (Some(copy.number), copy.candidates.clone());
+                let is_rival = |it: &&HostId| **it != host && self.heard.contains(it);
                 let ahead = candidates.iter().take_while(|&&it| it != cx.config.host);
+                let mut place = ahead.filter(is_rival).count();
+                // A host that has failed goes last until the others have had their turns.
+                let turns = candidates.len().saturating_sub(1) as u64;
+                let rivals = candidates.iter().filter(is_rival).count();
+                if rivals > 0 && self.failed_copy.is_some_and(|it| copy.number < it + turns) {
+                    place += rivals + 1;
+                }
                 // Their polls are out of step by up to one interval.
-                self.deference = 2
-                    * poll_interval(cx)
-                    * ahead.filter(|&it| *it != host && self.heard.contains(it)).count() as u32;
+                self.deference = 2 * poll_interval(cx) * place as u32;
                 self.owner = Some(Owner { host, number, candidates });
             }
             None => {}

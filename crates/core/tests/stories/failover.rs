@@ -703,6 +703,34 @@ fn a_service_whose_process_keeps_dying_fails_over() {
 }
 
 #[test]
+fn a_service_that_keeps_dying_on_two_hosts_reaches_the_third() {
+    // The second is longer than the patience.
+    for restart_ms in [100, 1500] {
+        let mut play = Play::new();
+        let txn = play.commit_at(4);
+        for (bad, next) in [(4, 8), (8, 12)] {
+            for _ in 0..5 {
+                play.stage.kill(play.stores[&bad]);
+                play.stage.pass_ms(restart_ms);
+                play.start(bad);
+                play.stage.pass_ms(400);
+                if play.serving() != [bad] {
+                    break;
+                }
+            }
+            play.stage.pass_ms(500);
+            assert_eq!((play.serving(), play.open(next)), (vec![next], vec![txn]));
+            play.stage.kill(play.stores[&bad]);
+            play.start(bad);
+            play.stage.pass_ms(500);
+        }
+        // Now all have had their turn.
+        play.stage.kill(play.stores[&12]);
+        assert_eq!(play.open(4), [txn]);
+    }
+}
+
+#[test]
 fn a_service_whose_disk_stays_full_fails_over() {
     let mut play = Play::new();
     let txn = play.commit_at(4);
