@@ -52,7 +52,7 @@ pub struct Service {
     pub hosts: Vec<HostId>,
     /// Any copy with a higher number is lost, and the operator has accepted that.
     pub given_up_after: Option<u64>,
-    /// How many changes the map had when the operator said so. That word covers no later last resort.
+    /// How many changes the map had when the operator said so, or else named the service. That word covers no later last resort.
     pub given_up_at: u64,
     /// The number of a copy that is known to have been superseded by one that is lost.
     pub outdated: Option<u64>,

@@ -356,9 +356,79 @@ fn a_service_that_was_removed_with_its_only_host_never_opens_from_an_old_copy() 
     assert!(!serves(), "it has opened with its old copy");
 }
 
+/// The logs of hosts 4 to 7 begin again from nothing.
+fn lose_second_copyset(cluster: &Fixture) {
+    let copyset = [4, 5, 6, 7];
+    cluster.heal(cluster.apply(Fault::Wipe, &copyset).unwrap()).unwrap();
+    copyset.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
+    for ward in copyset {
+        fleet(cluster.directory(), &format!("refound {ward} --accept-data-loss"));
+    }
+}
+
+#[test]
+fn a_service_that_is_lost_with_its_first_host_opens_empty_only_at_the_operators_word() {
+    for has_process in [true, false] {
+        let cluster = Fixture::plain(8);
+        let directory = cluster.directory();
+        let first = start_store(&cluster, 7, "shelf");
+        ask(&cluster, 7, "shelf", "tea=1");
+        run(directory, "service add quay --is shelf@7 --standby 0 --dir .");
+        let _first = Some(first).filter(|_| has_process);
+        lose_second_copyset(&cluster);
+        let _standby = start_store(&cluster, 0, "shelf");
+        let why = if has_process { "--accept-data-loss` opens it empty" } else { "no host runs" };
+        eventually_fails(&cluster, "service list --dir .", why);
+        run(directory, "service move quay --to 0 --accept-data-loss --dir . --timeout 30");
+        ask(&cluster, 0, "shelf", "tea=2");
+    }
+}
+
+/// The service `money` goes on to host 7. Host 1 has no process, so it keeps its copy.
+fn leave_a_copy_on_host_1(cluster: &Fixture) -> amalgam_lab::faults::Applied {
+    cluster.deposit(0, &[1]);
+    run(cluster.directory(), "service add money --is billing@1 --standby 7 --dir .");
+    for to in [7, 1] {
+        run(cluster.directory(), &format!("service move money --to {to} --dir ."));
+    }
+    let stopped = cluster.apply(Fault::KillService(0), &[1]).unwrap();
+    await_server(cluster, 7, "billing", true);
+    cluster.deposit(7, &[7]);
+    stopped
+}
+
+// Known issue: journal/bugs/last-resort-serves-a-superseded-copy.md
+#[test]
+#[should_panic(expected = "it has opened with a superseded copy")]
+fn a_superseded_copy_stays_closed_after_the_last_resort() {
+    let cluster = Fixture::plain(8);
+    let _stopped = leave_a_copy_on_host_1(&cluster);
+    lose_second_copyset(&cluster);
+    let list = || amalgam(cluster.directory(), &["service", "list", "--dir", "."]);
+    wait_until(|| list().0 || list().1.contains("--accept-data-loss"));
+    assert!(!list().0, "it has opened with a superseded copy");
+}
+
+#[test]
+fn a_service_that_has_begun_empty_outranks_the_copy_of_a_removed_host() {
+    let cluster = Fixture::plain(9);
+    let directory = cluster.directory();
+    let _stopped = leave_a_copy_on_host_1(&cluster);
+    run(directory, "service add money --is billing@7 --dir .");
+    fleet(directory, "remove 1 --yes");
+    lose_second_copyset(&cluster);
+    eventually_fails(&cluster, "service list --dir .", "--accept-data-loss` opens it empty");
+    run(directory, "service move money --to 7 --accept-data-loss --dir .");
+    cluster.deposit(7, &[7]);
+    run(directory, "backup --to vault --dir .");
+    let restore = "restore vault --service money --as back --onto 0 --dir .";
+    let (_, said) = amalgam(directory, &Vec::from_iter(restore.split(' ')));
+    assert_says(said, "on host 7 had committed");
+}
+
 #[test]
 fn consent_to_one_loss_of_a_service_does_not_cover_the_next() {
-    let (cluster, copyset) = (Fixture::plain(8), [4, 5, 6, 7]);
+    let cluster = Fixture::plain(8);
     let directory = cluster.directory();
     cluster.deposit(0, &[0]);
     run(directory, "service add money --is billing@0 --dir .");
@@ -367,11 +437,7 @@ fn consent_to_one_loss_of_a_service_does_not_cover_the_next() {
     run(directory, "service add money --is billing@7 --dir .");
     for _ in 0..2 {
         cluster.deposit(7, &[7]);
-        cluster.heal(cluster.apply(Fault::Wipe, &copyset).unwrap()).unwrap();
-        copyset.iter().for_each(|&host| _ = eventually(|| cluster.status(host)));
-        for ward in copyset {
-            fleet(directory, &format!("refound {ward} --accept-data-loss"));
-        }
+        lose_second_copyset(&cluster);
         eventually_fails(&cluster, "service list --dir .", "--accept-data-loss` opens it empty");
         run(directory, "service move money --to 7 --accept-data-loss --dir .");
         assert_eq!(cluster.balance(7), 0);
@@ -406,8 +472,22 @@ fn a_standby_whose_log_limit_leaves_no_room_for_a_checkpoint_is_not_ready() {
     pass_over_a_standby_with(3);
 }
 
-/// The service has 2 MB.
-fn pass_over_a_standby_with(log_mib: u32) {
+// Known issue: journal/bugs/restarted-standby-forgets-the-higher-limit.md
+#[test]
+#[should_panic(expected = "has no room in the log (limits.log_mib)")]
+fn a_standby_whose_log_limit_is_too_low_does_not_take_over_after_its_restart() {
+    let (cluster, _first) = store_of_2_mb_beside_host_2_with(3);
+    run(cluster.directory(), "service add quay --is shelf@1 --standby 2 --dir .");
+    let _standby = start_store(&cluster, 2, "shelf");
+    let restarted = cluster.apply(Fault::Kill, &[2]).unwrap();
+    cluster.during(Fault::Kill, &[1], || {
+        cluster.heal(restarted).unwrap();
+        await_server(&cluster, 2, "shelf", true);
+    });
+    ask(&cluster, 1, "shelf", &format!("tea={}", "x".repeat(100_000)));
+}
+
+fn store_of_2_mb_beside_host_2_with(log_mib: u32) -> (Fixture, impl Sized) {
     let cluster = Fixture::plain(5);
     let config = cluster.layout().config(2);
     let text =
@@ -416,6 +496,11 @@ fn pass_over_a_standby_with(log_mib: u32) {
     let first = crate::backup::start_store(&cluster, 1, "shelf");
     (0..20)
         .for_each(|key| _ = ask(&cluster, 1, "shelf", &format!("{key}={}", "x".repeat(100_000))));
+    (cluster, first)
+}
+
+fn pass_over_a_standby_with(log_mib: u32) {
+    let (cluster, first) = store_of_2_mb_beside_host_2_with(log_mib);
     run(cluster.directory(), "service add quay --is shelf@1 --standby 2,3 --dir .");
     let _standbys = [2, 3].map(|host| crate::backup::start_store(&cluster, host, "shelf"));
     let listed = || amalgam(cluster.directory(), &["service", "list", "--dir", "."]).1;

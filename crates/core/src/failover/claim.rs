@@ -20,7 +20,7 @@ use super::{
     service_of, transfer,
 };
 use crate::{
-    Time,
+    Service, Time,
     context::Context,
     replica::{Standing, Ticket},
     servers::{Duty, ServerId},
@@ -31,6 +31,9 @@ use crate::{
 const ASK_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const ASK_INTERVAL_MAX: Duration = Duration::from_millis(200);
 
+const OPENS_EMPTY: &str = "the service's newest copy was lost with a log; `amalgam service move \
+                           --accept-data-loss` opens it empty";
+
 pub(super) struct Candidate {
     server: String,
     id: ServerId,
@@ -40,6 +43,8 @@ pub(super) struct Candidate {
     pub policy: Policy,
     /// Why its last claim found nothing that it could serve.
     setback: Option<&'static str>,
+    /// That was for [`Self::has_lost_first_copy`].
+    awaits_consent: bool,
     /// The transactions for which it has given a handover up. It begins no other until they have ended.
     stranded: Vec<TxnId>,
 }
@@ -93,6 +98,7 @@ impl Candidate {
             yielded: Ticket::default(),
             policy,
             setback: None,
+            awaits_consent: false,
             stranded: Vec::new(),
         };
         match candidate.is_founder(cx) {
@@ -106,6 +112,13 @@ impl Candidate {
     fn is_founder(&self, cx: &Context) -> bool {
         cx.replicas.own_ledger().copy(&self.server).is_none()
             && service_of(cx, &self.server).is_some_and(|it| it.first == cx.config.host)
+    }
+
+    /// A founder only seems to be one if the last resort has taken its records since the operator's last word.
+    fn has_lost_first_copy(&self, cx: &Context) -> bool {
+        cx.replicas.own_ledger().stream(&self.server).is_none_or(|it| it.tail == it.next)
+            && service_of(cx, &self.server)
+                .is_some_and(|it| cx.replicas.was_refounded_since(it.first, it.given_up_at))
     }
 
     /// The process may keep its state only while no other host can have served.
@@ -218,7 +231,11 @@ impl Candidate {
         self.setback = self.setback.filter(|_| self.policy.owner().is_none());
         self.policy.note_process(cx.now, cx.servers[self.id].is_held(), is_stopping);
         self.policy.watchdog.look(cx, txns.table(), self.id);
-        if self.policy.poll(cx, &self.server, self.may_claim(cx)) {
+        // As at the naming, a founder opens even without a process, so that a standby can take over.
+        let has_consent =
+            self.awaits_consent && self.may_claim(cx) && !self.has_lost_first_copy(cx);
+        if self.policy.poll(cx, &self.server, self.may_claim(cx)) || has_consent {
+            self.awaits_consent = false;
             self.claim(cx, self.policy.is_planned(cx.now));
         }
         match self.role {
@@ -275,6 +292,10 @@ impl Candidate {
             // Nobody has a copy.
             let epoch = claim.epoch;
             return match service_of(cx, &self.server) {
+                _ if self.is_founder(cx) && self.has_lost_first_copy(cx) => {
+                    (self.setback, self.awaits_consent) = (Some(OPENS_EMPTY), true);
+                    self.give_up(cx)
+                }
                 _ if self.is_founder(cx) => self.open(cx, epoch),
                 Some(service) if !is_member(cx, service.first) => self.begin_empty(cx, epoch, 0),
                 _ => self.give_up(cx),
@@ -349,10 +370,7 @@ impl Candidate {
         });
         let Some(service) = service.filter(|it| it.candidates.contains(&cx.config.host)).cloned()
         else {
-            self.setback = Some(
-                "the service's newest copy was lost with a log; `amalgam service move \
-                 --accept-data-loss` opens it empty",
-            );
+            self.setback = Some(OPENS_EMPTY);
             return self.give_up(cx);
         };
         if !transfer::is_settled(cx, &self.server) || cx.servers[self.id].has_started() {
@@ -368,7 +386,7 @@ impl Candidate {
             Importing { server: server(), shift: end, follows: None, kept_bytes: 0 }.into(),
         ]);
         let (number, first, candidates) =
-            (number.saturating_add(1), service.first, service.candidates);
+            (first_number(&service, number), service.first, service.candidates);
         let force =
             self.adopt(cx, epoch, ServiceCopy { number, first, candidates, is_whole: true });
         self.enter(cx, Role::Adopting(epoch, force));
@@ -426,7 +444,7 @@ impl Candidate {
         let candidates = Vec::from_iter(service.candidates.iter().copied().chain(own));
         let old = cx.replicas.own_ledger().copy(&self.server);
         let is_due = epoch == self.epoch(cx) && old.is_none_or(|it| it.candidates != candidates);
-        let number = old.map_or(1, |it| it.number.saturating_add(1));
+        let number = old.map_or(first_number(service, 0), |it| it.number.saturating_add(1));
         let copy = ServiceCopy { number, first: service.first, candidates, is_whole: true };
         is_due.then(|| self.adopt(cx, epoch, copy))
     }
@@ -567,4 +585,11 @@ impl Candidate {
             _ => None,
         }
     }
+}
+
+/// The number of a copy that continues no other. After a loss it leaps, since a removed host, which no claim asks, may
+/// keep a copy with a higher number than any that is `known`.
+fn first_number(service: &Service, known: u64) -> u64 {
+    let leap = service.given_up_after.map_or(1, |_| (service.given_up_at + 1) << 32);
+    known.max(service.outdated.unwrap_or(0)).saturating_add(leap)
 }

@@ -113,7 +113,8 @@ impl Cluster {
                 candidates: Vec::new(),
                 hosts: vec![decree.first],
                 given_up_after: None,
-                given_up_at: 0,
+                // A clock's upper half counts the changes.
+                given_up_at: decree.clock >> 32,
                 outdated: None,
             });
             if (&service.server, service.first) == (&decree.server, decree.first) {
@@ -121,7 +122,6 @@ impl Cluster {
                 service.candidates.retain(|&it| self.hosts[it as usize].state != State::Removed);
                 service.given_up_after = service.given_up_after.max(decree.given_up_after);
                 if decree.given_up_after.is_some() {
-                    // A clock's upper half counts the changes.
                     service.given_up_at = decree.clock >> 32;
                 }
                 service.outdated = service.outdated.max(decree.outdated);

@@ -1,0 +1,19 @@
+# A standby with too low a `log_mib` takes over after its own restart, and refuses all writes
+
+Found by an independent check, on real processes. Open.
+
+## How it showed
+A store of 24 MB had a standby with `log_mib = 32`, which rightly was not ready. Both daemons were killed, and the standby's came back first. It took over, and refused every write, also once the other host was back. Nothing is lost, and `service move` or a higher limit ends it.
+
+## The cause
+A standby [needs room for a checkpoint](standby-with-half-the-limit-takes-over.md) only if its limit is lower than the serving host's. It hears that limit from that host, and keeps it only in memory.
+
+## The fix
+None. To ask for that room always would keep a full store from failing over between hosts with the same limit.
+Left to try: log the limit with the copy.
+
+## What it costs
+Nothing was changed.
+
+## Tests
+`a_standby_whose_log_limit_is_too_low_does_not_take_over_after_its_restart` is expected to fail.
