@@ -6,7 +6,7 @@ Found by an independent check. Fixed.
 
 **Cause.** The driver then rolls its connection back, even in a branch.
 
-**Fix.** `enlist` puts a proxy between the driver's handles and its connection. It drops that rollback while the driver is in a branch, where the driver refuses a handle's own `rollback` too. So all the work commits, as with MariaDB.
+**Fix.** `enlist` puts a proxy between the driver's handles and its connection. It refuses a rollback while the driver is in a branch, and the driver ignores that as it makes a handle. So all the work commits, as with MariaDB. A first version dropped the rollback in silence, even if the program had asked for it through `Statement.getConnection`.
 
 **What was rejected.** A mark at the branch's start, to be checked at its end. It would open the transaction, after which the driver refuses `setTransactionIsolation` and `setReadOnly`. It would also veto a program whose second handle comes before any work.
 

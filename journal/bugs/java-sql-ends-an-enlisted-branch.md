@@ -2,7 +2,7 @@
 
 Found by an independent check. Open.
 
-**How it shows.** After `ROLLBACK`, only the later work commits with the transaction. After `COMMIT`, the earlier work outlives an abort. [A second handle](java-second-handle-rolls-back-an-enlisted-branch.md) has the first effect if a wrapper hides the driver's `XAResource`.
+**How it shows.** After `ROLLBACK`, only the later work commits with the transaction. After `COMMIT`, the earlier work outlives an abort. [A second handle](java-second-handle-rolls-back-an-enlisted-branch.md) has the first effect if a wrapper hides the driver's `XAResource`. The connections that a statement or `DatabaseMetaData` returns can end a branch too, since the driver guards only its first handle.
 
 **Cause.** To PostgreSQL a branch is an ordinary transaction, and the driver silently begins another. The program's statements pass through no code of ours.
 

@@ -211,6 +211,8 @@ public class EnlistedTest extends PostgresFixture {
       first.unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader("1"));
       run(own, BILL);
       assertThrows(SQLException.class, own.getConnection()::rollback);
+      var inner = own.getConnection().createStatement().getConnection();
+      assertThrows(SQLException.class, inner::rollback);
       if (commits) {
         manager.commit();
       } else {

@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.sql.SQLException;
 import javax.transaction.xa.XAResource;
 
 /**
@@ -49,7 +50,8 @@ final class RollbackShield implements InvocationHandler {
   public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
     boolean isRollback = method.getName().equals("rollback") && arguments == null;
     if (isRollback && String.valueOf(state.get(xa)).matches("ACTIVE|ENDED")) {
-      return null;
+      // The driver ignores this as it makes a handle, and a program that asks for it must hear it.
+      throw new SQLException("rollback is not allowed in a JTA transaction", "2D000");
     }
     try {
       return method.invoke(connection, arguments);
