@@ -6,8 +6,8 @@ Known from reading the code, and reproduced by its test. Fixed.
 
 **Cause.** The search followed only the calls in functions' bodies, and triggers.
 
-**Fix.** It also follows what `pg_depend` says of those four. For a view or a policy, a definer that only reads counts too.
+**Fix.** It also follows what `pg_depend` says of those four, and of a column's domain and a trigger's `WHEN`, which an independent check found missing. For a view or a policy, a definer that only reads counts too.
 
-**Cost.** A longer query, in a database that an adapter or proxy uses. Calls through an operator, a cast or a domain are still not followed. No such writer was tried.
+**Cost.** A longer query, in a database that an adapter or proxy uses. Calls through an operator, a cast, or a domain inside another type are still not followed. No such writer was tried.
 
 **Test.** `functionThatDefaultOrViewCallsForDefinerCountsAsWriter`.

@@ -392,6 +392,11 @@ public class PostgresPoolTest extends PostgresFixture {
             function + "CREATE TABLE way.t (n INT CHECK (way.f() = 1));" + insert,
             function + "CREATE TABLE way.t (); CREATE POLICY p ON way.t USING (way.f() = 1);"
                 + definer.formatted("TABLE way.t"),
+            function + "CREATE DOMAIN way.d INT CHECK (way.f() = 1); CREATE TABLE way.t (n way.d);"
+                + insert,
+            function + "CREATE TABLE way.t (n INT); CREATE TRIGGER h BEFORE INSERT ON way.t"
+                + " WHEN (way.f() = 1) EXECUTE FUNCTION suppress_redundant_updates_trigger();"
+                + insert,
             views + definer.formatted("TABLE way.w"));
     var harmless =
         List.of(

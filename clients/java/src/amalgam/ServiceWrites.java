@@ -13,7 +13,7 @@ final class ServiceWrites {
         UNION SELECT refobjid FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
           WHERE refclassid = 'pg_proc'::regclass AND provolatile = 'v' AND classid IN (
             'pg_attrdef'::regclass, 'pg_constraint'::regclass, 'pg_policy'::regclass,
-            'pg_rewrite'::regclass)
+            'pg_rewrite'::regclass, 'pg_trigger'::regclass)
         UNION SELECT callee.oid FROM privileged,
           unnest((SELECT regexp_split_to_array(lower(CASE WHEN prosrc <> '' THEN prosrc ELSE
             (SELECT string_agg(refobjid::regproc::text, ' ') FROM pg_depend
@@ -85,6 +85,10 @@ final class ServiceWrites {
             WHERE (tableoid, oid) = (classid, objid)
           UNION ALL SELECT conrelid, 'INSERT, UPDATE', 22 FROM pg_constraint
             WHERE (tableoid, oid) = (classid, objid) AND conrelid <> 0
+          UNION ALL SELECT attrelid, 'INSERT, UPDATE', 22 FROM pg_constraint c JOIN pg_attribute
+            ON atttypid = contypid WHERE (c.tableoid, c.oid) = (classid, objid) AND contypid <> 0
+          UNION ALL SELECT tgrelid, 'INSERT, UPDATE', (tgtype & 30) | 2 FROM pg_trigger
+            WHERE (tableoid, oid) = (classid, objid) AND tgfoid <> refobjid
           UNION ALL SELECT polrelid, 'SELECT, INSERT, UPDATE', 0 FROM pg_policy
             WHERE (tableoid, oid) = (classid, objid)
           UNION ALL SELECT ev_class, 'SELECT, INSERT, UPDATE', 26 FROM pg_rewrite
