@@ -90,6 +90,26 @@ async def test_a_rejection_that_nobody_has_seen_vetoes_the_commit(cluster, start
             assert await once_async(host, 2, "inventory", "count tea") == "0", state
 
 
+@pytest.mark.parametrize("calls_first", [True, False])
+async def test_a_rejection_behind_a_cancelled_shield_vetoes_the_commit(cluster, calls_first):
+    async def debit(tx):
+        await asyncio.sleep(0 if calls_first else 0.01)
+        await tx.call(1, "inventory", "take tea 1")
+
+    async def work(tx):
+        task = asyncio.create_task(debit(tx))
+        shield = asyncio.shield(task)
+        for _ in range(2):
+            await asyncio.sleep(0)
+        shield.cancel()
+        await asyncio.wait([task])
+
+    asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+    async with AsyncHost(cluster.socket(0)) as host:
+        with pytest.raises(Vetoed, match="was not awaited, and has failed"):
+            await host.transact(work)
+
+
 async def test_a_rejection_that_was_seen_lets_the_transaction_go_on(cluster):
     async with AsyncHost(cluster.socket(0)) as host:
         async with host.transaction() as tx:

@@ -14,6 +14,8 @@ from ._lineage import between
 F = TypeVar("F", bound=Callable[..., Coroutine[Any, Any, Any]])
 
 _KEPT_MIN = 32
+#: In Python 3.14 a cancelled `shield` leaves this on its task. It takes the error, only to log it.
+_LOG_ON_EXCEPTION: Any = getattr(asyncio.tasks, "_log_on_exception", None)
 
 
 class Operations:
@@ -41,7 +43,11 @@ class Operations:
             self._futures = {it for it in self._futures if not it.done() or _has_unseen_error(it)}
             self._futures_max = 2 * len(self._futures) + _KEPT_MIN
         self._futures.add(future)
+        if _LOG_ON_EXCEPTION:
+            _keep_error_unseen(future)
         for follower in _followers(future):
+            if _LOG_ON_EXCEPTION and not isinstance(follower, asyncio.Task):
+                follower.add_done_callback(functools.partial(_keep_error_unseen, future))
             self._follow(follower)
 
     def add(self, operation: Coroutine[Any, Any, Any], must_finish: bool) -> None:
@@ -72,6 +78,10 @@ class Operations:
 def _has_unseen_error(future: asyncio.Future[Any]) -> bool:
     """This is the flag behind asyncio's "exception was never retrieved". It has no public form."""
     return future._log_traceback
+
+
+def _keep_error_unseen(future: asyncio.Future[Any], _: object = None) -> None:
+    future.remove_done_callback(_LOG_ON_EXCEPTION)
 
 
 def _followers(future: asyncio.Future[Any]) -> Iterator[asyncio.Future[Any]]:
