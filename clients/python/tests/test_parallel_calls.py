@@ -353,6 +353,43 @@ async def test_tasks_that_have_transactions_of_their_own_lose_no_update(owner, d
             await asyncio.gather(part(tx, depth), part(tx, depth))
 
 
+async def test_the_retry_of_a_blocking_owner_loses_no_update_of_a_thread_beside_it(cluster, owner):
+    def race_of_jobs(tx):
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(count, [tx] * 2, [threading.Barrier(2).wait] * 2))
+
+    def race_with_a_thread(tx):
+        has_read = threading.Event()
+        thread = threading.Thread(target=lambda: has_read.wait() and count(tx, has_read.wait))
+        thread.start()
+        count(tx, lambda: has_read.set() or thread.join())
+
+    tries = iter([race_of_jobs, race_with_a_thread])
+    with pytest.raises(Vetoed, match="one after the other"):
+        await transact_blocking(cluster, lambda tx: next(tries)(tx))
+    assert next(tries, None) is None
+
+
+# Known issue: journal/bugs/job-that-reads-through-a-job-loses-an-update.md
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+async def test_jobs_that_read_through_jobs_of_their_own_lose_no_update(cluster, owner):
+    pool, both_have_read, turn = ThreadPoolExecutor(4), threading.Barrier(2), threading.Lock()
+
+    def part(tx):
+        with turn:
+            seen = int(pool.submit(tx.call, 2, "cell", "").result())
+        both_have_read.wait()
+        with turn:
+            tx.call(2, "cell", str(seen + 1))
+
+    def work():
+        with pool, Host(cluster.socket(0)) as host, host.transaction() as tx:
+            list(pool.map(part, [tx] * 2))
+
+    with pytest.raises(Vetoed):
+        await asyncio.to_thread(work)
+
+
 # Known issue: journal/bugs/slow-parts-race-again-in-the-retry.md
 @pytest.mark.xfail(raises=Vetoed, strict=True)
 async def test_transact_commits_tasks_that_take_over_a_second_between_their_calls(owner):

@@ -164,9 +164,12 @@ class AsyncCaller:
     def _tasks(self) -> list[int]:
         """A thread whose starter is unknown counts as part of the last task or owner to call."""
         numbers = _strands.numbers()
-        if _strands.principal() in (None, self._blocking_owner):
+        if is_own := _strands.principal() in (None, self._blocking_owner):
             self._last_task = numbers
         starters = _strands.numbers_at_submission(self._blocking_owner)
+        if self._one_by_one and self._blocking_owner and (is_own or starters is not None):
+            # Turns hide the overlap that has shown the race, so such a thread now is a rival.
+            numbers += (self._one_by_one.owners_number,)
         return list(dict.fromkeys((self._last_task if starters is None else starters) + numbers))
 
     @must_start

@@ -43,6 +43,7 @@ class OneByOne:
         self._callers: dict[object, Callable[[], bool]] = {}
         self._queue = asyncio.Lock()
         self._lets_children_go_first = True
+        self.owners_number = _strands.new_number()
 
     async def await_turn(self, root: _Task | None, task: _Task, blocking_owner: object) -> None:
         await self._await_children()

@@ -76,7 +76,7 @@ class _Strand:
 
     def renewed(self, is_spare: bool) -> "_Strand":
         """The same with a further number. The first stays, since it alone covers every read."""
-        own, number = self.own, _new()
+        own, number = self.own, new_number()
         if len(own) >= _OWN_MAX:
             dropped = next((it for it in own[1:] if it in self.spares), own[1])
             own = tuple(it for it in own if it != dropped)
@@ -117,7 +117,7 @@ def expect_call(root: asyncio.Task[Any] | None) -> None:
     """A call's coroutine is being made. `gather` or `wait_for` may give it to a new task."""
     strand = _current_beside_children()
     if not strand.inherited + strand.own and strand.runner and asyncio.current_task() is not root:
-        strand.own = (_new(),)  # It has begun a transaction of its own, but calls in another.
+        strand.own = (new_number(),)  # It has begun a transaction of its own, but calls in another.
 
 
 def numbers() -> tuple[int, ...]:
@@ -195,13 +195,13 @@ def _current() -> _Strand:
         if strand and strand.thread == threading.get_ident() and not asyncio._get_running_loop():
             strand = None  # A pool's thread has kept it from its last job.
         inherited = strand.inherited + strand.own if strand else ()
-        own = (_new(),) if len(inherited) < _INHERITED_MAX else ()
+        own = (new_number(),) if len(inherited) < _INHERITED_MAX else ()
         strand = _Strand(runner, inherited[: _INHERITED_MAX + _OWN_MAX], own)
         _strand.set(strand)
     return strand
 
 
-def _new() -> int:
+def new_number() -> int:
     return secrets.randbits(64) | 1
 
 

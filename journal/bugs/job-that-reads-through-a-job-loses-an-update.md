@@ -1,0 +1,11 @@
+# Parallel parts of a blocking Python owner lose an update if they read through a pool's job
+
+Found by an independent check. Open.
+
+**How it shows.** Two jobs, or the owner beside one, each read a key by `pool.submit(get).result()` and then write it. Both commit the same value. And a job that looks at a key, awaits a job of its own that changes it, and then changes it too, is vetoed although nothing is parallel.
+
+**Cause.** [Only an owner's jobs inherit numbers](blocking-owner-loses-its-jobs-update.md), and the owner takes a new one only when it calls, not when it submits.
+
+**What was tried.** Nothing was built. To let jobs' jobs inherit is left to try. A new number at each `submit` would veto a sound `pool.map` of which one job looks at a key, another changes it, and the owner then changes it too.
+
+**Test.** `test_jobs_that_read_through_jobs_of_their_own_lose_no_update` is expected to fail.
