@@ -84,11 +84,18 @@ pub(crate) struct Outstanding {
     may_change: bool,
     /// For a token whose issuer compares digests.
     pub received: Option<ReceivedDigest>,
+    /// It has waited for its turn in a retry, so the daemon cannot see that it is a parallel call.
+    has_queued: bool,
     _permit: OwnedSemaphorePermit,
     _turn: Option<OwnedSemaphorePermit>,
 }
 
 impl Outstanding {
+    /// Turns are for single calls, so futures that read and write by two can still lose an update.
+    pub fn tasks(&self) -> Vec<u64> {
+        Vec::from_iter(self.has_queued.then_some(UNNAMED_TASK))
+    }
+
     pub fn note_answer(self, answer: &Notice) {
         // Before the permit is given back, since a commit or a reply may be waiting for that.
         if let Some(Err(abort)) = self.received.as_ref().map(|it| it.compare(answer)) {
@@ -264,7 +271,7 @@ impl Caller {
     ) -> Result<Bytes> {
         let payload = within_limit(request)?;
         let (txn, within, service) = (self.txn, self.within, service.to_owned());
-        self.call_by(|tag| Call { tag, txn, host, service, payload, within, tasks: vec![] }, true)
+        self.call_by(|tag, tasks| Call { tag, txn, host, service, payload, within, tasks }, true)
             .await
     }
 
@@ -274,19 +281,20 @@ impl Caller {
     /// The error is [`Error::Aborted`].
     pub async fn confirm(&self) -> Result<()> {
         let (txn, within) = (self.txn, self.within);
-        let confirm = |tag| Confirm { tag, txn, within };
+        let confirm = |tag, _| Confirm { tag, txn, within };
         self.call_by(confirm, false).await.map(drop)
     }
 
     /// Makes a request that is answered as a call is.
     async fn call_by<R: Into<Request>>(
         &self,
-        request: impl FnOnce(u64) -> R,
+        request: impl FnOnce(u64, Vec<u64>) -> R,
         may_change: bool,
     ) -> Result<Bytes> {
         let returned = async {
             let outstanding = self.permit_for(may_change).await?;
-            let asked = self.link.ask_holding(Some(outstanding), request);
+            let tasks = outstanding.tasks();
+            let asked = self.link.ask_holding(Some(outstanding), |tag| request(tag, tasks));
             let result = asked.await.map_err(Error::before_commit).and_then(Self::result_of);
             if may_change && matches!(result, Err(Error::Rejected(_) | Error::Refused(_))) {
                 let mut progress = lock(&self.progress);
@@ -319,6 +327,7 @@ impl Caller {
             self.recall_abandoned();
         }
         let turn = lock(&self.progress).turn.clone().filter(|_| may_change);
+        let has_queued = turn.as_ref().is_some_and(|it| it.available_permits() == 0);
         let _turn = match turn {
             Some(turn) => {
                 timeout(TURN_WAIT_MAX, turn.acquire_owned()).await.ok().and_then(|it| it.ok())
@@ -333,6 +342,7 @@ impl Caller {
                 progress: self.progress.clone(),
                 may_change,
                 received: None,
+                has_queued,
                 _permit,
                 _turn,
             }),

@@ -90,17 +90,11 @@ impl Caller {
                 secret = [&NO_DIGEST, &secret[NO_DIGEST.len()..]].concat().into();
             }
             let received = permit.received.insert(ReceivedDigest::default()).clone();
-            let (txn, within) = (self.id(), self.within);
+            let (txn, within, tasks) = (self.id(), self.within, permit.tasks());
             let (returned_tag, returned) = self.link.expect(Some(permit));
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
-            let issued = self.link.ask(|tag| Issue {
-                tag,
-                returned_tag,
-                txn,
-                secret,
-                within,
-                tasks: vec![],
-            });
+            let issued =
+                self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within, tasks });
             let mut recalling = Recalling { issuer: self, recall, is_under_way: false };
             let token = match issued.await {
                 Ok(Notice::Issued(issued)) => issued.token,

@@ -107,6 +107,18 @@ async fn futures_whose_reads_overlap_lose_no_update() {
     assert_eq!(error.reason(), Some(Reason::Vetoed));
 }
 
+#[tokio::test]
+async fn futures_whose_reads_overlap_lose_no_update_in_the_retry_of_transact() {
+    let fleet = fleet_with_a_cell().await;
+    let both = async |txn: Caller| {
+        let count_up = async || txn.call(2, "cell", txn.call(1, "up", "peek").await?).await;
+        tokio::try_join!(count_up(), count_up())
+    };
+    let error = fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap_err();
+    assert_eq!(error.reason(), Some(Reason::Vetoed));
+    assert_eq!(fleet.call(2, "cell", "").await, "0");
+}
+
 // Known issue: journal/bugs/parallel-tasks-race-between-their-calls.md
 #[tokio::test]
 #[should_panic(expected = "an update is lost")]
