@@ -20,6 +20,8 @@ Since then all servers of a host share those 4 MiB, which is as much as the log 
 
 A bound in time would need the disks' speed before the records are taken, and one record of 1 MiB is already too much for slower disks.
 
+The simulator met it by chance too, with seed 2199793257783 at d64862be. A diary wrote without waiting for its forces, to segments of 2 KiB on disks of 8 ms, and those were answered up to 7 s later.
+
 ## Tests
 `several_servers_get_no_further_ahead_of_the_disk_than_one` shows what is fixed.
 `a_server_that_writes_faster_than_the_disks_holds_up_no_decision` is expected to fail. It writes straight to the log, with small segments.

@@ -15,3 +15,4 @@ On a disk with a quota the judge counts the numbers' true lengths. The quotas, a
 
 ## Tests
 The seed passes. `a_log_gives_back_the_spares_of_a_shortage_once_it_has_room_and_goes_on` shows that those files do not stay for ever. It needed no fix.
+Seed 2077 failed with the same words at d64862be, with 1.2 MB that were still being cleaned. That was not traced, and it may pass now only because other changes have shifted it.

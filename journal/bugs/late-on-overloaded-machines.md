@@ -9,4 +9,5 @@ Found by the audit and the lab's checker. Open.
 | Three locks on 400 hosts were freed late | [Two were replies that the root held](../one-force-on-vms.md#a-hundred-machines). The history with the third is lost |
 
 ## Tests
-None, since none of them could be made to repeat.
+None, since none of them could be made to repeat. The simulator cannot force them either. It needs a cause to play, and no record of these runs says which process or disk stood still, or for how long.
+The delays that it can play have [their own](slow-hosts-delay-their-cycles.md) [expected failures](decision-waits-behind-a-servers-records.md).

@@ -7,7 +7,18 @@ Six simulated hosts with four replicas share 4,000 packets a second, and half of
 
 ## The cause
 It was not found. Seven changes since 453e84da were switched off, alone and together, and the count moved between 92 and 478. With all seven off it was 414. Without only 1b434dda it was 537, and without that and its two neighbours 446.
-So no one of them explains it, and small shifts of timing decide the count. Whether 453e84da passes with other seeds was not measured. It may be a regression.
+So no one of them explains it, and small shifts of timing decide the count.
+
+A second attempt played seeds 1 to 12 with `sim-load`. These many reached 540 commits:
+
+| packets a second | 0.2.0, with the cut | without | d64862be, with the cut | without |
+| --- | --- | --- | --- | --- |
+| 4,000 | 11 | 11 | 3 | 0 |
+| 5,000 | 12 | 12 | 9 | 12 |
+| 6,000 | 12 | 12 | 12 | 12 |
+
+So it is a regression since 0.2.0, and no matter of one seed. It needs no cut either. Both need 33 packets for a transaction, so the load takes 83% of the narrowest network.
+There the fleet now commits about three quarters of its load and refuses the rest, for as long as it was played. That points to the slow start's rules. Which one is not known.
 
 ## The fix
 None yet.

@@ -19,4 +19,5 @@ Neither was enough alone: in the replicas' test, some hung disks or some slow on
 Beside a hung disk and such a cut, a decision takes 2.2 s, where it took 0.9 s with quick disks.
 
 ## Tests
+On real processes, three runs beside dead guardians then committed everything, and six beside a cut freed their lock within 2.8 s. Disks of over a second beside dead guardians were not tried there.
 `a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding` and `a_slow_disk_beside_two_dead_guardians_deposes_no_ward`.

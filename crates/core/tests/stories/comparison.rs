@@ -264,6 +264,22 @@ fn nobody_waits_two_seconds_for_a_dead_host_whose_guardians_answer() {
     }
 }
 
+// Known issue: journal/bugs/roll-call-waits-for-a-failed-dial.md
+#[test]
+#[should_panic(expected = "its guardians were not asked")]
+fn the_guardians_of_a_dead_host_answer_for_it_although_no_dial_fails() {
+    let mut stage = Stage::with(12, |config| config.placement = Placement::ring(12, 6));
+    commit(&mut stage, &[0, 6]);
+    (0..12).for_each(|host| stage.crash(host));
+    let living = (0..12).filter(|&host| host != 6);
+    stage.lose_power(living.clone());
+    stage.pass_ms(3500);
+    let is_early = living.clone().all(|host| stage.status(host).open);
+    stage.pass_ms(1500);
+    assert!(living.into_iter().all(|host| stage.status(host).open));
+    assert!(is_early, "its guardians were not asked");
+}
+
 #[test]
 fn the_guardians_of_a_dead_witness_show_a_host_its_loss() {
     for mut stage in stages_of_six() {

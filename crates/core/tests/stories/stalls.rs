@@ -224,6 +224,23 @@ fn one_blocker_has_a_silent_callee_deposed_and_those_of_other_hosts_then_hardly_
     assert_eq!(stage.returned(second), Err(Reason::Failure));
 }
 
+// Known issue: journal/bugs/blocker-sometimes-waits-out-the-silence.md
+#[test]
+#[should_panic(expected = "it waits out the silence")]
+fn a_blocker_gives_up_a_silent_callee_whose_guardians_have_missed_one_report() {
+    let mut stage = with_default_patience();
+    let (owner, stores) = (stage.owner(4), [4, 0].map(|host| stage.server(host, "store")));
+    stage.transact(owner, &stores);
+    stage.crash(0);
+    stage.lose(|_, _, it| matches!(it, Message::Suspect(_)));
+    let blocker = block_on_host_0(&mut stage, 4, stores);
+    stage.pass_ms(200);
+    assert!(!stage.lost.is_empty());
+    stage.heal();
+    stage.pass_ms(600);
+    assert!(stage.next(blocker).is_some(), "it waits out the silence");
+}
+
 #[test]
 fn a_blocker_behind_a_cut_link_deposes_no_healthy_callee() {
     let mut stage = with_default_patience();

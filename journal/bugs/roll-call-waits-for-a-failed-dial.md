@@ -1,0 +1,16 @@
+# After a power loss, hosts can wait 3 s for a dead host whose guardians could answer
+
+Found by the simulator, with seed 2199793258157. Open.
+
+## How it showed
+All hosts lost power, one stayed down, and two came back with bad disks. One was still "comparing its log with what other hosts have seen of it" after 5 s. Nothing was lost.
+
+## The cause
+A roll call asks a host's guardians only once that host counts as down. But it sends no ping, so that takes a failed dial, and in this run none was reported. The host first led its group after 2.4 s, and then waited its whole 3 s.
+A real daemon gives a dial up after `patience_ms`. It was not seen on real processes.
+
+## Left to try
+Have the roll call ping each host that has not answered. It changes every simulated power loss, and was found too late to test.
+
+## Tests
+`the_guardians_of_a_dead_host_answer_for_it_although_no_dial_fails` is expected to fail.
