@@ -8,6 +8,8 @@ PostgreSQL lists its own settings, but none of the user's, such as `app.tenant`.
 ## What is fixed
 Take `EXECUTE (TABLE scripts)`, where the script is `SET app.a = 1`. If code runs a statement whose start it does not spell, the proxy now searches the columns of text in the tables that it has read. That costs such a statement two more queries, which were not timed. Tables of over 1 MiB are left out, since a trigger may read one row of a huge one. So are those with row security, those that the client may not read, and rows that the statement has deleted.
 
+An independent check found that a row of mere text could then refuse joined commits. So such a text now counts only if the setting has changed, and no code in reach makes it. The test is `a_row_of_text_that_spells_a_clients_setting_refuses_no_commit`.
+
 ## Why the rest is open
 The script may be `SET app.a = 1` in one history and `SELECT 1` in the other, and be decoded as it runs. No question that lacks the name tells the sessions apart. These were tried on PostgreSQL 15 and 18, as a plain user:
 

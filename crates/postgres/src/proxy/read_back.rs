@@ -69,7 +69,14 @@ impl Session {
         let mut setters = Setter::all(code, statement, binding, strings())?;
         if code.sources.iter().any(|it| may_run_script(it)) {
             let scripts = self.scripts(read, client).await?;
-            setters.extend(scripts.iter().flat_map(|it| Setter::in_script(it)));
+            let is_new = |script: &Setter| {
+                setters.iter().all(|it| {
+                    it.name.as_ref().is_some_and(|it| it != "all") && it.name != script.name
+                })
+            };
+            let new =
+                Vec::from_iter(scripts.iter().flat_map(|it| Setter::in_script(it)).filter(is_new));
+            setters.extend(new);
         }
         let has_computed = setters.iter().any(|it| it.name.is_none());
         let mut names = BTreeSet::from_iter(setters.iter().filter_map(|it| it.name.clone()));
@@ -159,6 +166,7 @@ impl Session {
             // The user's own settings keep their spelling, so one of these would have shown.
             let mut own = setters
                 .iter()
+                .filter(|it| !it.may_be_data)
                 .filter(|it| it.name.as_ref().is_none_or(|it| it == name || it == "all"));
             if !is_set
                 && name.contains('.')

@@ -79,6 +79,7 @@ impl SetConfig {
             is_reset: self.may_be_null,
             value: self.value.clone(),
             is_sure: self.is_sure && values.is_some(),
+            may_be_data: false,
         }
     }
 }
@@ -91,6 +92,8 @@ pub struct Setter {
     pub value: Option<String>,
     /// It has run if its statement has.
     pub is_sure: bool,
+    /// Only a table spells it. It counts only to explain a change that no code does.
+    pub may_be_data: bool,
 }
 
 impl Setter {
@@ -126,6 +129,7 @@ impl Setter {
     pub fn in_script(text: &str) -> impl Iterator<Item = Self> {
         let all = Self::in_source(text, false).into_iter();
         all.filter(|it| it.name.as_ref().is_some_and(|it| it.contains('.')))
+            .map(|it| Self { may_be_data: true, ..it })
     }
 
     /// Unless the source `is_a_start` of a statement, its `SET` may be a piece of an `UPDATE`.
@@ -156,6 +160,7 @@ impl Setter {
                         is_local: Some(is_local),
                         is_reset,
                         is_sure: false,
+                        may_be_data: false,
                     });
                 }
             }

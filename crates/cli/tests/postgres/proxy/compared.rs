@@ -448,6 +448,21 @@ async fn a_script_that_does_not_run_or_is_local_keeps_no_joined_client_from_comm
     expect(&client, &[("SHOW app.a", ""), ("SHOW app.b", "error 42704")]).await;
 }
 
+#[tokio::test]
+async fn a_row_of_text_that_spells_a_clients_setting_refuses_no_commit() {
+    let (fleet, proxy) = Proxy::start().await;
+    let schema = "CREATE TABLE notes AS VALUES ('SET app.a TO DEFAULT'), ('SET app.a = ada')";
+    fleet.alter(schema).await;
+    let client = proxy.connect().await;
+    for own in ["", "SET LOCAL app.a = bob;"] {
+        let call = format!(
+            "SET LOCAL app.a = ada; DO $$DECLARE q text = 'TABLE notes'; BEGIN {own} EXECUTE q; END$$; SELECT 1; COMMIT"
+        );
+        assert_eq!(joined(&*fleet.begin().await, &client, &call).await, Ok("1".into()), "{own}");
+        expect(&client, &[("SHOW app.a", "")]).await;
+    }
+}
+
 // Known issue: journal/bugs/postgres-setting-that-nothing-spells.md
 #[tokio::test]
 #[should_panic(expected = r#"[("SELECT concat(current_setting('app.a', true))", ["", "bob"])]"#)]
