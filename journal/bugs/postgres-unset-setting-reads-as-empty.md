@@ -12,7 +12,7 @@ So the proxy notes the names that each client and each connection has heard. A c
 Nobody reads back what a failed statement has set. So its connection is then asked for the names that it, or any stored function, spells.
 
 ## What it costs
-A client's first transaction needs a new backend if all idle ones have heard a name that it has not. So may every transaction, if clients with different names outnumber the pool, or each connects anew and makes its setting by a query. Clients that set nothing pay nothing. A failed statement that is not keyed costs one more query. None of this was timed.
+A client's first transaction needs a new backend if all idle ones have heard a name that it has not. So may every transaction, if clients with different names outnumber the pool, or each connects anew and makes its setting only in a function or after its first query. An independent check measured a fifth of the requests then: 93 in 4 s, against 470. A first `SELECT set_config(..)` cost as much, so its name now counts before it runs. Clients that set nothing pay nothing. A failed statement that is not keyed costs one more query.
 
 ## What is open
 The calls of one transaction must share its session, to see its writes. So a client reads `''` for a name that an earlier client of that transaction has heard. No other session has that transaction, and to refuse the read would refuse row security to two services that one transaction calls.

@@ -8,14 +8,20 @@ use std::collections::BTreeSet;
 
 use super::{
     client::Client,
-    commands::unsupported,
+    commands::{Command, unsupported},
     session::{Binding, Session, Statement},
     set_config::{Setter, may_run_script},
     variables::{FIXED, Scope},
 };
 use crate::{
-    code::Code, heard::dotted_names, lock, raw::Answer, reach::Reach, report::Report,
-    settings::NAMED, values::literal,
+    code::{Code, names_in},
+    heard::dotted_names,
+    lock,
+    raw::Answer,
+    reach::Reach,
+    report::Report,
+    settings::NAMED,
+    values::literal,
 };
 
 /// The adapter makes these for itself.
@@ -46,6 +52,13 @@ impl Session {
         binding: &Binding,
         client: &mut Client,
     ) -> Result<Answer, Report> {
+        // A client that begins by naming its tenant need not have a new backend.
+        if let Command::Configure(calls) = &statement.command
+            && !names_in(&statement.text).any(|it| it == "current_setting")
+        {
+            let names = calls.iter().filter_map(|it| it.sure_name(&binding.values));
+            names.for_each(|it| self.variables.heard.add(&it));
+        }
         let done = self.run(statement, binding, client).await?;
         if let Some(code) = &done.code {
             Box::pin(self.read_back((code, &done.touched.read), statement, binding, client))

@@ -69,6 +69,15 @@ impl SetConfig {
         calls
     }
 
+    /// Its setting's name, if it is sure to run, and PostgreSQL to accept that.
+    pub fn sure_name(&self, values: &[Parameter]) -> Option<String> {
+        let is_word = |it: &str| {
+            it.starts_with(|it: char| it.is_ascii_alphabetic())
+                && it.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
+        };
+        self.setter(Some(values)).name.filter(|it| self.is_sure && it.split('.').all(is_word))
+    }
+
     /// A function's parameters have no `values`.
     fn setter(&self, values: Option<&[Parameter]>) -> Setter {
         let is_known = |it: &&Operand| values.is_some() || matches!(it, Operand::Constant(_));

@@ -548,6 +548,10 @@ async fn clients_that_make_a_setting_in_every_transaction_keep_their_backends() 
         let text = format!("SELECT pg_backend_pid(), set_config('{name}', 'ada', true)");
         pids.insert(ask(client, &text).await);
     }
+    for _ in 0..20 {
+        let text = "SELECT pg_backend_pid(), set_config('app.a', 'ada', true)";
+        pids.insert(ask(&proxy.connect().await, text).await);
+    }
     assert!(pids.len() < 15, "{pids:?}");
     // Those that no client can use are closed. The adapter has a few of its own beside the pool's 16.
     for name in 0..40 {
