@@ -31,6 +31,7 @@ struct Event {
     read: Reach,
     written: Reach,
     columns: Columns,
+    overwritten: Columns,
 }
 
 /// A write whose values may come from an earlier call.
@@ -66,11 +67,12 @@ impl Races {
                 .filter(|it| it.read.overlaps(&written) || it.written.shares_key(&written))
                 .partition(|it| it.call.call_number().is_some_and(|it| own.contains(&it)));
             let is_blind = !own.iter().any(|it| it.read.overlaps(&written));
-            Overwrite { call, rows: &written, columns: overwritten, is_blind }.check(&others)?;
+            Overwrite { call, rows: &written, columns: overwritten.clone(), is_blind }
+                .check(&others)?;
         }
         if !read.is_empty() || !written.is_empty() && !self.0.is_empty() {
             self.0.drain(..self.0.len().saturating_sub(EVENTS_MAX));
-            self.0.push_back(Event { call: call.clone(), read, written, columns });
+            self.0.push_back(Event { call: call.clone(), read, written, columns, overwritten });
         }
         Ok(())
     }
@@ -102,6 +104,13 @@ impl Overwrite<'_> {
             }
     }
 
+    /// Whether both overwrite a column that they name. One task often inserts a row and then sets it, or deletes it last.
+    fn is_like(&self, event: &Event) -> bool {
+        let both = self.columns.as_ref().zip(event.overwritten.as_ref());
+        event.written.shares_key(self.rows)
+            && both.is_some_and(|(ours, theirs)| !ours.is_disjoint(theirs))
+    }
+
     /// Whether another has written the row since this handler or task last read it. Once it has made use of that read,
     /// it may go on with calls that each read and write by themselves.
     fn is_outdated_for(&self, origin: u64, events: &[&Event]) -> bool {
@@ -127,7 +136,7 @@ impl Overwrite<'_> {
             let number = event.call.call_number();
             if event.written.shares_key(self.rows) && !readers.is_empty() {
                 break;
-            } else if self.clashes_with(event) {
+            } else if self.is_like(event) {
                 writers.push(number);
             } else if writers.is_empty() && event.read.overlaps(self.rows) {
                 return false;
@@ -162,17 +171,44 @@ fn columns_of(query: Query<'_>) -> (Columns, Columns) {
     for assignment in clause.split(|&(it, is_outer)| is_outer && it.is(",")) {
         let Some(at) = assignment.iter().position(|it| it.0.is("=")) else { continue };
         let is_name = |it: &Lexeme| matches!(it.kind, Kind::Word | Kind::QuotedName);
+        let value = Vec::from_iter(assignment[at..].iter().map(|it| it.0));
         for column in assignment[..at].iter().map(|it| it.0).filter(is_name) {
-            let is_old_value = |it: &[(Lexeme, bool)]| {
-                it[2].0.name() == column.name() && it[0].0.name() != "excluded"
-            };
             all.insert(column.name().into_owned());
-            if !assignment[at - 1..].windows(3).any(is_old_value) {
+            if may_come_from_client(&value) && !rests_on(column, &value) {
                 overwritten.insert(column.name().into_owned());
             }
         }
     }
     (query.begins_with(&["update"]).then_some(all), Some(overwritten))
+}
+
+/// PostgreSQL works out some values by itself, such as the time.
+fn may_come_from_client(value: &[Lexeme]) -> bool {
+    let is_constant = |it: &Lexeme| {
+        it.kind == Kind::String
+            || it.source.as_bytes()[0].is_ascii_digit()
+            || ["true", "false", "null"].iter().any(|word| it.is(word))
+    };
+    let is_time = |it: &Lexeme| {
+        ["now", "current_timestamp", "clock_timestamp"].iter().any(|word| it.is(word))
+    };
+    value.iter().any(|it| it.kind == Kind::Parameter || it.is("excluded"))
+        || value.iter().any(is_constant) && !value.iter().any(is_time)
+}
+
+/// Whether a value, from its `=` on, uses the column's old one. Merely to fall back on that does not count.
+fn rests_on(column: Lexeme, value: &[Lexeme]) -> bool {
+    let has_coalesce = value.get(1).is_some_and(|it| it.is("coalesce"));
+    (1..value.len()).filter(|&at| value[at].name() == column.name()).any(|at| {
+        let start = if value[at - 1].is(".") && at > 2 { at - 2 } else { at };
+        let (before, after) = (value[start - 1], value.get(at + 1));
+        let is_fallback = match after {
+            Some(it) if it.is("end") => before.is("else"),
+            Some(it) if it.is(")") => has_coalesce && before.is(",") && at + 2 == value.len(),
+            _ => false,
+        };
+        value[start].name() != "excluded" && !is_fallback
+    })
 }
 
 #[test]
@@ -183,6 +219,9 @@ fn only_a_value_that_ignores_the_old_one_overwrites_it() {
         ("INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET n = excluded.n", "*", "n"),
         ("INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET n = t.n + excluded.n", "*", ""),
         ("INSERT INTO t VALUES (1)", "*", ""),
+        ("UPDATE t SET a = now(), b = DEFAULT, c = timezone('utc', now()), d = $1", "a b c d", "d"),
+        ("UPDATE t SET a = coalesce($1, a), b = coalesce(b, 0) + 1", "a b", "a"),
+        ("UPDATE t SET a = CASE WHEN b THEN 1 ELSE t.a END, b = f(1, b)", "a b", "a"),
         ("DELETE FROM t", "*", "*"),
     ] {
         let list = |it: Columns| it.map_or("*".into(), |it| Vec::from_iter(it).join(" "));

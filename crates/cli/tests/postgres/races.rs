@@ -37,7 +37,7 @@ impl Server for Relay {
 impl Relay {
     async fn start() -> (Fleet, Self) {
         let (fleet, relay) = (Fleet::start(2).await, Self::default());
-        fleet.alter("ALTER TABLE cells ADD note bigint").await;
+        fleet.alter("ALTER TABLE cells ADD note bigint, ADD at timestamptz").await;
         let (socket, server) = (fleet.cluster.socket(3), relay.clone());
         let start = move |_| std::future::ready(Ok(server.clone()));
         tokio::spawn(serve(socket, "relay", Style::Stateless, start));
@@ -63,7 +63,9 @@ async fn parallel_handlers_that_overwrite_what_the_other_has_written_are_vetoed(
         (scan, [SET; 2], true),
         (scan, [upsert; 2], true),
         (row, [&*format!("{row};{SET}"); 2], true),
+        (row, ["UPDATE cells SET n = coalesce($, n) WHERE id = 0"; 2], true),
         (row, [&*bump(0); 2], false),
+        (row, ["UPDATE cells SET n = n + 1, at = now() WHERE id = 0"; 2], false),
         (row, [&*format!("{row}\n{SET}\n{SET}"); 2], false),
         (row, [SET, "UPDATE cells SET note = $ WHERE id = 0"], false),
         (scan, [SET, "UPDATE cells SET n = $ WHERE id = 1"], false),
@@ -105,6 +107,16 @@ async fn futures_whose_reads_of_a_row_overlap_lose_no_update() {
     }
     tokio::try_join!(sql(&txn, 1, row), sql(&txn, 1, row)).unwrap();
     for call in [set, row, set] {
+        sql(&txn, 1, call).await.unwrap();
+    }
+    // It may also insert the row that both have missed, set it, and delete it.
+    let absent = &*get(99);
+    tokio::try_join!(sql(&txn, 1, absent), sql(&txn, 1, absent)).unwrap();
+    for call in [
+        "INSERT INTO cells VALUES (99, 0)",
+        "UPDATE cells SET n = 1 WHERE id = 99",
+        "DELETE FROM cells WHERE id = 99",
+    ] {
         sql(&txn, 1, call).await.unwrap();
     }
 }
