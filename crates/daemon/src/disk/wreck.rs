@@ -120,6 +120,10 @@ mod tests {
                     }
                 }
                 wreck.watch(now, &mut host);
+                // This clock must not outrun that thread.
+                while wreck.looking.as_ref().is_some_and(|it| !it.is_done()) {
+                    std::thread::yield_now();
+                }
             }
             assert!(host.replicas().is_caught_up());
             assert_eq!(wreck.is_being_cleared, !is_refounded);
