@@ -264,8 +264,9 @@ impl<'a> Status<'a> {
         if can_reopen && self.hosts.len() < 2 * down + 2 {
             writeln!(
                 out,
-                "If the missing hosts stay down, turn their machines off, and run `amalgam fleet replace N \
-                 --old-machine-is-off` for each. Too few hosts answer to reopen a log without them."
+                "If the missing hosts stay down, run `amalgam fleet replace N --old-machine-is-off` for \
+                 each, since too few hosts answer to reopen a log without them. The missing machines \
+                 must be off, and are shut out."
             )?;
         } else if can_reopen {
             let groups = text::hosts(risky.iter().filter(|it| it.can_reopen).map(|it| it.group));
