@@ -427,6 +427,41 @@ fn a_service_that_has_begun_empty_outranks_the_copy_of_a_removed_host() {
 }
 
 #[test]
+fn a_former_standby_that_is_silent_after_the_last_resort_takes_no_later_commit_back() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    let service = |args: &str| run(directory, &format!("service {args} --dir ."));
+    // Hosts 1 and 3 keep their copies, since their processes end. That of host 1 does not list host 3.
+    let first = start_store(&cluster, 1, "shelf");
+    ask(&cluster, 1, "shelf", "tea=first");
+    service("add quay --is shelf@1 --standby 7");
+    let second = start_store(&cluster, 7, "shelf");
+    drop(first);
+    await_server(&cluster, 7, "shelf", true);
+    service("add quay --is shelf@7 --standby 1,3");
+    let third = start_store(&cluster, 3, "shelf");
+    [3, 7, 3].into_iter().for_each(|to| _ = service(&format!("move quay --to {to}")));
+    drop(third);
+    await_server(&cluster, 7, "shelf", true);
+    service("add quay --is shelf@7 --standby 1");
+    drop(second);
+    lose_second_copyset(&cluster);
+
+    let _again = cluster.during(Fault::Pause, &[3], || {
+        let again = start_store(&cluster, 1, "shelf");
+        await_server(&cluster, 1, "shelf", true);
+        again
+    });
+    ask(&cluster, 1, "shelf", "tea=new");
+    // It is listed as running only where the newest copy is.
+    wait_until(|| amalgam(directory, &["service", "list", "--dir", "."]).0);
+    for _ in 0..3 {
+        cluster.during(Fault::Kill, &[1], || ());
+        assert_eq!(ask(&cluster, 1, "shelf", "tea"), "new");
+    }
+}
+
+#[test]
 fn consent_to_one_loss_of_a_service_does_not_cover_the_next() {
     let cluster = Fixture::plain(8);
     let directory = cluster.directory();

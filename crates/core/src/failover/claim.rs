@@ -269,7 +269,15 @@ impl Candidate {
             return self.give_up(cx);
         }
         // A log that has lost its end may have lost a change of the list, and then only the map leads to the newest copy.
-        let wanted = service_of(cx, &self.server).into_iter().flat_map(|it| &it.candidates);
+        let wanted = service_of(cx, &self.server).into_iter().flat_map(|it| {
+            // If that list was lost too, a former standby may have the newest copy that is left.
+            let has_lost_a_log = it.given_up_after.or(it.outdated).is_some()
+                || it
+                    .hosts
+                    .iter()
+                    .any(|&host| cx.replicas.was_refounded_since(host, it.given_up_at));
+            if has_lost_a_log { &it.hosts } else { &it.candidates }
+        });
         groups.extend(wanted.filter(|&it| !claim.answers.contains_key(it) && is_member(cx, *it)));
         let has_enough = groups.is_empty()
             || planted!("claim-hears-a-majority") && groups.len() < claim.answers.len();
@@ -591,5 +599,5 @@ impl Candidate {
 /// keep a copy with a higher number than any that is `known`.
 fn first_number(service: &Service, known: u64) -> u64 {
     let leap = service.given_up_after.map_or(1, |_| (service.given_up_at + 1) << 32);
-    known.max(service.outdated.unwrap_or(0)).saturating_add(leap)
+    known.max(service.given_up_after.max(service.outdated).unwrap_or(0)).saturating_add(leap)
 }
