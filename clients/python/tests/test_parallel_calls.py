@@ -5,6 +5,7 @@ import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from multiprocessing.pool import ThreadPool
 
 import pytest
 from helpers import once_async, storing
@@ -368,6 +369,19 @@ async def test_the_retry_of_a_blocking_owner_loses_no_update_of_a_thread_beside_
     with pytest.raises(Vetoed, match="one after the other"):
         await transact_blocking(cluster, lambda tx: next(tries)(tx))
     assert next(tries, None) is None
+
+
+async def test_the_retry_lets_a_blocking_owner_look_before_it_starts_its_threads(cluster, owner):
+    waits = iter([threading.Barrier(2).wait, lambda: None])
+
+    def work(tx):
+        tx.call(2, "cell", "")
+        with ThreadPool(2) as pool:
+            pool.starmap(count, [(tx, next(waits))] * 2)
+        tx.call(2, "cell", "5")
+
+    await transact_blocking(cluster, work)
+    assert await once_async(owner, 2, "cell", "") == "5"
 
 
 # Known issue: journal/bugs/job-that-reads-through-a-job-loses-an-update.md

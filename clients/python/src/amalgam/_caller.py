@@ -167,9 +167,8 @@ class AsyncCaller:
         if is_own := _strands.principal() in (None, self._blocking_owner):
             self._last_task = numbers
         starters = _strands.numbers_at_submission(self._blocking_owner)
-        if self._one_by_one and self._blocking_owner and (is_own or starters is not None):
-            # Turns hide the overlap that has shown the race, so such a thread now is a rival.
-            numbers += (self._one_by_one.owners_number,)
+        if self._one_by_one and self._blocking_owner:
+            numbers += self._one_by_one.owners_numbers(is_own, is_its_job=starters is not None)
         return list(dict.fromkeys((self._last_task if starters is None else starters) + numbers))
 
     @must_start

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -43,7 +44,20 @@ class OneByOne:
         self._callers: dict[object, Callable[[], bool]] = {}
         self._queue = asyncio.Lock()
         self._lets_children_go_first = True
-        self.owners_number = _strands.new_number()
+        self._owners_number = _strands.new_number()
+        #: Those that were alive at some call of a blocking owner.
+        self._threads_beside: set[threading.Thread] = set()
+
+    def owners_numbers(self, is_owner: bool, is_its_job: bool) -> tuple[int, ...]:
+        """Turns hide the overlap that has shown a race. So whoever may run beside an owner that
+        blocks lacks its number."""
+        if is_owner:
+            self._threads_beside.update(threading.enumerate())
+        caller = _strands.principal()
+        is_later_thread = isinstance(caller, int) and not any(
+            it.ident == caller and it.is_alive() for it in self._threads_beside
+        )
+        return (self._owners_number,) if is_owner or is_its_job or is_later_thread else ()
 
     async def await_turn(self, root: _Task | None, task: _Task, blocking_owner: object) -> None:
         await self._await_children()
