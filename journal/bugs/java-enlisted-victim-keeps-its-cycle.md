@@ -6,8 +6,10 @@ Found by an independent check. Fixed.
 
 **Cause.** Only its owner's thread rolls an enlisted branch back, and that thread was in the statement.
 
-**Fix.** The look that sees such a wait cancels its statement once its transaction has aborted. It names that very statement, so a later one on the same connection is safe. The program gets the driver's error, and `transact` tries again.
+**Fix.** The look that sees such a wait cancels its statement once its transaction has aborted, if somebody waits for its rows or it has enlisted another resource. It names that very statement, so a later one on the same connection is safe. The program gets the driver's error, and `transact` tries again.
+
+**What went wrong at first.** Every victim was cancelled, so one that used to hear `deadlock` at its commit got the driver's error instead. `cycleThroughEnlistedConnectionsIsBroken` then failed now and then.
 
 **Cost.** None unless a transaction aborts in such a wait. In MariaDB, recovery's user must be the connection's, or have `CONNECTION ADMIN`. Otherwise a warning is logged, and the wait lasts as before.
 
-**Test.** `victimThatWaitsInTheDatabaseFreesItsRows`.
+**Tests.** `victimThatWaitsInTheDatabaseFreesItsRows` and `victimThatHoldsUpNobodyInTheDatabaseHearsItsReason`.

@@ -3,6 +3,7 @@ import static org.junit.Assert.assertFalse;
 import static org.junit.Assert.assertThrows;
 
 import amalgam.AbortedException;
+import amalgam.Amalgam;
 import amalgam.Resource;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -344,6 +345,33 @@ public class EnlistedTest extends PostgresFixture {
       var lock = database instanceof MariaDbDataSource ? update : "LOCK " + cell;
       assertEquals("DEADLOCK committed", cycle(() -> branch(database, lock), () -> store("add")));
     }
+  }
+
+  @Test
+  public void victimThatHoldsUpNobodyInTheDatabaseHearsItsReason() throws Exception {
+    var database = register(postgres(url));
+    manager.setTransactionTimeout(60);
+    manager.begin();
+    branch(database, "LOCK " + cell);
+    final var victim = once(20, () -> store("add") + branch(database, "LOCK " + cell));
+    Rig.eventually(() -> !outside("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+    store("add");
+    // A needless cancel would have come by then.
+    Thread.sleep(1000);
+    manager.commit();
+    assertEquals("DEADLOCK", result(victim));
+  }
+
+  /** Open: journal/bugs/java-enlisted-deadlock-is-not-retried.md. */
+  @Test
+  public void expectedToFailDatabasesOwnDeadlockIsRetried() throws Exception {
+    var database = register(Rig.mariadb());
+    var tries = new AtomicInteger();
+    var deadlock = "SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213";
+    Amalgam.Work<?, Exception> work =
+        txn -> branch(database, tries.incrementAndGet() == 1 ? deadlock : "DO 1");
+    var error = assertThrows("it should commit", SQLException.class, () -> amalgam.transact(work));
+    assertEquals("40001", error.getSQLState());
   }
 
   @Test

@@ -351,6 +351,10 @@ public final class AmalgamTransaction implements Transaction {
     return isInterrupted;
   }
 
+  boolean hasEnlistedBeyond(Resource resource) {
+    return enlisted.stream().anyMatch(branch -> branch.resource != resource);
+  }
+
   void abortWaitForItself(String lock) {
     List<String> names = pooled.stream().map(branch -> branch.resource.name).toList();
     String detail = "its thread waits for " + lock + ", which it holds through one of " + names;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -80,13 +81,22 @@ final class EnlistedWaits {
         continue;
       }
       AmalgamTransaction transaction = resource.transactions.get(waiter.txn());
-      if (transaction != null && transaction.isInterrupted()) {
+      if (transaction != null
+          && transaction.isInterrupted()
+          && (isAwaited(waiter, members, edges) || transaction.hasEnlistedBeyond(resource))) {
         cancel(edge.waiter(), statements.remove(edge.waiter()), session);
       } else {
         waits.addAll(List.of(waiter.txn(), statement, edge.lock(), blocker.txn()));
       }
     }
     return waits;
+  }
+
+  /** A victim that holds up nobody is left to finish its statement, and then hears its reason. */
+  private static boolean isAwaited(Member victim, Map<Long, Member> members, Set<Edge> edges) {
+    return edges.stream()
+        .map(edge -> members.get(edge.blocker()))
+        .anyMatch(blocker -> blocker != null && blocker.txn().equals(victim.txn()));
   }
 
   private void cancel(long waiter, String statement, Session lookout) {
