@@ -31,7 +31,6 @@ struct Event {
     read: Reach,
     written: Reach,
     columns: Columns,
-    overwritten: Columns,
 }
 
 /// A write whose values may come from an earlier call.
@@ -67,12 +66,11 @@ impl Races {
                 .filter(|it| it.read.overlaps(&written) || it.written.shares_key(&written))
                 .partition(|it| it.call.call_number().is_some_and(|it| own.contains(&it)));
             let is_blind = !own.iter().any(|it| it.read.overlaps(&written));
-            Overwrite { call, rows: &written, columns: overwritten.clone(), is_blind }
-                .check(&others)?;
+            Overwrite { call, rows: &written, columns: overwritten, is_blind }.check(&others)?;
         }
         if !read.is_empty() || !written.is_empty() && !self.0.is_empty() {
             self.0.drain(..self.0.len().saturating_sub(EVENTS_MAX));
-            self.0.push_back(Event { call: call.clone(), read, written, columns, overwritten });
+            self.0.push_back(Event { call: call.clone(), read, written, columns });
         }
         Ok(())
     }
@@ -81,18 +79,12 @@ impl Races {
 impl Overwrite<'_> {
     /// `events` are those of other calls at its rows, from the latest back.
     fn check(&self, events: &[&Event]) -> Result<(), Trouble> {
-        let why = if self.call.origins().any(|it| self.is_outdated_for(it, events)) {
-            format!(
-                "{RACE} between another's read and its write of that row: make such calls one after the other"
-            )
-        } else if self.is_blind && self.has_twin(events) {
-            // A retry whose calls go one by one would make them in the same order, and hide that.
-            "two of its calls have read a row side by side, and two others have each overwritten it. Read and \
-             write it in one call, or read it again in between"
-                .into()
-        } else {
+        if !self.call.origins().any(|it| self.is_outdated_for(it, events)) {
             return Ok(());
-        };
+        }
+        let why = format!(
+            "{RACE} between another's read and its write of that row: make such calls one after the other"
+        );
         Err(Trouble::Refused(Reason::Vetoed, why))
     }
 
@@ -102,13 +94,6 @@ impl Overwrite<'_> {
                 (Some(ours), Some(theirs)) => !ours.is_disjoint(theirs),
                 (ours, _) => ours.as_ref().is_none_or(|it| !it.is_empty()),
             }
-    }
-
-    /// Whether both overwrite a column that they name. One task often inserts a row and then sets it, or deletes it last.
-    fn is_like(&self, event: &Event) -> bool {
-        let both = self.columns.as_ref().zip(event.overwritten.as_ref());
-        event.written.shares_key(self.rows)
-            && both.is_some_and(|(ours, theirs)| !ours.is_disjoint(theirs))
     }
 
     /// Whether another has written the row since this handler or task last read it. Once it has made use of that read,
@@ -126,31 +111,6 @@ impl Overwrite<'_> {
             }
         }
         false
-    }
-
-    /// Tasks without numbers show only by calls that overlap. Two have read the same value, and one has changed it.
-    fn has_twin(&self, events: &[&Event]) -> bool {
-        let events = events.iter().filter(|it| it.call.origins().eq(self.call.origins()));
-        let (mut writers, mut readers) = (Vec::new(), Vec::<&Caller>::new());
-        for event in events {
-            let number = event.call.call_number();
-            if event.written.shares_key(self.rows) && !readers.is_empty() {
-                break;
-            } else if self.is_like(event) {
-                writers.push(number);
-            } else if writers.is_empty() && event.read.overlaps(self.rows) {
-                return false;
-            } else if event.read.shares_key(self.rows)
-                && !writers.contains(&number)
-                && readers.iter().all(|it| it.call_number() != number)
-            {
-                readers.push(&event.call);
-            }
-        }
-        // All calls of a handler that runs beside another have that mark, even if it makes them in turn.
-        let marked = readers.iter().filter(|it| it.is_beside_another()).count();
-        let is_inherited = marked == readers.len() && self.call.origins().next().is_some();
-        readers.len() > 1 && marked > 0 && !is_inherited
     }
 }
 

@@ -197,11 +197,6 @@ impl Caller {
         self.origins.iter().flat_map(|it| it.iter().copied()).filter(|&it| it != UNNAMED_TASK)
     }
 
-    /// For a handler: whether its call, or one that has led to it, was made while its caller had another outstanding.
-    pub fn is_beside_another(&self) -> bool {
-        self.origins.as_ref().is_some_and(|it| it.contains(&UNNAMED_TASK))
-    }
-
     /// When its first try began, in microseconds. The youngest in a deadlock is the victim.
     pub fn age(&self) -> u64 {
         self.age
