@@ -975,8 +975,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A MariaDB or PostgreSQL connection that a Java program enlists itself can lose a commit, and its database is used on](java-enlisted-database-is-not-watched.md) | fixed |
 |  | [The receipts of enlisted MariaDB connections abort transactions beside a dump, and all with a statement binlog](java-enlisted-receipts-abort-sound-work.md) | fixed |
 |  | [A PostgreSQL table with the commits of enlisted connections is served after a restore of that table alone](java-enlisted-restored-table-is-served.md) | fixed |
-|  | [A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run](java-hidden-search-takes-anothers-place.md) | **open** |
-|  | [A Java transaction can see half of a commit if the proxy writes its table through a function in C that borrows another's rights](java-pool-cannot-read-functions-in-c.md) | **open** |
+|  | [A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run](java-hidden-search-takes-anothers-place.md) | fixed |
+|  | [A Java transaction can see half of a commit if the proxy writes its table through a function in C that borrows another's rights](java-pool-cannot-read-functions-in-c.md) | fixed |
 |  | [A Java pool takes a restore for its program's migration, or the reverse](java-pool-mistakes-who-replaced-a-table.md) | fixed |
 |  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | **open** |
 |  | [A Java pool serves a PostgreSQL table that was restored alone, without its later commits](java-replaced-postgres-table-is-served.md) | fixed |
@@ -1031,7 +1031,45 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [The group of an added host never opens if its guardians heard the founder too early](founder-is-asked-only-once.md) | fixed |
 |  | [A large service fails over late if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | **open** |
 |  | [Six hosts on a narrow network still carry less than their load 23 s after a cut](small-fleet-recovers-slowly-from-a-full-network.md) | **open** |
-|  | [Four fixed seeds of the simulator fail, two by calling a veto a failure](seeds-that-fail.md) | **open** |
+|  | [Four fixed seeds of the simulator fail, two by calling a veto a failure](seeds-that-fail.md) | fixed |
+|  | [An added host that had run without opening never opened after a second `fleet add`](added-again-after-a-short-run-never-opens.md) | fixed |
+|  | [A backup took an added host with commits for one that had never run](backup-takes-a-host-with-commits-for-unborn.md) | fixed |
+|  | [A transaction that blocks others sometimes waits a whole second for a silent host](blocker-sometimes-waits-out-the-silence.md) | **open** |
+|  | [A blocking Python owner loses the update of a pool's job that runs beside it](blocking-owner-loses-its-jobs-update.md) | fixed |
+|  | [On Python 3.14, a transaction commits without a rejected call behind a cancelled `shield`](cancelled-shield-hides-a-rejection.md) | fixed |
+|  | [A Python task that fans out five calls between its read and its write loses a parallel update](fan-out-hides-a-lost-update.md) | fixed |
+|  | [A host that was back from an outage could be called overloaded](host-that-is-back-passes-for-overloaded.md) | fixed |
+|  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | **open** |
+|  | [`transact` does not try again after the database's own deadlock on a connection that a Java program enlists itself](java-enlisted-deadlock-is-not-retried.md) | **open** |
+|  | [On an enlisted PostgreSQL connection with autocommit off, a commit is acknowledged before it is applied, and the next transaction misses it](java-enlisted-postgres-without-autocommit.md) | fixed |
+|  | [Reads on a connection that a Java program enlists itself can see half of a commit, and in PostgreSQL miss an acknowledged one](java-enlisted-reads-are-not-guarded.md) | **open** |
+|  | [A deadlock's victim that waits in the database on an enlisted connection keeps its rows until a deadline](java-enlisted-victim-keeps-its-cycle.md) | fixed |
+|  | [A Java transaction can see half of a commit if the proxy writes its table through a function that a default, check, policy or view calls for a definer](java-pool-misses-a-write-by-a-default.md) | fixed |
+|  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | **open** |
+|  | [Half of an enlisted PostgreSQL branch commits if the program asks its XAConnection for a second handle](java-second-handle-rolls-back-an-enlisted-branch.md) | fixed |
+|  | [A Java program's own `ROLLBACK` or `COMMIT` in SQL splits a branch on a PostgreSQL connection that it has enlisted itself](java-sql-ends-an-enlisted-branch.md) | **open** |
+|  | [The word "execute" in a trigger of a cascading child table vetoes every Java transaction](java-word-in-a-trigger-vetoes-every-table.md) | fixed |
+|  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's XAResource or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | **open** |
+|  | [Parallel parts of a blocking Python owner lose an update if they read through a pool's job](job-that-reads-through-a-job-loses-an-update.md) | **open** |
+|  | [The simulator said that a nearly full disk keeps too much](judge-undercounts-long-numbers.md) | fixed |
+|  | [After the last resort, a named service that had never moved opened empty by itself](last-resort-opens-a-service-empty.md) | fixed |
+|  | [After the last resort, a named service can open by itself with an older copy](last-resort-serves-a-superseded-copy.md) | **open** |
+|  | [A Python handler's harmless timer can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | **open** |
+|  | [A service that had outgrown its disk refused all writes, and did not fail over](nearly-full-disk-never-fails-over.md) | fixed |
+|  | [A Python task that opens a transaction of its own loses a parallel update in the one that started it](own-transaction-hides-a-lost-update.md) | fixed |
+|  | [A Python owner beside its own task, and greenlets, are vetoed even under `transact`](owner-and-child-are-vetoed-for-good.md) | fixed |
+|  | [Once a named service had begun empty, a removed host's old copy outranked the new one](removed-hosts-copy-outranks-the-new-one.md) | fixed |
+|  | [A standby with too low a `log_mib` takes over after its own restart, and refuses all writes](restarted-standby-forgets-the-higher-limit.md) | **open** |
+|  | [The retry of Rust's `transact` commits the lost update that its first try was vetoed for](retry-commits-the-race-of-futures.md) | fixed |
+|  | [The retry of a blocking Python owner commits the lost update of its one greenlet or thread](retry-loses-the-update-of-an-owners-greenlet.md) | fixed |
+|  | [After a power loss, hosts can wait 3 s for a dead host whose guardians could answer](roll-call-waits-for-a-failed-dial.md) | **open** |
+|  | [After the last resort, a named service lost its new commits at its next restart](service-goes-back-to-a-former-standbys-copy.md) | fixed |
+|  | [Python tasks that take over a second between their calls are vetoed even under `transact`](slow-parts-race-again-in-the-retry.md) | **open** |
+|  | [In a fleet of five, `status` and the manual advised a `fleet reopen` that is refused](small-fleet-is-told-to-reopen.md) | fixed |
+|  | [A service that kept dying on two hosts never reached its sound standby](two-bad-hosts-starve-a-sound-standby.md) | fixed |
+|  | [Under uvloop, a Python handler that calls `call_later(0, ..)` is vetoed](uvloop-timer-that-is-due-is-vetoed.md) | fixed |
+|  | [A veto in a deep tree of calls is reported as `failure` on busy hosts, and so retried](veto-climbs-a-deep-tree-too-slowly.md) | fixed |
+|  | [A ward that had made way deposed every successor, and one slow disk could make it give way](ward-that-made-way-deposes-every-successor.md) | fixed |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
