@@ -730,10 +730,7 @@ fn a_service_that_keeps_dying_on_two_hosts_reaches_the_third() {
     }
 }
 
-#[test]
-fn a_service_whose_disk_stays_full_fails_over() {
-    let mut play = Play::new();
-    let txn = play.commit_at(4);
+fn fill_first_disk(play: &mut Play) {
     let hog = play.stage.server(4, "hog");
     play.stage.resize_disk(4, 0);
     for lsn in 0..100 {
@@ -745,6 +742,36 @@ fn a_service_whose_disk_stays_full_fails_over() {
         play.stage.pass_ms(10);
         while play.stage.next(hog).is_some() {}
     }
+}
+
+// Known issue: journal/bugs/full-service-yields-to-a-standby-without-room.md
+#[test]
+#[should_panic(expected = "it was closed in vain")]
+fn a_service_whose_disk_stays_full_is_not_closed_for_standbys_without_room() {
+    let mut play = Play::new();
+    [8, 12].into_iter().for_each(|host| play.stage.host(host).allow_log_bytes(100_000));
+    let store = play.stores[&4];
+    let first = play.stage.records(store).len() as u64;
+    for lsn in first..first + 50 {
+        play.stage.ask(store, Write { lsn, txn: None, data: vec![7; 10_000].into() });
+    }
+    play.stage.ask(store, Force::default());
+    play.stage.pass_ms(3000);
+    for host in [8, 12] {
+        let obstacle = play.stage.host(host).service_states().remove(0).obstacle;
+        assert!(obstacle.is_some_and(|it| it.contains("no room")));
+    }
+    fill_first_disk(&mut play);
+    play.stage.pass_ms(10_000);
+    let mut notices = std::iter::from_fn(|| play.stage.next(store));
+    assert!(!notices.any(|it| matches!(it, Notice::Refused(_))), "it was closed in vain");
+}
+
+#[test]
+fn a_service_whose_disk_stays_full_fails_over() {
+    let mut play = Play::new();
+    let txn = play.commit_at(4);
+    fill_first_disk(&mut play);
     play.stage.pass_ms(4000);
     assert_eq!(play.serving(), [4]);
     assert_eq!(play.open(8), [txn]);
