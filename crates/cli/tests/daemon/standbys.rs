@@ -404,9 +404,12 @@ fn a_superseded_copy_stays_closed_after_the_last_resort() {
     let cluster = Fixture::plain(8);
     let _stopped = leave_a_copy_on_host_1(&cluster);
     lose_second_copyset(&cluster);
-    let list = || amalgam(cluster.directory(), &["service", "list", "--dir", "."]);
-    wait_until(|| list().0 || list().1.contains("--accept-data-loss"));
-    assert!(!list().0, "it has opened with a superseded copy");
+    let is_open = eventually(|| {
+        let (is_open, said) = amalgam(cluster.directory(), &["service", "list", "--dir", "."]);
+        ensure!(is_open || said.contains("--accept-data-loss"), "{said}");
+        Ok(is_open)
+    });
+    assert!(!is_open, "it has opened with a superseded copy");
 }
 
 #[test]
