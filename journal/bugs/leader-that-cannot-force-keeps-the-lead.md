@@ -1,6 +1,6 @@
 # A birth host that can poll a majority, but not force on one, keeps the lead
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes. Open.
 
 ## How it showed
 Of six replicas one disk hung, and the ward was cut from two guardians. A commit stayed undecided, with its locks, for as long as that lasted, although four sound guardians reached each other.
@@ -8,11 +8,10 @@ Of six replicas one disk hung, and the ward was cut from two guardians. A commit
 ## The cause
 A leader showed that it was in charge by a poll, which needs no disk. So the guardians' doubt was dispelled each time.
 
-## The fix
-A leader leaves probes unanswered once its next entry has waited for [two seconds](ward-that-made-way-deposes-every-successor.md), if the followers that it cannot reach would complete the quorum. Slow disks alone depose nobody, since no other leader would do better.
-
-## What it costs
-Nothing without those two faults.
+## What was tried
+In 676feb27 a leader left probes unanswered once its next entry had waited for half a second, if the followers that it could not reach would complete the quorum.
+That [deposed wards beside disks that were merely slow](ward-that-made-way-deposes-every-successor.md), which is the commoner fault. A repair failed too, and both were undone.
+Left to try: make way only once a guardian has shown that it reaches those followers, since a leader cannot tell cut from dead.
 
 ## Tests
-`a_birth_host_that_can_poll_a_majority_but_not_force_makes_way` and `a_birth_host_is_not_deposed_for_slow_disks_beside_a_dead_guardian`.
+`a_birth_host_that_can_poll_a_majority_but_not_force_makes_way` and `a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding` are expected to fail.

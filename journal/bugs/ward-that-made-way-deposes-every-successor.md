@@ -11,13 +11,12 @@ With those two guardians dead instead, a disk of 0.9 s could get a healthy ward 
 A trial needs no disk. So the guardian with the hung disk granted the ward's, but could never vote. Each such candidacy spoiled the guardians' election.
 And the ward made way after half a second, which a disk that is merely slow can take. How it then lost its lead beside dead guardians was not traced.
 
-## The fix
-A replica whose term waits for a stuck disk answers no trial. A leader makes way only after 2 s, which covers two flushes of any disk that does not count as stuck. At the end of a segment an entry can wait for more.
-Neither was enough alone: in the replicas' test, some hung disks or some slow ones still left a commit undecided.
+## What was tried
+A replica whose term waited for a stuck disk answered no trial, and a leader made way only after 2 s. On real processes six runs beside a cut then freed their lock within 2.8 s.
+But beside dead guardians one run in six still deposed two wards, and they stayed closed to its end. Perhaps the slow guardian, whose vote they needed, now refused their trials.
 
-## What it costs
-Beside a hung disk and such a cut, a decision takes 2.2 s, where it took 0.9 s with quick disks.
+## The fix
+No leader makes way for another's disk any more, as in 0.2.0. So the bug that this was meant to fix is open again. The undoing was not run on real processes.
 
 ## Tests
-On real processes, three runs beside dead guardians then committed everything, and six beside a cut freed their lock within 2.8 s. Disks of over a second beside dead guardians were not tried there.
-`a_ward_that_cannot_force_does_not_keep_four_sound_guardians_from_deciding` and `a_slow_disk_beside_two_dead_guardians_deposes_no_ward`.
+`a_ward_that_needs_a_slow_disk_decides_in_time` and `a_slow_disk_beside_two_dead_guardians_deposes_no_ward`.

@@ -274,10 +274,6 @@ impl Group {
 
     /// Whether another's trial deserves an answer, and makes way for it if it could win.
     fn hears_trial(&mut self, from: Seat, last: Position, turn: &mut Turn) -> bool {
-        // A candidate that needs this vote could only spoil the elections of others.
-        if self.is_mute(turn) {
-            return false;
-        }
         // The presumed leader's own trial shows that it does not lead.
         let is_rival = from != WARD && from != self.election.presumed;
         if is_rival

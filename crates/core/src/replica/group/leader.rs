@@ -26,10 +26,6 @@ const SILENCES_UNTIL_THROTTLED: u32 = 3;
 /// After this many, 400 ms, it counts as unreachable.
 const SILENCES_UNTIL_LOST: u32 = 4;
 
-/// A leader that lacks only unreachable followers for a force makes way once it has been probed for this long.
-/// An entry mostly waits for at most two fsyncs, and a disk counts as stuck only after a second.
-const FORCE_PATIENCE: Duration = Duration::from_secs(2);
-
 pub struct Leader {
     /// The latest round of polls.
     round: u64,
@@ -44,8 +40,6 @@ pub struct Leader {
     pub lazy_after: Option<u64>,
     /// How far it had got when an operator last checked its followers.
     checked: Progress,
-    /// The first entry that was not committed at the last probe, and when a probe first found it so.
-    unforced: Option<(u64, Time)>,
 }
 
 #[derive(Clone, Default)]
@@ -80,7 +74,6 @@ impl Leader {
             roll: Roll::default(),
             lazy_after: None,
             checked: Progress::default(),
-            unforced: None,
         }
     }
 
@@ -273,9 +266,8 @@ impl Group {
 
     pub(super) fn handle_probe(&mut self, from: Seat, turn: &mut Turn) {
         // A poll needs no disk. But a leader that cannot append decides nothing, and must make way.
-        let is_stuck =
-            self.is_mute(turn) || turn.disk.is_blocked(turn.now) || self.lacks_disks(turn.now);
-        if is_stuck && !planted!("stuck-leader-stays") {
+        let is_mute = !turn.disk.is_durable(self.post.term_frame) && turn.disk.is_stuck(turn.now);
+        if (is_mute || turn.disk.is_blocked(turn.now)) && !planted!("stuck-leader-stays") {
             return turn.out.count("probes_left_for_the_disk");
         }
         let Some(leader) = self.role.leader_mut() else { return };
@@ -283,23 +275,6 @@ impl Group {
         follower.silences = 0;
         follower.awaits_round.get_or_insert(leader.round + 1);
         self.poll_all(turn);
-    }
-
-    /// Whether its term waits for a stuck disk, so that it can neither append nor vote.
-    pub(super) fn is_mute(&self, turn: &Turn) -> bool {
-        !turn.disk.is_durable(self.post.term_frame) && turn.disk.is_stuck(turn.now)
-    }
-
-    /// Whether an entry has long waited for a hung disk, and followers that this leader cannot reach would make up for that.
-    fn lacks_disks(&mut self, now: Time) -> bool {
-        let next = self.node.committed() + 1;
-        let may_store = |&seat: &Seat| self.node.matched(seat) >= next || self.is_silent(seat);
-        let is_cut_off = (0..self.seats()).filter(may_store).count() >= self.quorums.commit;
-        let is_awaited = next <= self.asked().index;
-        let Some(leader) = self.role.leader_mut().filter(|_| is_awaited) else { return false };
-        leader.unforced.take_if(|(index, _)| *index != next);
-        let &mut (_, since) = leader.unforced.get_or_insert((next, now));
-        is_cut_off && now.since(since) >= FORCE_PATIENCE
     }
 
     /// A follower has just become able to follow.
