@@ -981,7 +981,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | **open** |
 |  | [A Java pool serves a PostgreSQL table that was restored alone, without its later commits](java-replaced-postgres-table-is-served.md) | fixed |
 |  | [After a power loss, the last few retries could be turned away from a busy key for seconds](last-retries-starved-at-a-busy-key.md) | fixed |
-|  | [A birth host that can poll a majority, but not force on one, keeps the lead](leader-that-cannot-force-keeps-the-lead.md) | fixed |
+|  | [A birth host that can poll a majority, but not force on one, keeps the lead](leader-that-cannot-force-keeps-the-lead.md) | **open** |
 |  | [When the round trip to a majority rose by 125 ms, almost nothing began for 20 s](longer-round-trip-stops-all-begins.md) | fixed |
 |  | [In Python, middleware inside `Join` that swallows an error can commit half of a handler's work](middleware-swallows-an-error.md) | **open** |
 |  | [Parallel handlers lose an update one hop away if the store's setter looks at the key before it writes](parallel-handlers-lose-an-update-if-the-setter-looks-first.md) | fixed |
@@ -1070,6 +1070,8 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [Under uvloop, a Python handler that calls `call_later(0, ..)` is vetoed](uvloop-timer-that-is-due-is-vetoed.md) | fixed |
 |  | [A veto in a deep tree of calls is reported as `failure` on busy hosts, and so retried](veto-climbs-a-deep-tree-too-slowly.md) | fixed |
 |  | [A ward that had made way deposed every successor, and one slow disk could make it give way](ward-that-made-way-deposes-every-successor.md) | fixed |
+|  | [A service whose disk is full is restarted for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | **open** |
+|  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
