@@ -13,10 +13,11 @@ And the ward made way after half a second, which a disk that is merely slow can 
 
 ## What was tried
 A replica whose term waited for a stuck disk answered no trial, and a leader made way only after 2 s. On real processes six runs beside a cut then freed their lock within 2.8 s.
-But beside dead guardians one run in six still deposed two wards, and they stayed closed to its end. Perhaps the slow guardian, whose vote they needed, now refused their trials.
+But beside dead guardians an independent check still saw wards deposed in two runs of nine, once until the run's end. A restarted ward also opened later than before. Perhaps the slow guardian, whose vote they needed, now refused their trials.
 
 ## The fix
 No leader makes way for another's disk any more, as in 0.2.0. So the bug that this was meant to fix is open again. The undoing was not run on real processes.
+Seed 460 failed while that repair was in, with a store that waited for commits between hosts that were well. It passes again, and was not traced.
 
 ## Tests
 `a_ward_that_needs_a_slow_disk_decides_in_time` and `a_slow_disk_beside_two_dead_guardians_deposes_no_ward`.
