@@ -110,6 +110,23 @@ fn a_slow_disk_beside_two_dead_guardians_deposes_no_ward() {
     }
 }
 
+// Known issue: journal/bugs/slow-guardian-keeps-a-restarted-ward-closed.md
+#[test]
+#[should_panic(expected = "it stays closed beside a disk of 2100 ms")]
+fn a_restarted_ward_opens_although_a_vote_that_it_needs_takes_seconds() {
+    for disk_ms in [900, 1500, 2100] {
+        let mut world = open(0, 4);
+        world.force(5);
+        world.pass(ms(2000));
+        world.kill(world.runs[3]);
+        world.weather.slow_disks.insert(2, ms(disk_ms));
+        world.kill_daemon(world.runs[0]);
+        world.start(0);
+        let opened = world.pass_until(ms(90_000), |it| it.process(0).ward.is_open);
+        assert!(opened.is_some(), "it stays closed beside a disk of {disk_ms} ms");
+    }
+}
+
 const RECORDS: u64 = 40;
 
 fn record(server: &str, lsn: u64) -> Data {
