@@ -150,3 +150,15 @@ Five alternating runs of the same kind, with seed 4101. The hypervisor withheld 
 | cores withheld, s | 102, 179, 253, 84, 299 | 182, 163, 135, 84, 109 |
 | p50, ms | 89, 4,410, 5,090, 68, 15,080 | 505, 342, 498, 54, 160 |
 | p99, s | 10.6, 21.0, 31.9, 8.8, 35.9 | 22.3, 18.5, 16.8, 10.9, 13.5 |
+
+### All the fixes together
+Four alternating runs of the same kind, with seed 4202, on a machine whose cores were withheld for under 0.3 s in each run. Every history passed the checker.
+
+| | `f5844a5e` | `a2bdb6de` |
+| --- | --- | --- |
+| p50, ms | 8.60, 8.55, 8.03, 8.36 | 8.57, 9.09, 8.27, 8.50 |
+| p99, ms | 26.8, 26.3, 22.1, 23.3 | 24.0, 27.3, 23.9, 24.6 |
+| daemons' CPU, µs a transaction | 2,385, 2,402, 2,377, 2,387 | 2,405, 2,432, 2,400, 2,411 |
+| services' CPU, µs a transaction | 505, 523, 508, 507 | 588, 626, 568, 605 |
+
+Latency did not change beyond the noise. All processes together take 3.6% more CPU: the daemons 1%, and the services 18%. No fix was timed alone.
