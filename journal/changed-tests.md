@@ -557,9 +557,48 @@ No seed was removed, and no limit or load of a test that passed at `453e84da` wa
 `java-postgres-transactions-take-turns` names a fix that was not tried. `postgres-rows-thrash` has no expected failure.
 
 ## Checks that became weaker, up to `d61fbf6d` and just after
-A second reader judged the first three. Nobody else has read the last two.
-- [One case of the full network](bugs/small-fleet-recovers-slowly-from-a-full-network.md) is now an expected failure.
-- In `bac8bf6c`, a test demands that an unjoined write succeeds 10 s after its request's own `ROLLBACK` and abort. That is [an open bug](bugs/postgres-write-after-a-failed-join.md), and needs an expected failure.
-- With an undone fix went the check that a store opens whole once a group that called it is back. It is restored, as `after_a_power_loss_a_store_opens_whole_once_every_group_is_back`.
-- [Four seeds](bugs/seeds-that-fail.md) that had passed are now expected failures.
-- The new `a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian` failed with a patience of 250 ms, since it demanded a wait of 500 ms for a guardian that counts as down by then. It now demands half a patience, which by default is the same, and runs with both.
+All have had a second reader.
+
+| check | what became of it |
+| --- | --- |
+| [One case of the full network](bugs/small-fleet-recovers-slowly-from-a-full-network.md) became an expected failure | **It still is one.** Other seeds show a regression since 0.2.0 |
+| From `bac8bf6c` on, a test demanded that an unjoined write succeeds 10 s after its request's own `ROLLBACK` and abort | Mended. That is [an open bug](bugs/postgres-write-after-a-failed-join.md), and now has an expected failure |
+| With an undone fix went the check that a store opens whole once a group that called it is back | Restored, as `after_a_power_loss_a_store_opens_whole_once_every_group_is_back` |
+| [Four seeds](bugs/seeds-that-fail.md) that had passed became expected failures | Restored: they must pass again. Two do so by a fix of the system, and **two by changes to their judges**, which are read below |
+| The new `a_standby_that_follows_waits_for_the_link_of_its_slowest_guardian` was left out of the run with a patience of 250 ms | Restored. It runs with both |
+
+## A second reading of the changes since `540c8c0e`
+By somebody who wrote none of them. It covers every hunk up to `d96a92bf` that alters a line of an existing test, judge or list of seeds. Nothing was run, so the traces of seeds are their authors'.
+No seed was removed, and two were added to those that once failed.
+
+### Two judges of the simulator
+Both were changed after a seed had failed. Neither can hide a lost commit, a wrong answer or a late decision, whose judges are as they were.
+
+| judge | was it wrong? | as strict? |
+| --- | --- | --- |
+| `has_fenced_in_vain`, for [seed 1861](bugs/seeds-that-fail.md) | Yes. It took a group for well while its leader's appends, and the fences sent to it, were being dropped. The promise is only that no abort says `failure` without a fault | **A little looser than that seed needs.** One dropped message is enough: an append to a single guardian, although the leader keeps its majority, or a fence from some other host. A store that then stayed closed without need would go unseen. But the abort must be a `failure` that names the fencing host, of a transaction that began at most a second after both the drop and the fence |
+| `Rest`, for [seed 1099511628681](bugs/judge-undercounts-long-numbers.md) | Yes. It counted two bytes for numbers that take up to six | **Its limit is higher on a disk with a quota**, by three times what it had left out. The rule is still three times what is live and 16 segments, so a log that keeps growing is still caught. The quotas and all other disks' limits are the same. Those disks meet the old count, so what tips this one over is its spare files, and a new test demands that they go once there is room. Seed 2077 failed in the same words, was not traced, and is not among those that once failed |
+
+### Tests
+| test | as strict? | why |
+| --- | --- | --- |
+| `after_a_power_loss_a_store_opens_without_a_group_that_never_called_it`, `a_store_opens_without_its_birth_group_after_hosts_have_stopped_seconds_apart` | **No: the system does less** | They are expected failures, with the same steps, since [their](bugs/one-dead-group-closes-all-stores.md) [fixes](bugs/slow-shutdown-leaves-a-store-closed.md) were undone. `a_host_begins_nothing_from_when_its_majority_stops…` went with the second fix, whose rule it tested |
+| `a_birth_host_that_can_poll_a_majority_but_not_force_makes_way`, and the new `a_ward_that_cannot_force…` | **No: the system does less** | They were right, and are expected failures since [their fix was undone](bugs/leader-that-cannot-force-keeps-the-lead.md). Each stops at its first case that fails, and any notice but the end satisfies the first. The second's cases of slow disks must still pass, in a test of their own |
+| `small_fleets_and_those_without_guardians_recover_from_a_full_network` | **No: the system does less** | It was right, and one of its four cases is the expected failure above. Loads, seeds and limits are the same, and a late decision still fails that case |
+| The proxy's `a_request_that_outlasts_its_abort_commits_nothing_by_itself` | Sound, but **narrower** | Its `ROLLBACK` case demanded a bug. Now only an expected failure shows that a request which has rolled back does not stop its program's writes for good |
+| PostgreSQL's `futures_whose_reads_of_a_row_overlap_lose_no_update`, which is new | **No: the system does less** | It became an expected failure when its rule was undone. That rule vetoed one task that wrote twice, which a test now forbids. Its case of an insert, an update and a delete after two reads is gone |
+| Java's `closeWaitsForThePoolsOwnCommit` | Stricter, but for one case | It excused a prepared branch in any run of 3 s, and now only if `close` has used its 5 s. It no longer asks whether the vote had gone on by then. A `close` that waits those 5 s in vain passes this test and its new sibling |
+| `a_standby_that_follows_waits_for_the_link…` | Yes | It demanded a wait for a guardian that already counted as down. Half a patience is the same 500 ms by default |
+| `a_slow_disk_beside_two_dead_guardians_deposes_no_ward`, which is new | Stricter | Its disk of 600 ms has given way to two of 900 ms and 3 s |
+| `a_wreck_goes_once_the_host_has_caught_up…` | Yes | Its made-up clock could outrun a real thread. The assertions are the same, and a new test has a look that hangs |
+| The expected failure of a deferred constraint | Stricter | Only a `conflict` with the advice about `SET CONSTRAINTS` satisfies it |
+| Two tests of the proxy's settings; Java's compiled code and hidden search | Stricter | They were expected failures, must now pass, and keep their cases or have more |
+| Java's wait for a suspended transaction | Yes | The outer timeout is 600 s in place of 60. The inner limits, which are what it tests, are the same |
+| Python's owner that reads by `gather`, and a library's own task; all others | Yes | They share a function, gained a field or follow a message's new words |
+
+### The new tests
+Each new expected failure names its own words, error or wrong value. Two are weaker as witnesses:
+- `a_log_with_a_large_ledger_goes_on…` stops at the first of its 20 seeds that fails.
+- `a_superseded_copy_stays_closed…` sees only that the service runs, and not with which data. It also asked twice, which could have raced, and now asks once.
+
+No new test measures speed. But in the retry of `transact` a part [waits only a second for its turn](bugs/slow-parts-race-again-in-the-retry.md). So a stall of that length would fail four new tests of such retries in Python and one for PostgreSQL, as it would their older siblings.
