@@ -162,3 +162,13 @@ Four alternating runs of the same kind, with seed 4202, on a machine whose cores
 | services' CPU, µs a transaction | 505, 523, 508, 507 | 588, 626, 568, 605 |
 
 Latency did not change beyond the noise. All processes together take 3.6% more CPU: the daemons 1%, and the services 18%. No fix was timed alone.
+
+Three alternating runs of `cargo bench --bench postgres -- update` gave these a second:
+
+| | `f5844a5e` | `a2bdb6de` |
+| --- | --- | --- |
+| keyed updates by the adapter | 2,120, 2,113, 1,884 | 1,886, 1,650, 1,783 |
+| by the proxy | 2,008, 1,978, 1,806 | 1,626, 1,493, 1,546 |
+| calls with no SQL | 3,888, 5,632, 5,656 | 4,152, 3,432, 3,760 |
+
+**By the medians the adapter does 16% fewer updates, and the proxy 22%.** Calls with no SQL are a third fewer. Which fixes cost that was not measured.
