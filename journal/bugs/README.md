@@ -1072,6 +1072,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A ward that had made way deposed every successor, and one slow disk could make it give way](ward-that-made-way-deposes-every-successor.md) | fixed |
 |  | [A service whose disk is full is restarted for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | **open** |
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | **open** |
+|  | [Beside a dead host and a very slow disk, a restarted ward can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
