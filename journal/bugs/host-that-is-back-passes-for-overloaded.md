@@ -10,6 +10,7 @@ A peer that sends 128 KiB while it owes an answer [is taken to have filled its l
 
 ## The fix
 Such a peer is pinged once more, and counts as overloaded only if that too stays unanswered. It costs one ping for each such wait.
+A peer that [misses that ping too](deaf-host-passes-for-overloaded.md) is still called overloaded.
 
 ## Tests
 `a_host_that_is_back_from_an_outage_and_sends_much_is_not_called_overloaded`.

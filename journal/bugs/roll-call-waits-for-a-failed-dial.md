@@ -1,6 +1,6 @@
 # After a power loss, hosts can wait 3 s for a dead host whose guardians could answer
 
-Found by the simulator, with seed 2199793258157. Open.
+Found by the simulator, with seeds 2199793258157 and 37384275345065. Open.
 
 ## How it showed
 All hosts lost power, one stayed down, and two came back with bad disks. One was still "comparing its log with what other hosts have seen of it" after 5 s. Nothing was lost.

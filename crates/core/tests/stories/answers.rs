@@ -210,6 +210,25 @@ fn a_host_whose_answers_queue_behind_its_other_messages_is_overloaded() {
     assert_eq!(stage.returned(owner), Err(Reason::Overload));
 }
 
+// Known issue: journal/bugs/deaf-host-passes-for-overloaded.md
+#[test]
+#[should_panic(expected = "it is called overloaded")]
+fn a_host_that_hears_nothing_and_sends_much_is_said_to_have_failed() {
+    let mut stage = Stage::with(12, |it| it.placement = amalgam_core::Placement::ring(12, 6));
+    let (owner, store) = (stage.owner(0), stage.server(6, "store"));
+    stage.warm_up(owner, &[store]);
+    stage.lose(|from, to, _| (from, to) == (0, 6));
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, store);
+    for _ in 0..40 {
+        stage.pass_ms(50);
+        stage.input(0, bulk_from(6));
+    }
+    let heard = stage.returned(owner);
+    assert_ne!(heard, Err(Reason::Overload), "it is called overloaded");
+    assert_eq!(heard, Err(Reason::Failure));
+}
+
 fn bulk_from(host: amalgam_wire::HostId) -> amalgam_core::Input {
     let data = amalgam_wire::record::Data { data: vec![0; 64 << 10].into(), ..Default::default() };
     let page = amalgam_wire::peer::CopyPage { records: vec![data], ..Default::default() };

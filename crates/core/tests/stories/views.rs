@@ -351,30 +351,46 @@ fn a_true_veto_reaches_the_owner_for_as_long_as_slow_returns_keep_coming() {
 #[test]
 fn a_true_veto_reaches_the_owner_although_returns_climb_a_deep_tree_slowly() {
     for (depth, vetoer) in [(4, 4), (12, 12), (12, 1)] {
-        for mut scene in casts().map(Scene::new) {
-            let (txn, home) = (scene.txn, scene.stateless(0, "home"));
-            let first = scene.stateless(1, "link");
-            let mut chain = vec![(first, scene.leave_call_in_hand(first))];
-            for host in 2..=depth {
-                let ((last, call), next) = (chain[chain.len() - 1], scene.stateless(host, "link"));
-                chain.push((next, scene.start_call(txn, last, Some(call), next)));
-            }
-            let (server, call) = chain[vetoer as usize - 1];
-            if vetoer == depth {
-                scene.start_call(txn, server, Some(call), home);
-            }
-            scene.stage.lose(|_, _, it| matches!(it, Message::Return(_)));
-            scene.refuse(server, call, Reason::Vetoed);
-            for _ in 0..=depth {
-                scene.stage.pass_ms(180);
-                for (from, to, message) in std::mem::take(&mut scene.stage.lost) {
-                    scene.stage.input(to, Input::Message(from, message));
-                }
-            }
-            let heard = scene.wait_for_return(scene.reader);
+        for scene in casts().map(Scene::new) {
+            let heard = veto_in_a_chain(scene, depth, vetoer, 180);
             assert_eq!(heard, Err(Reason::Vetoed), "link {vetoer} of {depth}");
         }
     }
+}
+
+// Known issue: journal/bugs/very-slow-veto-is-called-a-failure.md
+#[test]
+#[should_panic(expected = "the veto is called a failure")]
+fn a_true_veto_reaches_the_owner_although_its_returns_take_over_three_seconds() {
+    for scene in casts().map(Scene::new) {
+        let heard = veto_in_a_chain(scene, 12, 12, 300);
+        assert_ne!(heard, Err(Reason::Failure), "the veto is called a failure");
+        assert_eq!(heard, Err(Reason::Vetoed));
+    }
+}
+
+/// What the owner hears if each return takes so long.
+fn veto_in_a_chain(mut scene: Scene, depth: u32, vetoer: u32, hop_ms: u64) -> Result<(), Reason> {
+    let (txn, home) = (scene.txn, scene.stateless(0, "home"));
+    let first = scene.stateless(1, "link");
+    let mut chain = vec![(first, scene.leave_call_in_hand(first))];
+    for host in 2..=depth {
+        let ((last, call), next) = (chain[chain.len() - 1], scene.stateless(host, "link"));
+        chain.push((next, scene.start_call(txn, last, Some(call), next)));
+    }
+    let (server, call) = chain[vetoer as usize - 1];
+    if vetoer == depth {
+        scene.start_call(txn, server, Some(call), home);
+    }
+    scene.stage.lose(|_, _, it| matches!(it, Message::Return(_)));
+    scene.refuse(server, call, Reason::Vetoed);
+    for _ in 0..=depth {
+        scene.stage.pass_ms(hop_ms);
+        for (from, to, message) in std::mem::take(&mut scene.stage.lost) {
+            scene.stage.input(to, Input::Message(from, message));
+        }
+    }
+    scene.wait_for_return(scene.reader)
 }
 
 /// Host 4's branch has ended, and the root has yet to hear why, when a handler at `y` calls that host.

@@ -1,0 +1,16 @@
+# A host that gets no pings, but sends much, is called overloaded
+
+Found by the simulator, with seed 2199903273670. Open.
+
+## How it showed
+The network held up two pings in a row, while their target went on sending its log. A transaction that had called it aborted as `overload`, where trouble on a link should give `failure`. The outcome was true, and both are retried.
+
+## The cause
+A peer that sends 128 KiB while it owes an answer [is taken to have filled its link](full-network-makes-a-host-count-as-down.md), once [a second ping](host-that-is-back-passes-for-overloaded.md) is unanswered too.
+The asker sees the same whether the answers wait in a queue or the pings never arrived.
+
+## Left to try
+Have bulk say which ping its sender has last heard, and how much it has queued. That needs a new field.
+
+## Tests
+`a_host_that_hears_nothing_and_sends_much_is_said_to_have_failed` is expected to fail.
