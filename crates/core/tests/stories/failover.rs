@@ -807,3 +807,30 @@ fn a_start_that_hangs_is_given_up_as_soon_as_the_one_before() {
         play.stage.pass_ms(1000);
     }
 }
+
+// Known issue: journal/bugs/founder-and-standby-refuse-each-other.md
+#[test]
+#[should_panic(expected = "nobody serves with the list [8, 4, 12]")]
+fn a_newly_named_service_opens_although_its_founders_claim_crosses_a_standbys() {
+    for candidates in [CANDIDATES, [8, 4, 12]] {
+        let mut play = Play::unnamed();
+        play.stage.lose(|_, _, it| matches!(it, Message::ClaimService(_)));
+        play.set_candidates(&candidates);
+        play.start(8);
+        play.stage.pass_ms(2000);
+        play.stage.lose(|_, _, it| matches!(it, Message::ClaimAnswer(_)));
+        for (from, to, claim) in std::mem::take(&mut play.stage.lost) {
+            play.stage.input(to, Input::Message(from, claim));
+        }
+        play.stage.deliver_lost();
+        for _ in 0..2000 {
+            for host in [4, 8] {
+                if matches!(play.stage.next(play.stores[&host]), Some(Notice::Refused(_))) {
+                    play.start(host);
+                }
+            }
+            play.stage.pass_ms(10);
+        }
+        assert!(!play.serving().is_empty(), "nobody serves with the list {candidates:?}");
+    }
+}

@@ -1,0 +1,16 @@
+# A newly named service can stay closed while its first host and a standby refuse each other's claims
+
+Found by the simulator, with seed 37384275348563 at a2bdb6de. Open.
+
+## How it showed
+A service was named, and faults kept its first host from opening it. The operator then put a standby ahead of that host on the list. With all hosts well again, every one still said "standing by" after 14 s. Nothing was lost.
+
+## The cause
+Two rules say whose claim goes first. The first host goes by its own, since only it can give the records a number. The standby goes by the list. So when their claims cross, each refuses the other.
+Both then wait for exactly one patience, and their claims cross again. Uneven timers would probably end that on real hosts, where it was not tried. Both rules were there at d64862be.
+
+## Left to try
+A standby that knows of no copy should let the first host go first. It was found too late to test.
+
+## Tests
+`a_newly_named_service_opens_although_its_founders_claim_crosses_a_standbys` is expected to fail.
