@@ -21,7 +21,7 @@ Since then all servers of a host share those 4 MiB, which is as much as the log 
 A bound in time would need the disks' speed before the records are taken, and one record of 1 MiB is already too much for slower disks.
 
 The simulator met it by chance too, with seed 2199793257783 at d64862be. A diary wrote without waiting for its forces, to segments of 2 KiB on disks of 8 ms, and those were answered up to 7 s later.
-Seed 2199903256239 at a2bdb6de looks the same: the birth host had such a diary, whose forces took nearly 4 s.
+Seed 2199903256239 at a2bdb6de looks the same: the birth host had such a diary, whose forces took nearly 4 s. So does 37384275353003, with 12 s.
 
 ## Tests
 `several_servers_get_no_further_ahead_of_the_disk_than_one` shows what is fixed.

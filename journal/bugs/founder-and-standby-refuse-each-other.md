@@ -1,6 +1,6 @@
 # A newly named service can stay closed while its first host and a standby refuse each other's claims
 
-Found by the simulator, with seed 37384275348563 at a2bdb6de. Open.
+Found by the simulator, with seeds 37384275348563 and 37384275352107 at a2bdb6de. Open.
 
 ## How it showed
 A service was named, and faults kept its first host from opening it. The operator then put a standby ahead of that host on the list. With all hosts well again, every one still said "standing by" after 14 s. Nothing was lost.

@@ -82,6 +82,13 @@ fn assert_once_failed_pass(twin: u64) {
     }
 }
 
+// Known issue: journal/bugs/comparing-host-holds-up-a-fence.md
+#[test]
+#[should_panic(expected = "waits for commits that its host may lack")]
+fn a_store_opens_although_a_birth_host_still_compares_its_log() {
+    assert_eq!(run(10995996282726, None, None).violation, None);
+}
+
 #[test]
 fn a_thousand_hosts_break_no_promise() {
     for seed in [1, 31] {

@@ -345,3 +345,27 @@ fn a_reader_is_still_called_committed_after_a_power_loss_at_once() {
     stage.pass_ms(3000);
     assert!(stage.outcome(2, txn) != Outcome::Aborted, "the reader's commit is erased");
 }
+
+// Known issue: journal/bugs/late-prepare-hides-a-veto.md
+#[test]
+#[should_panic(expected = "the veto is called a failure")]
+fn an_owner_hears_a_veto_although_its_cancel_overtakes_a_prepare() {
+    let mut stage = Stage::new(12);
+    let (owner, near, far) = (stage.owner(0), stage.server(4, "a"), stage.server(8, "b"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, far]);
+    stage.call(txn, &[owner, near, far]);
+    stage.lose(|from, to, it| match it {
+        Message::Prepare(_) => to == 8,
+        Message::Objection(_) => from == 4,
+        _ => false,
+    });
+    stage.commit(owner, txn);
+    stage.vote(near, Vote::Abort);
+    assert!(matches!(stage.lost[..], [(0, 8, Message::Prepare(_)), ..]), "{:?}", stage.lost);
+    stage.deliver_lost();
+    stage.pass_ms(2000);
+    let heard = stage.finished(owner);
+    assert_ne!(heard, Err(Reason::Failure), "the veto is called a failure");
+    assert_eq!(heard, Err(Reason::Vetoed));
+}

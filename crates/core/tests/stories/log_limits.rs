@@ -257,6 +257,29 @@ fn a_full_guardian_brings_on_the_checkpoint_that_frees_it() {
     assert!(!stage.host(3).replicas().is_short_of_space());
 }
 
+// Known issue: journal/bugs/small-disk-can-stay-full-at-rest.md
+#[test]
+#[should_panic(expected = "the guardian stays full")]
+fn a_full_guardian_brings_on_a_checkpoint_however_little_that_needs_to_free() {
+    let mut stage = with_small_disks(3..4);
+    let (owner, server) = (stage.owner(0), stage.server(0, "s"));
+    write(&mut stage, server, 0..112, None);
+    (0..2).for_each(|_| stage.ask(server, local::MoveTail { lsn: 0 }));
+    stage.pass_ms(3000);
+    assert!(!stage.host(3).replicas().is_short_of_space(), "what is live does not fit");
+    while stage.next(server).is_some() {}
+    let txn = stage.begin(owner);
+    stage.send_call(owner, None, txn, server);
+    let call = hears!(stage, server, Invoke).call;
+    write(&mut stage, server, 112..138, Some(txn));
+    let (result, live_bytes) = (Answer::Reply(Default::default()).into(), Some(112 * 8000));
+    stage.ask(server, local::Reply { call, result, live_bytes, ..Default::default() });
+    stage.pass_ms(30_000);
+    let is_asked = std::iter::from_fn(|| stage.next(server))
+        .any(|it| matches!(it, local::Notice::CheckpointWanted(_)));
+    assert!(is_asked || !stage.host(3).replicas().is_short_of_space(), "the guardian stays full");
+}
+
 /// The records take under 15 segments of 20, which leaves one to write in and four spares.
 #[test]
 fn a_shortage_ends_if_one_segment_of_garbage_is_all_that_it_takes() {
