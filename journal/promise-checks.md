@@ -9,6 +9,9 @@ sudo scripts/audit --seed 1 --earlier ./amalgam-7223469    # its last lines give
 All runs before e8edf107 had one busy machine of 32 cores, with builds of the profile `quick` up to bc0829a9, debug builds after that, and a release build at 4923c7d4. Findings about time are therefore weak both ways.
 From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` with `machines_are_never_set_back`. Before that only the second way existed, and now only the first does.
 
+## After the last fixes
+[The final check](final-check.md) has those runs.
+
 ## At 453e84da
 **Three independent checks of up to an hour each found 22 new bugs:** ten in the clients and connectors, ten in the operator's tools, and two hangs in the core.
 
@@ -20,6 +23,7 @@ From 094eee6 until 0.2.0 a scenario ran with the defaults, and as `NAME+log` wit
 | the gateway, with each request repeated | 5,854 requests | 60 | held |
 | the operator's commands | about 19,800 commits | 40 restores, 8 rescues, 2 upgrades from f5844a5e | no loss or mix |
 
+These records reached only about 116 of the 313 promises that an independent list takes from the brief and the manual.
 Recovery within 5 s of a burst could not be judged, at a load average of up to 76. Two locks beside hung disks were held for 8 s, which did not repeat in 38 tries. Two took 6 s after a power loss, with round trips of 180 ms.
 
 **An hour's soak** was `amalgam bench --hosts 6 --services 3 --rate 150 --seconds 3600 --seed 77`, as a debug build on three crowded cores. Its 490,521 commits passed all checks, but 1.28 million tries aborted, nearly all as `overload`.
@@ -58,6 +62,17 @@ What these checks, and those of the fixes, have found:
 - After a plain suspend, a transaction that is over 2 s old aborts at once when it waits for the one that was handed over.
 - A birth host that can poll a majority but not force on one keeps the lead, so its commit stays undecided beside five sound guardians.
 - After `fleet refound` from a busy ward's whole log, its new guardians falsely say that commits may be lost.
+- An earlier UPDATE that lists an absent key hides a lost update of the row that then draws that key.
+- A Python owner beside its own task still loses an update if it reads by `gather` or `wait_for`.
+- Sound parallel work that committed before is now vetoed for good, even under `transact`.
+- One abort wedges a Python server whose rate limiter gives its permit back by a timer; and some timers still write after an abort.
+- After a pause of 1.5 s at busy PostgreSQL rows, cycles of two stand for 3 to 8 s and commits stay near 1 a second.
+- A handler's second commit through the proxy now commits by itself, if the handler got its token from `carry`.
+- One request that reads, finds nothing and raises makes the proxy refuse its process's plain writes for good.
+- The alarm of a blocking `carry` makes another transaction raise `Timeout` although it has committed.
+- The alarm of a blocking `carry` leaves a psycopg connection unusable.
+- A Java program that enlists its own PostgreSQL connection is refused after it remakes a table on that connection.
+- A restored fleet forgets outcomes that an unsettled host needs.
 
 ## Why some scenarios fail now and then, at 453e84da
 These runs had debug builds of that commit or a little later, and four cores that others also used, at a load average of 30 to 120. So they show how each scenario fails when it is short of CPU, and not that it passes otherwise. No history had a lost, mixed or stale value, or a false victim.
@@ -80,22 +95,8 @@ These runs had debug builds of that commit or a little later, and four cores tha
 **41 more scenarios** ran at 4f64e031 with seed 2, and 39 passed or showed only their known issues. In `reverts_among_six` and `memory_is_lost_among_six`, which ran side by side, one owner each heard of its timeout over 2 s late, and one heard `unknown` with no fault. Their drivers were then about 15 s behind. That was not traced further.
 
 **The power loss under the standard mix,** as in `replay/power_loss.rs`, took 14, 19 and 20 s to commit all that it had held up. With a hottest key of 2 a second it took 2.9 to 3.4 s. Either way the first commit came within 1.8 s. With no fault at all, but beside two other clusters, that mix had a p99 of 35 s. So the rest is the hot key's backlog, and that test cannot have a limit of 5 s on a crowded machine.
-- An earlier UPDATE that lists an absent key hides a lost update of the row that then draws that key.
-- A Python owner beside its own task still loses an update if it reads by `gather` or `wait_for`.
-- Sound parallel work that committed before is now vetoed for good, even under `transact`.
-- One abort wedges a Python server whose rate limiter gives its permit back by a timer; and some timers still write after an abort.
-- After a pause of 1.5 s at busy PostgreSQL rows, cycles of two stand for 3 to 8 s and commits stay near 1 a second.
-- A handler's second commit through the proxy now commits by itself, if the handler got its token from `carry`.
-- One request that reads, finds nothing and raises makes the proxy refuse its process's plain writes for good.
-- The alarm of a blocking `carry` makes another transaction raise `Timeout` although it has committed.
-- The alarm of a blocking `carry` leaves a psycopg connection unusable.
-- A Java program that enlists its own PostgreSQL connection is refused after it remakes a table on that connection.
-- A restored fleet forgets outcomes that an unsettled host needs.
 
-**Nobody has attacked** the detector's poll, the end of MariaDB's hidden waits, waits among enlisted connections, added hosts that never ran, replaced hosts' seats, crash loops, outvoted branches, the leader that makes way, or any fix after 8702396c.
 Many of the new tests for the operator's tools, PostgreSQL, the SDKs and admission were never run without their fixes, even where a bug's file says that it was played in a test.
-Of 3,000 new seeds with reverts, 10995116279382 fails, also at 453e84da: it aborts as `overload` between hosts that are well. That is [fixed](bugs/host-that-is-back-passes-for-overloaded.md).
-`fleet remove` and `fleet show` were reported still to say that no outcome is forgotten before `fleet settle`.
 
 ## The fixes after 1b8ef2bc
 **Outside reproducers, at bf3bc638,** with a debug build beside the whole test suite: none of the 216 shows its bug, and all their controls pass. A few still get only a refusal or a better message. Of 14 older ones 13 pass, and the other needs a binary of 7223469.

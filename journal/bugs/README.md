@@ -1073,6 +1073,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A service whose disk is full is restarted for a standby that has no room either](full-service-yields-to-a-standby-without-room.md) | **open** |
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | **open** |
 |  | [Beside a dead host and a very slow disk, a restarted ward can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | **open** |
+|  | [A host that gets no pings, but sends much, is called overloaded](deaf-host-passes-for-overloaded.md) | **open** |
+|  | [A newly named service can stay closed while its first host and a standby refuse each other's claims](founder-and-standby-refuse-each-other.md) | **open** |
+|  | [A veto whose returns take over 3 s is reported as `failure`, and so retried](very-slow-veto-is-called-a-failure.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -16,7 +16,7 @@ A replica whose term waited for a stuck disk answered no trial, and a leader mad
 But beside dead guardians an independent check still saw wards deposed in two runs of nine, once until the run's end. A restarted ward also opened later than before. Perhaps the slow guardian, whose vote they needed, now refused their trials.
 
 ## The fix
-No leader makes way for another's disk any more, as in 0.2.0. So the bug that this was meant to fix is open again. The undoing was not run on real processes.
+No leader makes way for another's disk any more, as in 0.2.0. So the bug that this was meant to fix is open again. On real processes, one run of each case with a slow disk then passed.
 Seed 460 failed while that repair was in, with a store that waited for commits between hosts that were well. It passes again, and was not traced.
 
 ## Tests
