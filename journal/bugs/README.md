@@ -1076,6 +1076,9 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A host that gets no pings, but sends much, is called overloaded](deaf-host-passes-for-overloaded.md) | **open** |
 |  | [A newly named service can stay closed while its first host and a standby refuse each other's claims](founder-and-standby-refuse-each-other.md) | **open** |
 |  | [A veto whose returns take over 3 s is reported as `failure`, and so retried](very-slow-veto-is-called-a-failure.md) | **open** |
+|  | [A store can stay closed for seconds while a birth host waits to compare its log with a third host](comparing-host-holds-up-a-fence.md) | **open** |
+|  | [With no fault, a veto can be reported as `failure` if its cancel overtakes a prepare](late-prepare-hides-a-veto.md) | **open** |
+|  | [A host with a small disk can still stay full at rest](small-disk-can-stay-full-at-rest.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |
