@@ -1,6 +1,6 @@
 # A host that gets no pings, but sends much, is called overloaded
 
-Found by the simulator, with seed 2199903273670. Open.
+Found by the simulator, with seed 2199903273670. Seed 880018118 fails in the same words. Open.
 
 ## How it showed
 The network held up two pings in a row, while their target went on sending its log. A transaction that had called it aborted as `overload`, where trouble on a link should give `failure`. The outcome was true, and both are retried.

@@ -89,6 +89,13 @@ fn a_store_opens_although_a_birth_host_still_compares_its_log() {
     assert_eq!(run(10995996282726, None, None).violation, None);
 }
 
+// Known issue: journal/bugs/rollback-elsewhere-restarts-a-store.md
+#[test]
+#[should_panic(expected = "on host 0 is not running")]
+fn calls_do_not_fail_at_a_store_that_undoes_a_rolled_back_hosts_work() {
+    assert_eq!(run(28588182328880, None, None).violation, None);
+}
+
 #[test]
 fn a_thousand_hosts_break_no_promise() {
     for seed in [1, 31] {
