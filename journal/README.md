@@ -194,6 +194,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | [The audit's runs](audit-runs.md) | What did each run show? | All of them, the failures too |
 | [The audit of failover](audit-of-failover.md) | Do failover, the roll call, upgrades and the gateway keep their promises? | The gateway and the ids of events did not. Both are fixed |
 | [The checks of the promises](promise-checks.md) | Does each saved promise hold, seen from outside? | Every run, the failing ones too |
+| [The final check](final-check.md) | What holds after all the fixes since 0.2.0? | No outside reproducer shows its bug. The audit and ten seeds in 100,000 still fail |
 | [The brief and the manual](brief-and-manual.md) | Where does the manual grant less than the brief? | Each such place, with its state |
 | [Changed tests](changed-tests.md) | Are the tests that changed with the last fixes as strict? | Most are. Some limits and workloads changed after a failure, and it says which |
 | [Benchmarks before rollbacks](benchmarks-before-rollbacks.md) | How fast was the commit that did not survive a rollback? | Every run, on one machine and on 100, and against PostgreSQL |

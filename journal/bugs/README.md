@@ -1079,6 +1079,7 @@ for a hang. The rest came to light while those were fixed and the fixes attacked
 |  | [A store can stay closed for seconds while a birth host waits to compare its log with a third host](comparing-host-holds-up-a-fence.md) | **open** |
 |  | [With no fault, a veto can be reported as `failure` if its cancel overtakes a prepare](late-prepare-hides-a-veto.md) | **open** |
 |  | [A host with a small disk can still stay full at rest](small-disk-can-stay-full-at-rest.md) | **open** |
+|  | [Another host's rollback restarts a store, and calls between hosts that are well fail meanwhile](rollback-elsewhere-restarts-a-store.md) | **open** |
 
 ## Earlier bugs
 | what was wrong | what found it | the fix |

@@ -8,6 +8,7 @@ Found by the audit and the lab's checker. Open.
 | Two calls through a newly added host [took 6 to 8 s](../changed-tests.md) | Nothing. It was seen in one run |
 | Three locks on 400 hosts were freed late | [Two were replies that the root held](../one-force-on-vms.md#a-hundred-machines). The history with the third is lost |
 | A lost birth host's lock was freed after 5.6 s on long links, in [one round of six](../final-check.md) | Nothing. The load average was over 70 |
+| In [one audit](../final-check.md#the-audit), three tries failed after a hung disk was back, and 27 proofs of 400 were late | Each scenario then passed once on the idle machine |
 
 ## Tests
 None, since none of them could be made to repeat. The simulator cannot force them either. It needs a cause to play, and no record of these runs says which process or disk stood still, or for how long.
