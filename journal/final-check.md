@@ -15,7 +15,7 @@ These runs had release builds of `a2bdb6de`. Later commits change only tests and
 | The demo, from a fresh clone | It passed, on a machine that had the packages already |
 | `scripts/test`, beside other load | It passed: 2,609 tests in Rust, 255 in Python and 244 in Java |
 | The main job beside `f5844a5e` | [The same latency, and 3.6% more CPU](cost-of-the-fixes.md#all-the-fixes-together). PostgreSQL's updates are 16 to 22% slower |
-| Planted bugs | PLANTED |
+| Planted bugs | **Only 5 of 231 ran,** and the control with no bug did not finish. Scripted tests failed for all five. Each takes about a minute on 32 cores |
 
 **Not run:** the test suite on two cores, and five times beside a load; the fuzzer; the models' largest bounds; anything on more than one machine.
 
@@ -58,9 +58,9 @@ Each batch began at `--seed 880000000`.
 These were found after the last fixes, so all are open. The tests of the fence and of the restarted store still play their seeds. The fixed seed 460, and seed 2077, each failed on an earlier commit and pass now, perhaps only because they have shifted.
 
 ## The independent checks before it
-Three checks of `d64862be` found 18 bugs: seven in the clients, eight in the operator's tools and three in the core. Three more attacked the fixes of those, for 15 to 20 minutes each, and found 11 more, of which the fixes had caused eight.
+Three checks of `d64862be` found 18 bugs: seven in the clients, eight in the operator's tools and three in the core. Three more attacked the fixes of those, for 6 to 21 minutes each, and found 12 more, of which the fixes had caused nine.
 Each is fixed or a known issue. [A leader's making way](bugs/ward-that-made-way-deposes-every-successor.md) and [one rule for PostgreSQL's rows](bugs/parallel-tasks-race-between-their-calls.md#in-postgresql) were undone.
-Nobody has attacked the repairs that came after `d8d452d8`.
+Nobody has attacked the repairs that followed: Rust's retry in `d8d452d8`, and the last ones of PostgreSQL, Python, Java and failover.
 
 ### Leads that nobody has followed
 - A veto's wait of 3 s and a force's patience of 2 s may together exceed the 5 s of a decision.
