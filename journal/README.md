@@ -174,7 +174,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 ## Testing and measuring
 | entry | question | answer |
 | --- | --- | --- |
-| [Bugs](bugs/README.md) | What was wrong, and what found it? | An index of their files, and a line for each earlier one |
+| [Bugs](bugs/README.md) | What was wrong, and what found it? | An index of their files. [Earlier ones](earlier-bugs.md) have a line each |
 | [The simulator](simulator.md) | What runs under a seed, and who judges it? | The real state machines, judged by what everybody heard |
 | [Rollbacks in the simulator](reverts-in-the-simulator.md) | How is a whole machine rolled back under a seed? | With its daemon, disk, servers and owners. What owners heard in either history counts |
 | [The test suite](test-suite.md) | How do the tests run side by side? | Each in its own process, with a stated number of cores |

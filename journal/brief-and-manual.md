@@ -4,7 +4,7 @@ An independent reading of `f5844a5e` found 35 conditions that the brief does not
 This is the state of each. It comes from reading the manual, the code and the bugs' files. No case was played again for it.
 
 ## The conditions
-**Kept** means that the product now keeps the brief. **Cannot** means that no design could, or none without breaking another promise. **Open** means a [known issue](../README.md#known-issues). **By design** means that another design could keep it, and we chose this one.
+**Kept** means that the product now keeps the brief. **Cannot** means that no design could, or none without breaking another promise. **Open** means a [known issue](../docs/known-issues.md). **By design** means that another design could keep it, and we chose this one.
 Each "cannot" that has a bug's file is also a known issue.
 
 | | the condition | state |

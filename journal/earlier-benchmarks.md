@@ -175,7 +175,7 @@ For one machine; [the others](#many-machines) are below. False alarms and the fi
 | p99 and CPU against the peer | [Nothing stands out](time-line.md): four copies take 21 turns and two forces in a row. Pinning and spinning lost. | Fewer messages. [Redo that rides the vote](redo-rides-the-vote.md) and [leased votes](leased-votes.md) save many, at prices in availability and safety that we would not pay |
 | the highest rate | A daemon is one thread with a [flat profile](twice-the-load.md#the-highest-rate). Its turns grow with the load, and the hottest lock is held for several of them. 12 and 16 hosts are slower than 8, since batches shrink and all cores are busy. | Fewer hops for a call; a second thread for local writes [lost](cpu.md) |
 | twice the load, on few cores | Locks that refuse early hide the [tangles](twice-the-load.md) that admission listens to. The window has changed since that run. | Measure it again |
-| one key | [Its queue may grow to 8 s](bugs/README.md#seen-before-7223469-and-not-measured-again), and all newcomers are then refused while it drains. | Refuse while a queue keeps growing, as `3fba80c` did |
+| one key | [Its queue may grow to 8 s](earlier-bugs.md#seen-before-7223469-and-not-measured-again), and all newcomers are then refused while it drains. | Refuse while a queue keeps growing, as `3fba80c` did |
 | 1,000 hosts | Probably the withheld CPU; the run left no report. [Four earlier runs](quiet-hosts.md) committed everything. | Repeat it with CPU taken away on purpose |
 | bystanders, and the late answer | Those three clusters were over 50 ms while healthy, with 9 to 11% withheld. The answer after 2 s is unexplained. | Repeat it on a calm machine |
 | the restart | A service that outlives its daemon first frees its old values, one by one, for 6 s. | Values in slabs |

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S5
+---
 # A server that lied about its own callers could keep their cycle at other servers standing
 
-S5. Fixed.
+S5.
 Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

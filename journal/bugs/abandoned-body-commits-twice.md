@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer. It takes an ordinary fault: a connection that stalls, and a client with a timeout.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `retire` after an interrupted restore left the name dead
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Neither a server nor another restore could use it.

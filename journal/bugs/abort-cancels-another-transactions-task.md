@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One transaction's timeout cancels a shielded task that a Python server's handlers share
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** [A fix](task-writes-after-its-abort.md) made an abort cancel every task that a handler had started.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `Door::join` tells the owner that its transaction is aborted when the door is not open, yet the transaction can still commit.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer. It takes a server that has not started, and an owner that goes on after the error and trusts `commit` to fail.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam abort` could not stop a job that made checkpoints
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 By the time that the operator had typed the job's id, that had committed, and its heir had the locks.

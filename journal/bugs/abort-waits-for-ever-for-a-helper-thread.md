@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python server keeps an aborted transaction's locks for ever if its handler has started a lasting thread
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** [A fix](task-writes-after-its-abort.md) made `end` wait for every thread that a handler had started.
 

@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # After a rollback, an owner heard "aborted" for an id that had committed
 
-Fixed.
-Found by the simulator, in one of 1,500 seeds with `--revert --failover`. The failover played no part.
 
 ## How it showed
 An owner issued a token, and a snapshot was taken of its machine. The token was redeemed, and the transaction committed. After the revert nobody redeemed it, and the owner asked for a checkpoint.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Python's `checkpoint` raises an abort although its work has committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The owner's daemon was killed during the checkpoint.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Owners that have heard of an abort keep their places at the gateway
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After 3,072 aborts, nothing could begin.
 

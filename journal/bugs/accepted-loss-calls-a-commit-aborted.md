@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After `fleet accept-loss`, `amalgam outcome` calls an acknowledged commit aborted while another host still has its half
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls that read a key and then add or append to it are vetoed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 The check for lost updates treated these like a `put`, although they overwrite nothing. For them only a read for update counts now. A handler that checks a bound with a plain `get`, and gives `add` none, is thus not protected from its own transaction.
 

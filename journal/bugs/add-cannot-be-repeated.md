@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet add` cannot be run again for a host that never started, once one of its guardians has restarted
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's commands, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `service add` put a host back on a list while it was being removed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Both commands succeeded, and the service later waited for the removed host for ever.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `service add` overwrote what a standby's own server had just committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A store on host 2 committed a value, and `service add --standby 2` followed within a second. The value was gone.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `service add` emptied a volatile store on the standby
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A running volatile store had values. Its host was accepted as a standby, and the process was evicted.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An added host that had run without opening never opened after a second `fleet add`
 
-Found by an independent check of [another fix](add-cannot-be-repeated.md), which had caused it. Fixed.
+Found by an independent check of [another fix](add-cannot-be-repeated.md), which had caused it.
 
 ## How it showed
 A new host ran for two seconds while a guardian was down, and its machine was lost. `replace` said to add it again. The new directory then waited for `vouch`, with every host up.

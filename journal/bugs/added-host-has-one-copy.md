@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An added host that loses its disk before it has first opened needs the last resort
 
-Found by an independent check of the manual, and then played in a test. Fixed.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 The host starts again from an empty disk, reaches all its guardians, and stays closed. It had no data yet.

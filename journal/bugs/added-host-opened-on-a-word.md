@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The operator's word opened an added host of three replicas, and one bad disk then stalled it for good
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

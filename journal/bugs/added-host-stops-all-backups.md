@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # No backup could be taken between `fleet add` and the first start
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The command gave up.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W13
+---
 # `fleet show` said "All is well" beside a hung disk or a cut, and `status` called stalled groups sound
 
-W13. Fixed.
+W13.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

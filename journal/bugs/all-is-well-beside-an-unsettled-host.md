@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet show` said that all was well while outcomes piled up
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-stranded-commit-is-forgotten.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The simulator took any fault for the cause of any `failure`, and believed every `overload`
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Any server could keep a stopped PostgreSQL service from starting
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-predecessor-on-an-old-disk.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The audit excused whole runs from two of its rules
 
-New. Fixed.
+New.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The audit called a timeout of the votes a missed deadline
 
-New. Fixed.
+New.
 Found by an independent check of the promises.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A FastAPI background task keeps its aborted transaction's locks for as long as it runs
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** [A fix](cancelled-def-endpoint-writes-after-its-abort.md) counted its thread as the handler's.
 

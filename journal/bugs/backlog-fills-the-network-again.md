@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The backlog of a jam filled the network again, just as the slow start ended
 
-New. Fixed.
+New.
 Found in simulation.
 
 ## How it showed

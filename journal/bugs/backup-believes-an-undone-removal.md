@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While most hosts are down, `backup` believes a removal that a restore has undone, and its cut restores without that host
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

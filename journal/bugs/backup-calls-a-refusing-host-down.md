@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If a running host cannot store a change to the fleet, `backup` calls it down, takes an outdated config and exits with 0
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

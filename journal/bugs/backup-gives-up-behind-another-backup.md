@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup gave up while it waited for another
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 No fault had happened.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup's locks did not reach other machines
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 It was not run, since our tests have no NFS.

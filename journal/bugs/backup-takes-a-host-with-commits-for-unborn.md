@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup took an added host with commits for one that had never run
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 An added host opened while one guardian was down, and committed. Then it and a second guardian stopped, the third lost its disk, and the first came back. `backup` succeeded and `verify` agreed, but the cut had nothing of that host.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If the guardians of an added host lose their disks while it is down, `backup` exits with 0 and takes a cut without that host's data
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

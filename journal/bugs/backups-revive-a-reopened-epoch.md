@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Former members that were restored to just after a reopening revived that epoch
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](first-disks-revive-an-ended-epoch.md).
 
 ## How it showed

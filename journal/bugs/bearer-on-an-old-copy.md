@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A streamed request could show a mix to a bearer on an old copy of its host
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](streamed-request-shows-a-mix.md).
 
 ## How it showed

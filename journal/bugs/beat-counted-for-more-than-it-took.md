@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A peer was given up to 75 ms less than the patience when answers had just become slow
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

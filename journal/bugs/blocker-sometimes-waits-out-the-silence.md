@@ -1,6 +1,10 @@
-# A transaction that blocks others sometimes waits a whole second for a silent host
+---
+state: open
+kind: delay
+---
+# A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one
 
-Found by an independent check, on real processes. Open.
+Found by an independent check, on real processes.
 
 ## How it showed
 A transaction held a lock that another waited for, and called a paused host. In 13 of 180 rounds it failed after 1.1 s, and not after 0.25 to 0.4 s. Release 0.2.0 does that too. Nothing is lost.

@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # Python's blocking `carry` returns only when its `send` does, even after the deadline
 
-Found by an independent check. Open.
+Found by an independent check.
 
 The transaction aborts in time, and its owner hears late. `request` runs its client in another thread. The same was tried for `carry`: the owner then heard in time, but a `send` that used an SQLite connection failed, since that belongs to its thread.
 

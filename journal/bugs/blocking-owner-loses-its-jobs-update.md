@@ -1,3 +1,6 @@
+---
+state: fixed
+---
 # A blocking Python owner loses the update of a pool's job that runs beside it
 
 Found by an independent check. Fixed for a `ThreadPoolExecutor`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A blocking `tx.request` outlasts its deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** With a paused service, the owner had heard nothing after 15 s.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other
 
-New. Fixed.
+New.
 
 Found by a story. Its fixer found the mix, with the same story.
 

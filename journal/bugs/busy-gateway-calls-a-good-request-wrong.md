@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A busy gateway says that a sound request was wrong
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** 7 of 40 calls got 400.
 

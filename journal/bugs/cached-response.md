@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W12
+---
 # A cached success was passed on as the handler's, and the stale read committed
 
-W12. Fixed.
+W12.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python handler's `loop.call_later` outlives its abort, and overwrites a later commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** An abort [stopped tasks and threads](task-writes-after-its-abort.md), but did not know the event loop's timers.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed
 
-Found by two independent checks. Fixed.
+Found by two independent checks.
 
 **Cause.** A daemon of 0.2.0 drops a call's ancestors, and a server could not tell that from a call that has none.
 

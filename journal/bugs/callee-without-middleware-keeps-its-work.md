@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed
 
-Found by an independent check. Open.
+Found by an independent check.
 
 No fix is possible while a callee may join by hand. Take two services at one URL:
 

@@ -1,6 +1,10 @@
-# Parallel calls that pass a daemon of 0.2.0 can each read what the other then writes
+---
+state: open
+kind: wrong answer
+---
+# Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes
 
-Found by reading [an earlier fix](callback-through-an-old-host-is-vetoed.md). Fixed for calls that pass only new daemons. Open.
+Found by reading [an earlier fix](callback-through-an-old-host-is-vetoed.md). Fixed for calls that pass only new daemons.
 
 **Cause.** A daemon of 0.2.0 drops a call's ancestors. So until the upgrade was finalized, servers [ordered](../parallel-calls.md) no calls at all.
 

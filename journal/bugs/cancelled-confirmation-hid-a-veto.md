@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A veto is reported as `failure` if a confirmation is under way
 
-Found by the simulator, once roots rechecked their locks. Fixed.
+Found by the simulator, once roots rechecked their locks.
 
 ## How it showed
 Three of 250 seeds with `--vetoes` gave "its hosts did not all confirm their calls", with no fault.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** `Join` saw a thread of anyio's only while the application's task awaited it, and a cancellation ended that wait.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On Python 3.14, a transaction commits without a rejected call behind a cancelled `shield`
 
-Found by following the lead of an independent check. Fixed.
+Found by following the lead of an independent check.
 
 **Cause.** A task whose error nobody has taken vetoes the commit. In 3.14 a cancelled `shield` takes that error itself, only to log it. So work that gave up on `wait_for(shield(..))` committed its other half.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Work that an operator has aborted runs again if its owner wakes after the deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The owner heard `timeout`, retried and committed.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `Carry` holds a streamed response of any size in memory
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** It relied on the limit at the handler's end.
 

@@ -1,3 +1,6 @@
+---
+state: fixed
+---
 # The loss of one failure domain could block a census
 
 New. Fixed before any release.

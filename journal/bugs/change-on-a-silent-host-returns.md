@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A change to the fleet that had reached only silent hosts could take effect after a later one that conflicted with it
 
-Found by reading our own design. Fixed.
+Found by reading our own design.
 
 ## The cause
 A command was interrupted as it delivered, and only hosts that the next command could not reach had its decree. That command dropped the change, and gossip later spread it all the same.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A map that kept changing kept a removed host in its group
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's tools, as a suspicion, and confirmed by its fixer in a story.
 

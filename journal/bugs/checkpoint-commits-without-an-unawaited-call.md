@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python checkpoint commits without a call that lacks its `await`
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** An owner debited, forgot to await the credit, and checkpointed. The debit committed alone.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A nearly full store whose checkpoint was cut short took no writes until its limit was raised
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H3
+---
 # One host's checkpoints could fill the disks, and then stalled everybody on them
 
-H3. Fixed.
+H3.
 Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An idle transaction could still hold a store at its log limit, if it wrote just after the others were aborted
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](store-at-log-limit.md).
 
 ## How it showed

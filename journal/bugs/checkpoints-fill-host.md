@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S8
+---
 # One user could fill a host with checkpoints, despite `user.transactions`
 
-S8. Fixed.
+S8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

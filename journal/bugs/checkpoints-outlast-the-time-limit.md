@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A client that made checkpoints could hold a lock for ever
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 With `transaction_s = 3`, a writer starved for 15 s and gave up.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A handler that aborted with the reason `deadlock` vetoed the work, which was then not retried
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The owner heard `vetoed`, where the fourth promise says `conflict`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The cleaner reused damaged segments whose records no replica had
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](rot-on-every-disk.md).
 
 ## How it showed

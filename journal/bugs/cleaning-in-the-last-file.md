@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A log that has to clean in its last file does not outlive the loss of that file
 
-New. Fixed.
+New.
 
 Found by its fixer, by reading.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A client crashes a store by acknowledging events that do not exist yet
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The next `publish` found its key locked, and failed an assertion.
 

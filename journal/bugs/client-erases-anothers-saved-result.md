@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A client replaces the saved result of another's idempotency key
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It saved a result that expired at once, and the repeated order ran twice.
 

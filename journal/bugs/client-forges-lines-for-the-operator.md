@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A client could write lines of its own into the daemon's log
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A line break in the name of a refused server gave the log a line of the client's choice.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Any client can read and delete a store's events
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A user among `clients` ran `amalgam relay`, and the true relay got nothing.
 

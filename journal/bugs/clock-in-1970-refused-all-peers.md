@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host whose calendar began again in 1970 refused every peer
 
-New. Fixed.
+New.
 Found by an independent tester of the core, on real processes.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A jump of the store's clock lets an idempotent request run twice
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The clock was a day ahead for a moment, and another request deleted the key.
 

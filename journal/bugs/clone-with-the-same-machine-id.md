@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A successor that shared its old machine's id passed for a reboot, and a confirmed commit was lost
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](old-copy-beside-a-bad-disk.md).
 
 ## How it showed

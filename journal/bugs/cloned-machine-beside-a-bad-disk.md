@@ -1,6 +1,12 @@
-# A whole machine that is cloned or set back can lose a commit beside another bad disk
+---
+state: open
+kind: wrong answer
+note: >
+  That takes a group of under six, and a rollback with memory under a hypervisor that shows no generation, or a clone with the same machine id, name, network card and paths that runs beside its original.
+---
+# A cloned or rolled-back machine can lose a commit beside another bad disk
 
-New. Open.
+New.
 Found by the independent check of [another fix](set-back-machine-overwrites-commits.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A collector's password was written to the log, and was not sent to the collector
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 With `traces = "http://user:password@..."`, the collector answered 401, and the warning held the whole URL.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Commands panicked when their reader had gone
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `init`, `reload`, `completions` and `up` did, as after `| head -1`.

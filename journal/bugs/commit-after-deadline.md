@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that was behind committed a transaction after its deadline
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

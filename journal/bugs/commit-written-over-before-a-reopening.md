@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last copies of a commit were dropped in silence after a reopening from a ward that had been set back
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](false-alert-after-a-reopening.md).
 
 ## How it showed

@@ -1,6 +1,12 @@
-# A store can stay closed for seconds while a birth host waits to compare its log with a third host
+---
+state: open
+kind: delay
+note: >
+  Only the simulator has shown it.
+---
+# A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host
 
-Found by the simulator, with seed 10995996282726. Open.
+Found by the simulator, with seed 10995996282726.
 
 ## How it showed
 One host was rolled back and cut from two others, and two hosts lost power. Over a second after those were back, a call on the fourth failed, since its store "waits for commits that its host may lack". Nothing was lost.

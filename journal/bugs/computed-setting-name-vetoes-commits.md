@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An unused function that computes a setting's name, as in current_setting('app.' || key), vetoes every transaction of two calls that leaves a deferred trigger.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

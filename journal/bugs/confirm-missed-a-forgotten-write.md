@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A handler's `confirm` succeeded although it had read what a forgotten call wrote
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 A host called a store, and was rolled back. A handler whose own callers were all sound then read that write, and confirmed it. It could have done what no abort undoes.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Consent to one loss of a named service let it open empty after the next
 
-Suspected by an independent check, and then played in a test. Fixed.
+Suspected by an independent check, and then played in a test.
 
 ## How it showed
 After a `rescue`, or `service move --accept-data-loss`, a later `refound` lost the service's newest copy again. It then opened empty, and nobody was asked.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `service move --accept-data-loss` left its consent in the map although nothing was lost
 
-Found by reading our own design. Fixed.
+Found by reading our own design.
 
 ## The cause
 The command signed that decree whenever no host held the service, and before it checked `--to`. After a later loss the service could then have begun empty unasked.

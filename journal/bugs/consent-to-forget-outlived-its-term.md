@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A rolled-back host agreed to forget a commit that it had yet to collect
 
-The simulator found it, in one of 4,000 seeds that take replicas' memory. A commit was lost. Fixed.
+The simulator found it, in one of 4,000 seeds that take replicas' memory. A commit was lost.
 
 A host agrees that old outcomes may be forgotten if it has no gap and is in no doubt. It looked when the question came, and answered after a force and a confirmation.
 Here its machine had been rolled back and its guardians had lost power, so that force was done only in the next term, which began with a gap. It answered all the same.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam-container install` took half an archive for a host
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It told the operator to delete the only copy of the key.

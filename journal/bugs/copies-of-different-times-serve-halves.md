@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction could read half of another from hosts that were restored from copies of different times
 
-Found by an independent check of the manual, and then played in a test. Fixed.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 A transaction wrote on two hosts. The whole group of one was restored from before it, and the two could not reach each other. A reader on a third host saw the write on one and not on the other, and committed.

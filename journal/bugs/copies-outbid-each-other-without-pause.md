@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Copies of a host that met at the gate kept all disks of its groups busy
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

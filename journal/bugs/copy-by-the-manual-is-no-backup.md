@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup that was copied as the manual said was refused
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It lacked `backup.toml`.

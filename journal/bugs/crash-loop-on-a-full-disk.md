@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A crash loop on a full disk could use up the cleaner's reserve
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](full-for-ever.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that kept crashing could stop cleaning its log for good
 
-Found by the simulator. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 1099606644184, two copies of a host pushed each other out for a minute. The floor of one log stayed at segment 295 while it grew to 2,000, and the host then needed over 20 s to open.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Beside a crowd of other knots, everybody in a queue was aborted for one cycle through it
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](tiny-knots-turned-a-ring-away.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A large report made all its quick searches in one turn of the event loop
 
-New. Fixed.
+New.
 Found by a fuzzer.
 
 ## How it showed

@@ -1,6 +1,10 @@
-# If other programs delay every call by 25 ms, a slow service holds back all owners
+---
+state: open
+kind: hang
+---
+# If other programs delay every call by 25 ms, a slow service can hold back all owners of a host
 
-Found by running an independent check again, after [its fix](starved-host-holds-back-its-owners.md). Open.
+Found by running an independent check again, after [its fix](starved-host-holds-back-its-owners.md).
 
 ## How it showed
 At a load average of 85 on 32 cores, 379 of 6,000 calls to a service that sleeps had not begun when the load ended. A bystander waited 2.7 s.

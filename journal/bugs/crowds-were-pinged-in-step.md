@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Hosts with many long waits all pinged in the same moment, and so kept their slow starts low
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

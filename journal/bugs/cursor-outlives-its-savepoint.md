@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Through the PostgreSQL proxy, a driver's cursor outlives `ROLLBACK TO` its savepoint, and gives rows that were rolled back.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cut that was dated in the future stopped all pruning
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `--keep` deleted nothing.

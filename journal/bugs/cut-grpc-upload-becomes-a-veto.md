@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A connection that breaks during a gRPC request to a Rust service vetoes the transaction, so `transact` does not retry.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a wrong reason, by which sound work fails for good. It takes an ordinary fault.
 

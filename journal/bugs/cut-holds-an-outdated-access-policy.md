@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cut held an access policy that had been revoked
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The restored hosts let a user in who had been shut out.

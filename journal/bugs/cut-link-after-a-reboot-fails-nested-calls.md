@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a reboot, nested calls fail for as long as the link between their birth host and their last host is cut
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 Kind: hang or crash (work that could commit is refused without end). The fix that keeps uncompared hosts out of one transaction caused it: the build before it commits.
 

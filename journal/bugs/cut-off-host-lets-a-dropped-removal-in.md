@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A dropped removal took effect through one host that was cut off, and a named service vanished with its data
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `fleet remove 4 --dead` was paused just before it delivered its decree. Host 4 returned, and a second operator, who could not reach host 3, dropped that change and moved a service to host 4. The first command woke, and host 3 took its decree. Once the cut had healed, host 4 was removed everywhere.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A streamed Python response that is cut short passes for whole
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Behind a proxy that speaks HTTP/1.0, the owner got 500 of 1,000 lines and committed.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A new cut reused a damaged file
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 `backup` succeeded, and the cut could not be restored. A series without restore points also pruned its last whole cut.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An upload to a Python service that breaks off is a veto
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** `transact` did not retry.
 

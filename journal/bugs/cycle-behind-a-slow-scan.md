@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deadlock between two scanners stands until a third scanner ends
 
-New. Fixed.
+New.
 
 ## How it showed
 One transaction scans a range and takes 5 s. Two others scan it later, and then both write in it. With no fault and no other load, all four such cycles stood for over 3 s.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W5
+---
 # A cycle through a deferred constraint ended as a conflict
 
-W5. Fixed.
+W5.
 Found while W5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

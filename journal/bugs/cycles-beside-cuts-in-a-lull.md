@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # During a slow start, a cycle beside cut links could stand for over 3 s
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](storm-of-handshakes.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W5
+---
 # With default settings, one real cycle in twenty ended as `conflict`
 
-W5. Fixed.
+W5.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,13 @@
-# A cycle can stand for over 3 s while a rush swamps the processors of a wide fleet
+---
+state: open
+id: H1
+kind: hang
+note: >
+  They took up to 9 s with 240 hosts on two cores, at ten times their capacity. In the simulator's burst, most stand for over 20 s.
+---
+# Deadlocks stand far longer than 3 s while a burst overloads the CPUs
 
-H1. Open.
+H1.
 Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A restart of a daemon kept the followers from completing a handover whose leader was lost
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

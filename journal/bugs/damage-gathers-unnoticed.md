@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A record could rot on one running host after another, until no copy was left
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

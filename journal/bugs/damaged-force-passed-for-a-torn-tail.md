@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Damage to a log's last forces passed for a torn tail, although its mirror had them
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](last-page-of-three-logs.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One damaged manifest ended a series of backups
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The command exited after each first cut.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A dead copy's knock and a takeover together left a healthy host down
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,12 @@
-# A group whose ward is dead replaces no guardian that dies later
+---
+state: open
+kind: stall
+note: >
+  It then has no majority until one of the two is back, or an operator reopens it. So replace or remove dead hosts.
+---
+# With four replicas, the log of a dead host replaces no guardian that dies later
 
-New. Fixed for six replicas, but not for four. Open.
+New. Fixed for six replicas, but not for four.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
-# A host that gets no pings, but sends much, is called overloaded
+---
+state: open
+kind: delay
+---
+# A host that hears nothing but sends much is called overloaded, so work aborts as `overload` in place of `failure`
 
-Found by the simulator, with seed 2199903273670. Seed 880018118 fails in the same words. Open.
+Found by the simulator, with seed 2199903273670. Seed 880018118 fails in the same words.
 
 ## How it showed
 The network held up two pings in a row, while their target went on sending its log. A transaction that had called it aborted as `overload`, where trouble on a link should give `failure`. The outcome was true, and both are retried.

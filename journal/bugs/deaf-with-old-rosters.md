@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host with an empty disk was never rebuilt, once most of the first hosts had been removed
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](removed-key-at-a-start.md).
 
 ## How it showed

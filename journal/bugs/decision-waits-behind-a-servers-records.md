@@ -1,6 +1,12 @@
-# A decision waits behind all that the host's servers have written before
+---
+state: open
+kind: hang
+note: >
+  They take more than 5 s if the disks need that long for 5 MiB.
+---
+# A server that writes faster than the disks delays its host's decisions
 
-New. Open.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H21
+---
 # A host that lacked over 8 MiB of changes to the map could never be told them
 
-H21. Fixed.
+H21.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

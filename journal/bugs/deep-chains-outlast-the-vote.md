@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deep chain of nested calls over slow links never commits
 
-New. Fixed.
+New.
 
 Found by an independent tester of the transaction manager, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Waiters for a lock take all of FastAPI's threads, and its holder gets none
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** None of 60 orders committed.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With the defaults, hot keys and narrow networks are overrun by a load that they used to carry
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-forgets-what-was-not-logged.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deferred trigger now runs before a transaction's later calls if they have any other setting, so a broken rule commits.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a transaction of two calls, a deferred trigger sees an empty string for a setting that nobody has ever set, and stores a wrong value.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deposed leader took itself for a machine that had been set back
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Spring calls `getParameterMetaData` to learn a null's type, and that waited for a locked table. Both members aborted as `timeout` after 10 s.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server's force waited for room that only its own checkpoint could free
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](checkpoint-stalled-its-hosts.md).
 
 ## How it showed

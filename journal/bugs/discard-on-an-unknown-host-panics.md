@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet discard --on` panicked for a host that does not exist
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `fleet vouch --on` reported success for one.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H15
+---
 # Removing the dead host that a group waited for was refused, because the group waited
 
-H15. Fixed.
+H15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

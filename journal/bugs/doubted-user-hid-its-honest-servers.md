@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](many-liars-can-shield-a-cycle.md).
 
 ## How it showed

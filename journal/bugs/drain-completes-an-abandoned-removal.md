@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet drain` of another host, or `fleet resume`, silently completes an abandoned removal, and puts later commits out of reach
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data. It is new since `f5844a5e`.
 

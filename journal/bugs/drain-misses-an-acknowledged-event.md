@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `relay --drain` exits with 0 and leaves a committed event behind
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The outcome reached the store after the owner.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A move that was under way gave a seat to a host that had just been drained
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's commands, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet drain` succeeded although the host had refused the change
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Transactions still began there. `remove --dead` took such a host for dead.

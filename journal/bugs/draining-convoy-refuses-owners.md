@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A convoy that drains turns away owners that block nobody
 
-New. Fixed.
+New.
 
 ## How it showed
 With no fault and a light load, a lock is held for 1 s while 150 waiters a second join its queue. Each holds one other key, which nobody else wants.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A draining convoy can still turn away some owners under a light load
 
-New. Fixed.
+New.
 
 ## How it showed
 With no fault, on an idle machine, ten locks are each held for 4 s while 300 owners queue for each. Chains and deadlocks run beside them.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If a service was down at a cut and its database has since failed over, a restore drill commits in that live database, and the live service can no longer start.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A stalled removal that another command has declared dropped still takes effect, and a named service vanishes with its data
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `retire` that only counted made backups forget a database
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The next backup exited with 0, without a restore point.

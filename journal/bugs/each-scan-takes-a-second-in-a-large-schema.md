@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a PostgreSQL database with some hundreds of triggers, each statement that is unlocked or not keyed takes over a second, so ordinary transactions time out.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash.
 

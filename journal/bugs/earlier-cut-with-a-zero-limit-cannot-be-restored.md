@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cut of the previous release cannot be restored if one config has a limit of 0, although `backup verify` calls it intact
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

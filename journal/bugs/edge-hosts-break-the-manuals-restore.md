@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `restore --machines a,b,c,d` refuses a cluster whose last hosts are at the edge, although they would fit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

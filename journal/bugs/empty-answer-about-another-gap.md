@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A replica filled a gap from spares that nobody had said they lacked
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](one-lost-record-stopped-all-fetching.md).
 
 ## How it showed

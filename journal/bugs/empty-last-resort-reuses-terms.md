@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A last resort from empty replicas used terms again, so that `outcome` was wrong both ways
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 All four disks of a group were lost for the second time, and `refound` opened it again. An aborted transaction was then called committed, and a lost commit aborted. In a restored cluster the first time was enough.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host with an empty disk made a new log before the rest of the fleet was upgraded
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Among hosts of a release before 0.2.0, it made a log that the earlier binary refuses.

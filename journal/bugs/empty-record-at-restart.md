@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # The guide's `Meter` could not start again after a crash
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Transactions that were handed over and never taken counted against their user's limit for an hour after they had ended
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

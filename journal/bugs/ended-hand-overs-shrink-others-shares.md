@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Hand-overs that nobody took go on shrinking other users' shares of transactions after they have ended
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 Kind: other (minor). It came with "Prove an id before its owner gets it, and recheck locks before a reply".
 

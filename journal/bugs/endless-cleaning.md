@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that guarded hundreds of groups could clean its log for ever
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

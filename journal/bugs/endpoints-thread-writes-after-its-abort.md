@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python HTTP endpoint's work in `asyncio.to_thread` outlives its abort, and overwrites a later commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** `Join` runs the application in the request's context, which did not name the handler.
 

@@ -1,6 +1,12 @@
-# Backups of a much smaller fleet can revive an ended epoch
+---
+state: open
+kind: wrong answer
+note: >
+  Three former members of a group are restored to when the fleet was much smaller, and meet no host that knows better.
+---
+# Backups of a much smaller fleet can serve old state
 
-New. Open.
+New.
 Found by the independent check of [another fix](restored-host-revives-an-ended-epoch.md).
 
 ## How it showed

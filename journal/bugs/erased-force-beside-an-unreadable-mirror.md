@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A disk is old unnoticed if its last writes before a crash read as zeros, and their mirror cannot be read
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 The log's last force was damaged, and the same page of its mirror was unreadable. The start took that for a torn tail.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A disk or a service manager that hangs could freeze a whole daemon
 
-Found by reading. Fixed.
+Found by reading.
 
 ## How it showed
 The event loop waited in four places: to open and read each new segment, to write or delete the file `machine`, to list the kept files of a damaged log, and to notify systemd. Meanwhile the host answered nobody, not even `status`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Events come out of order after a power loss or a takeover
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The relay delivered 1, 3, 2.
 

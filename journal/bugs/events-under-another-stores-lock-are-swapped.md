@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer. It takes a few lost packets.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L16
+---
 # In the freight example, uploading "manifest 2" replaced the file "manifest"
 
-L16. Fixed.
+L16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

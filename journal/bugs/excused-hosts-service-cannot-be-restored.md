@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `restore --service` refused the service of a host that had died before an upgrade from a log format before 8
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The last commits of such a log may be only at their birth hosts, in parts without names, and `Ledger::settle` gave up on those.

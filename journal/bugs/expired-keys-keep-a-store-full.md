@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Expired idempotency keys keep a store full
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** New requests aborted as `overload` for ever.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After an error from `accept`, waiting connections were not served until another came
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 With no file descriptor to spare for a moment, a connection stayed in the queue.

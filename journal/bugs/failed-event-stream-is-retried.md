@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A stream of server-sent events that fails halfway is retried
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The handler ran 11 times.
 

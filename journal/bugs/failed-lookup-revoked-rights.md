@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A user directory that failed took its users' rights away
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 A reload then closed their services, and a start shut them out until the next reload.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After the last resort from a busy host's whole log, its guardians falsely say that commits may be lost
 
-Found by an independent check, through the audit's `failover_after_the_last_resort`. Fixed.
+Found by an independent check, through the audit's `failover_after_the_last_resort`.
 
 ## How it showed
 A busy host outlived the disks of its three guardians, which then fetched its log. After `fleet refound` each raised `AmalgamCommitsMayBeLost` for that exact copy.

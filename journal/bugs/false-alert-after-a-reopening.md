@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A member that returned during a reopening raised the alert about lost commits
 
-New. Fixed.
+New.
 Found by the audit.
 
 ## How it showed

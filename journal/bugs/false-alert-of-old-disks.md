@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `AmalgamMajorityWasBehind` fired after disks had been replaced in turn
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

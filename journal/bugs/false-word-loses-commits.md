@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 `fleet refound` gave up a log that three hosts still wrote behind a cut, on the word that their machines were off. After the same word to `fleet reopen`, a host whose machine was rolled back committed with the members that were left out.

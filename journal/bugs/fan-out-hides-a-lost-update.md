@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python task that fans out five calls between its read and its write loses a parallel update
 
-Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md). Fixed.
+Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md).
 
 **Cause.** A task takes a further number at each call that it makes while a child runs, and kept only its last four. The one under which it had read was dropped, so the store saw a write by somebody who had never read.
 

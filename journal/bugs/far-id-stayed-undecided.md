@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a group is restored whole, a transaction of its lost run can stay undecided
 
-Found by an independent check, by reading, and then played in a test. Fixed.
+Found by an independent check, by reading, and then played in a test.
 
 ## How it showed
 A voter asked about an id of the birth host's present term that was far ahead of those given out. It was told "undecided", for as long as the term lasted.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host without guardians took a far peer for a full network
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](slow-start-without-guardians.md).
 
 ## How it showed

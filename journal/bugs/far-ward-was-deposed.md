@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Guardians that were near each other deposed a healthy ward that was far away
 
-New. Fixed.
+New.
 Found by an independent tester of the core, on real processes.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Three faults around the fence
 
-A review suspected them from reading, and a story then showed each. None was in a release. Fixed.
+A review suspected them from reading, and a story then showed each. None was in a release.
 
 | fault | cause | fix | story |
 | --- | --- | --- | --- |

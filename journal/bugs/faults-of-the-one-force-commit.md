@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Five faults in the first version of the commit with one force
 
-An independent check found them on the day that the commit was written, before any release. Fixed.
+An independent check found them on the day that the commit was written, before any release.
 
 The models had passed three million seeds. They have no handlers that confirm, no vetoes and no server that dies
 in mid-call. Four of the five were found by reading the code for each place where a lock goes or an answer is

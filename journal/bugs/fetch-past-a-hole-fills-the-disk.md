@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A damaged disk that had much to fetch could fill up before it was cleaned
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](cleaner-erased-unmended-damage.md).
 
 ## How it showed

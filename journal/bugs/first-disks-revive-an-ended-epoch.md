@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Former members that start again as `init` made them revive their first epoch
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](restored-host-revives-an-ended-epoch.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A guardian whose first round trip met a stall delayed takeovers by most of a second
 
-New. Fixed.
+New.
 Found by the simulator, in seed 1099821695823 at `925782c7`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With five replicas the alerts came one failure too late
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Nothing committed, and the alert called the group at risk.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python client that follows a handler's redirect makes `transact` retry until its patience ends
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** The second request had a used token, so the last response had no receipt, and counted as lost.
 

@@ -1,6 +1,10 @@
+---
+state: open
+kind: delay
+---
 # A force can wait for its host's one slow disk although the other three replicas are quick
 
-Found when an expected failure was made to play all its cases. Open.
+Found when an expected failure was made to play all its cases.
 
 ## How it showed
 With segments of 8 kB and one disk of 500 ms, a force took 417 to 441 ms in 12 of 128 cases, where 2 ms is usual. In each, the slow disk was the ward's own. It was not tried with segments of the default size.

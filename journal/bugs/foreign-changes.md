@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L3
+---
 # Another cluster's `cluster.changes` on one host erased every replica of a log
 
-L3. Fixed.
+L3.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L4
+---
 # Another cluster's segments on one host overwrote the three sound replicas
 
-L4. Fixed.
+L4.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

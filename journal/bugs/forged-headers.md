@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L1
+---
 # Stored values that looked like frame headers made sound logs count as damaged
 
-L1. Fixed.
+L1.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

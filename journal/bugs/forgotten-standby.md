@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # A host whose log had lost a move served its old copy beside the real one
 
-Fixed.
-Found by an independent check, by reading and then with a story.
 
 ## How it showed
 A service ran on host 4, with a standby on host 8. It moved to host 12, which was added to its list for that. Then all replicas of host 4's log got old disks, and the operator accepted the loss.

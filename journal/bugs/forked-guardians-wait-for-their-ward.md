@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Guardians that hold two branches of a log cannot take over without their ward
 
-New. Fixed.
+New.
 Found by the simulator, in one of 6,000 seeds with a revert.
 
 ## How it showed

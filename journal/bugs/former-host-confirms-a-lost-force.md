@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a failover, the former host confirmed forces of records that the service never got
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A server wrote records outside transactions. Its host was paused, and a standby took over. The former host woke, and confirmed several more forces before it heard from the standby. Those records were lost. Stores were not affected.

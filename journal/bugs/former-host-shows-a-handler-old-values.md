@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A handler on a host that has not heard of its service's failover can read old values
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 A host was cut off, a standby took over and committed, and the former host still ran a handler for a local owner. The owner was shown nothing, and `confirm` failed.

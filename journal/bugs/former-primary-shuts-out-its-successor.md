@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A former primary that restarts takes the PostgreSQL service off its sound successor, and the service advises giving commits up.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash. The service is down for as long as the former primary runs. It takes ordinary faults, and the recommended synchronous standby.
 

@@ -1,6 +1,12 @@
-# A newly named service can stay closed while its first host and a standby refuse each other's claims
+---
+state: open
+kind: hang
+note: >
+  Only the simulator has shown it.
+---
+# A newly named service that has never opened can stay closed if a standby is listed ahead of its first host
 
-Found by the simulator, with seeds 37384275348563 and 37384275352107 at a2bdb6de. Open.
+Found by the simulator, with seeds 37384275348563 and 37384275352107 at a2bdb6de.
 
 ## How it showed
 A service was named, and faults kept its first host from opening it. The operator then put a standby ahead of that host on the list. With all hosts well again, every one still said "standing by" after 14 s. Nothing was lost.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The group of an added host never opens if its guardians heard the founder too early
 
-Found by the simulator, with seeds 2199023255841, 4398046511393 and 37383395344673, once other changes had shifted its timing. Fixed.
+Found by the simulator, with seeds 2199023255841, 4398046511393 and 37383395344673, once other changes had shifted its timing.
 
 ## How it showed
 A host was added to a fleet with six replicas while two of its guardians were away. They came back, and three other guardians still counted as lost disks, for good.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S8
+---
 # A request took 700 MiB to decode before anybody had judged it
 
-S8. Fixed.
+S8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

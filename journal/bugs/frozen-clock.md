@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G6
+---
 # A replaced host whose clock had stood still answered from before an acknowledged commit
 
-G6. Fixed.
+G6.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A daemon exited when its log was on a full btrfs
 
-New. Fixed.
+New.
 
 Found by an independent check on a small btrfs image.
 

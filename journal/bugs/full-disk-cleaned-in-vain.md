@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A full disk could be cleaned without end
 
-New. Fixed.
+New.
 Found in simulation.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A full disk did not show if the cleaner's reserve was more than the spares hold
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A daemon that waited for room on its disk held up its machine's boot
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 It never told systemd that it was ready, and its unit has no time limit.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The mark of a full disk lapsed for a moment
 
-New. Fixed.
+New.
 
 Found by reading.
 

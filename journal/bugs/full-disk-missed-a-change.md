@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that could not store a change to the map never took it
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's commands, on real processes.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H3
+---
 # A disk that filled once stayed full for ever, although most of it was garbage
 
-H3. Fixed.
+H3.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H3
+---
 # A guardian that had filled its disk during a checkpoint stayed full after that was complete
 
-H3. Fixed.
+H3.
 Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: delay
+---
 # A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`
 
-Found by the simulator. Open.
+Found by the simulator.
 
 ## How it showed
 The judge `Reasons` objected to an abort as `failure`, "host 5 cannot be reached", since both of the transaction's hosts were well. The network's queue had delayed a ping for 249 ms, and that seed had a `patience` of 150 ms, where the default is 1 s. The outcome was true.

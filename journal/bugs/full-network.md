@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H1
+---
 # A fleet whose network was briefly full collapsed, and stayed down under its usual load
 
-H1. Fixed.
+H1.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,12 @@
-# A service whose disk is full is restarted for a standby that has no room either
+---
+state: open
+kind: delay
+note: >
+  Its reads stop for about 1.5 s each time.
+---
+# A service whose disk is full is restarted at doubling intervals for a standby that has no room either
 
-Found by an independent check of [another fix](nearly-full-disk-never-fails-over.md), which made it more common. Open.
+Found by an independent check of [another fix](nearly-full-disk-never-fails-over.md), which made it more common.
 
 ## How it showed
 All disks were equally small. A store of 77 MB grew until its writes were refused, and was then only read. It was closed and started again after 5 s, and again 10, 20 and 40 s later. Reads stopped for 1.2 to 1.6 s each time. Nothing is lost.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server that filled a sweep could have the callers of other servers aborted
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](knots-have-no-limit.md).
 
 ## How it showed

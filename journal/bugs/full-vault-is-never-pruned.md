@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup whose disk was full never deleted its expired cuts
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Each later cut failed.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A function that inserts a row and uses that row's own currval is vetoed, if its transaction has drawn from that sequence before.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

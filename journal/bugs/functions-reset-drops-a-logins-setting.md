@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a function's RESET, a client of the proxy loses that setting of its connection string for the rest of its session, so later writes go to another schema.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The proxy silently drops a function's setting for the session if that function also has a RESET of it, so the next transaction sees the former tenant's rows.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

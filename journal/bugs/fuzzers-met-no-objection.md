@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The fuzzers' cluster met an objection only by luck
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

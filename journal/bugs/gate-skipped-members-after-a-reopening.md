@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a reopening, two bad disks lost a commit without a wait
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](survivor-restored-during-a-reopening.md).
 
 ## How it showed

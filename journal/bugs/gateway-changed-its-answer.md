@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The gateway changed its answer to a repeated commit, and its example clients changed values
 
-Found by an independent check of the gateway. Fixed.
+Found by an independent check of the gateway.
 
 The daemon keeps no record of a transaction that changed nothing. So a reader's second `commit` said `aborted` after the first had succeeded. A veto came back as a failure that was worth a retry.
 Logging each reader would cost it a force. The gateway now remembers its recent endings, also if the client has hung up, and a repeated commit waits for the first.

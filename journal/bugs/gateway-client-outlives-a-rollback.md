@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # After a rollback, the gateway gave wrong outcomes to clients on other machines
 
-Fixed.
-Found by the audit's `gateways_beside_reverts`, whose owners are outside the machine that it reverts.
 
 ## How it showed
 In a run with six reverts, two owners heard "committed" although their writes were lost. In another, two heard "aborted" although they had committed.

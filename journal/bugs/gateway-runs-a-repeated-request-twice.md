@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A request that is sent to the gateway again runs twice, and commits
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A proxy or library repeats a request whose response was lost.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a restart, the gateway calls a reader aborted that it had called committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The same `commit` got 200 and then `aborted`.
 

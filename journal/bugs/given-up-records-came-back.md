@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Records that the last resort had given up could pass for new ones
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](rot-in-fresh-promises.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A replacement that guarded nobody crashed as it gave up its own replica
 
-New. Fixed.
+New.
 Found by the simulator, in about one seed of 3,000.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After `rotate --authority` has spared a host that was down, each host that goes back to the previous release shuts that host out
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W15
+---
 # A good token got 403 when its server was at a limit
 
-W15. Fixed.
+W15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

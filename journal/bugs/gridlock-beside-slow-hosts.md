@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a gridlock beside hosts that were 400 ms slower than the rest, a cycle could stand for 3 s
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

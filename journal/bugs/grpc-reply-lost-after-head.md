@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W1
+---
 # A gRPC reply that was lost after its head aborted nothing, so a retry paid twice
 
-W1. Fixed.
+W1.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A gRPC-Web stream that fails counts as a success
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Its transaction could commit.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reply or commit at the gateway overtakes a request whose body is still arriving
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A handler replied without awaiting a large `put`, and the rest committed. A slow upload also counted as idleness.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The first segment of a new log had half a mirror
 
-New. Fixed.
+New.
 
 Found by an independent tester of [the fix before it](log-ends-without-a-mirror.md), on real processes.
 

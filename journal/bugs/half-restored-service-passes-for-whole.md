@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A half restored service was restored again as if it were whole
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It served 120 of 600 items.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H16
+---
 # Whoever took a transaction over was turned away from a convoy
 
-H16. Fixed.
+H16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

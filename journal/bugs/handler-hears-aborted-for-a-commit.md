@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The gateway tells a handler that has replied of an abort that never happened
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The response to `reply` was lost, the handler aborted and got 409, and the transaction committed.
 

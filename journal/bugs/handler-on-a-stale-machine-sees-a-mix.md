@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # A handler on a rolled-back machine, or one that is called from there, can see half of a transaction
 
-Found by the audit, which then excused it. Open.
+Found by the audit, which then excused it.
 
 ## How it showed
 Such a handler gets an old value from that machine and a newer one from elsewhere. Its transaction cannot commit, its owner is shown nothing, and `confirm` fails.

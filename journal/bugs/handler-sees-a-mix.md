@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W16
+---
 # A handler could see a mix, in a transaction that was bound to abort
 
-W16. Fixed.
+W16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

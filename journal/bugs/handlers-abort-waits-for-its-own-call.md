@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A handler's abort waits for the handler's own call
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The locks stayed until the deadline.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The gateway misses a hang-up that follows a blank line
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The locks were still held 8 s later.
 

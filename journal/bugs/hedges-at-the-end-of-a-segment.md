@@ -1,6 +1,12 @@
-# A busy ward asks its resting guardian whenever a replica comes to the end of a segment
+---
+state: open
+kind: delay
+note: >
+  That costs a few extra messages.
+---
+# One force in each segment of a log takes twice as long
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

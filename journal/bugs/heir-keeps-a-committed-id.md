@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a Python checkpoint that lost its heir, `resolve` calls the next step committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** The transaction kept the id of the step that had committed.
 

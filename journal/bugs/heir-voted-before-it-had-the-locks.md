@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a rollback, a checkpoint's locks could go to a transaction that had already voted
 
-New. Fixed.
+New.
 Found by the simulator, in seed 28587722349145 at `c99a8388`.
 
 ## How it showed

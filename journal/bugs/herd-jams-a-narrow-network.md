@@ -1,6 +1,13 @@
-# A herd that comes all at once can keep a narrow network full until a cycle or a decision is late
+---
+state: open
+id: H1
+kind: hang
+note: >
+  When many times the network's capacity arrives at once, round trips can stay at half a second for several seconds.
+---
+# A burst on a narrow network can delay the breaking of a deadlock
 
-H1. Open.
+H1.
 Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H21
+---
 # A cycle stood for good if its holders had no branch, and no link, where they were awaited
 
-H21. Fixed.
+H21.
 Found while H21, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Past the limit of a few keys, every owner without tries to spare waited for seconds
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](two-chains-throttled-a-host.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One rotten bit could leave a returning guardian's disk full for ever
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](cleaner-erased-unmended-damage.md).
 
 ## How it showed

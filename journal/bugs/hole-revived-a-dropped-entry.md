@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An entry that had been given up could stand in for its rotten replacement
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](rot-on-every-disk.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One rotten frame could cost a replica many records that were intact
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](rot-on-every-disk.md).
 
 ## How it showed

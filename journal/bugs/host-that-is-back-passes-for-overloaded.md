@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that was back from an outage could be called overloaded
 
-Found by the simulator, with seed 10995116279382. Fixed.
+Found by the simulator, with seed 10995116279382.
 
 ## How it showed
 A host was rolled back and restarted. Transactions that had called it aborted as `overload`, "host 0 keeps sending, but its answers come too late", where `failure` was due.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A change to the fleet froze a host whose disk hung
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It had committed on its guardians until then.

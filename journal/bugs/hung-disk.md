@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H2
+---
 # One hung disk left transactions undecided for as long as it hung
 
-H2. Fixed.
+H2.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

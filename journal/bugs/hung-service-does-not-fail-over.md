@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service whose process hung did not fail over
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## The cause
 A host counted as able while a process held the server's name.

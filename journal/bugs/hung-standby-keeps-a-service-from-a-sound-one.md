@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A standby whose process hangs takes the service over, and keeps it from a sound standby
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 Kind: hang or crash. It is a case that the fix for hung services misses. The build before that has it too.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine vouched for its old state although its hypervisor had shown that it was set back
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

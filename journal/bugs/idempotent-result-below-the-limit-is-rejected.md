@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A binary result below the limit is rejected, and Python and Rust misread each other's
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** 100 KiB took 294,003 bytes in Python, and the gateway's JSON also grew.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S8
+---
 # A connection with one unread byte could keep 8 MB of the daemon's memory
 
-S8. Fixed.
+S8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An idle host that is cut off from all its peers stays ready, and `service move`, `service list` and `fleet reopen` say that all is well
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

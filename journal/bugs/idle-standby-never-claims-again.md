@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An idle standby that had given up a claim never claimed again
 
-Found by the simulator. Fixed.
+Found by the simulator.
 
 ## How it showed
 In seed 37383815411609 of an unreleased build, two candidates gave up behind a cut link, and still stood by 14 s after it was back.

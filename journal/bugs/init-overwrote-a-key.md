@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam init` overwrote an `authority.key` that lay in its directory without a cluster file
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In Python frameworks other than Starlette, middleware inside `Join` that ends a body after an error commits half of a handler's work
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** `Join` took the body's end for success, and can list only Starlette's middleware.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A flood of questions from an inspector froze the host that they were about
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 20,000 questions about a host with 3,000 transactions took all of its time and over 2 GB of memory. Other hosts took it for down.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam-install-host` broke full paths in a config
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The daemon could not read its key.

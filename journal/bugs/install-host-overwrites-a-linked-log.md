@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If `/var/lib/amalgam` is a link, `amalgam-install-host` overwrites the log that is there
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data, on one disk for each time that it is run. It takes a rare setup, and an operator's slip that the script means to refuse.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam-install-host` and `amalgam-container install` exit with 0 but leave a host that cannot start, if its config is valid but spelled another way
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

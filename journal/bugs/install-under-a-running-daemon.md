@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L15
+---
 # `amalgam-install-host` moved the log of a daemon that was running
 
-L15. Fixed.
+L15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam-install-host` left a dangling link in the place of the log
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's tools, and confirmed by its fixer with the script itself.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cut from a read-only directory had no configs
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `backup` and `verify` succeeded, and `restore` refused.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H15
+---
 # Commands that were interrupted left wrong advice, or could not be run again
 
-H15. Fixed.
+H15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

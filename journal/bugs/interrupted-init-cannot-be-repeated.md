@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An interrupted `init` could not be repeated in a directory that had existed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The second run said that it held a cluster.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If `pg_restore --jobs` is interrupted, the service takes the half-loaded database for whole, and serves empty tables.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

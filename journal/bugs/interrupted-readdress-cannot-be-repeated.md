@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An interrupted `fleet readdress` cannot be repeated, so a renumbered cluster stays closed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash. Nothing is lost.
 

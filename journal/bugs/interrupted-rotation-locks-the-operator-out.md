@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If `rotate --authority` dies together with its arbiter, the next command leaves the operator locked out of the whole fleet
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 Kind: other (no command and no backup works until files are mended by hand). Arbiters brought it: in the build before them, host 0 never had the decree alone in 15 tries.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S5
+---
 # A client could abort others' transactions, or keep their cycles standing, with invented waits
 
-S5. Fixed.
+S5.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java program that goes back to the earlier jar and is upgraded again is refused its sound database
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind** other.
 

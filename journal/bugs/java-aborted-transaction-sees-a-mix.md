@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that has lost a lock is shown half of another's commit, even after `confirm`
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** Its session was killed, another transaction committed, and its next call showed that commit.
 

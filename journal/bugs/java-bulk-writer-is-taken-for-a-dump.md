@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool that starts beside an ordinary bulk writer on MariaDB refuses all work while that goes on
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Another connection inserted 5,000 rows at a time, with backquotes as ORMs write them. Every transaction of the new pool aborted as `failure`.
 

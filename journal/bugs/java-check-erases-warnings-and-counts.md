@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool's check for searches erases a statement's warnings, and FOUND_ROWS() after a comment with a semicolon
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Beside a long `CREATE TABLE .. SELECT`, an `INSERT IGNORE` had no warnings, and `ROW_COUNT()` aborted. After a search, `/* a; b */ SELECT FOUND_ROWS()` gave 1 for 7. A search that set a column named `row_count` was vetoed.
 

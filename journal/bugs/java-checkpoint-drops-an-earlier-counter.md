@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A checkpoint drops the counter that an earlier jar has logged, so a restored database is accepted
 
-Found by an independent check, from reading the code, and reproduced by its test. Fixed.
+Found by an independent check, from reading the code, and reproduced by its test.
 
 **How it showed.** A program of 1b8ef2bc is upgraded while its database is refused or away. After a checkpoint and a restart, the pool takes any counter, even one that lacks commits.
 

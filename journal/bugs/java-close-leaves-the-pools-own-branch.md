@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Closing a Java program just after a switchover can leave a branch of the pool's own prepared
 
-Found by `poolWatchesTheNewPrimary`, which failed once beside a load. Fixed.
+Found by `poolWatchesTheNewPrimary`, which failed once beside a load.
 
 **How it showed.** All of the program's transactions had ended, yet `XA RECOVER` listed a branch until its next start. Other pools' reads outside transactions wait for such a branch.
 

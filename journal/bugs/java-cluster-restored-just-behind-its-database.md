@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool accepts a database that is up to two seconds of commits ahead of its restored cluster, so those commits are half there
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** After a backup, one more transaction added a bill in MariaDB and an order in a store. The restored cluster took over the database. A transaction then read two bills and one order.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java commit is lost if recovery finishes it while its MariaDB session closes
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A connection broke after `XA PREPARE`. Once in some hundred timed cuts, the confirmed row was missing and `XA RECOVER` listed nothing.
 

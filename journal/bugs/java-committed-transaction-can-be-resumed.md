@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Java's `resume` accepts a transaction that has committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The thread then had a transaction that refused everything.
 

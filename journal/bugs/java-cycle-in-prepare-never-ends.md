@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Java transactions that wait for each other in PostgreSQL's prepare hang for ever
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Deferred unique keys in two databases held two commits past their deadlines.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java cycle through a suspended transaction lasts until a deadline
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A `REQUIRES_NEW` method needed its caller's row or key, and ended as `timeout`. So did one that waited for a third transaction, which waited for the caller's turn.
 

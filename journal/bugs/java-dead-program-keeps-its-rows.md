@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # The rows of a prepared branch in MariaDB stay locked while its Java program is down
 
-Known from the manual, and reproduced by its test. Open.
+Known from the manual, and reproduced by its test.
 
 **How it shows.** The transaction is decided, but others time out on its rows until the program runs again. No answer is wrong.
 

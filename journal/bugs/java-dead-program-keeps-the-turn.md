@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java program that dies or stands still keeps its PostgreSQL database from all other programs
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** One program left a prepared branch, or a session whose link was cut. Every transaction of the others then timed out.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deadlock in `ResultSet.next` comes out of Java's `transact` with no retry
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The driver's own exception ended the first try.
 

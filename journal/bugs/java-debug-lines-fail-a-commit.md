@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Beside a synchronous standby, a Java transaction that asks PostgreSQL for its debugging lines never commits
 
-Seen once by an independent check, and reproduced by its test. Fixed.
+Seen once by an independent check, and reproduced by its test.
 
 **How it showed.** After `SET client_min_messages = debug5`, the commit aborted as `failure`: "no standby is known to have it".
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deferred trigger's refusal makes Java's `transact` try again for 30 s
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The work ran 61 times, and aborted as `failure`.
 

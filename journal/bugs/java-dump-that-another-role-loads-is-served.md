@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool serves a half-loaded data-only dump of PostgreSQL if another role loads it with psql
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

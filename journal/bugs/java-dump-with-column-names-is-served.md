@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool serves a half-loaded MariaDB dump that was made with --complete-insert
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A transaction saw an order without its bill.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Recovery can lose the commit of a MariaDB connection that a Java program has enlisted itself
 
-Known from reading the code, and reproduced on real processes. Fixed.
+Known from reading the code, and reproduced on real processes.
 
 **How it showed.** Recovery sent `XA COMMIT` ten times a second while the branch's session still existed. [MariaDB loses one that meets the session as it closes](java-commit-lost-as-its-session-closes.md). The 234th timed cut lost a bill. With the fix, 566 lost none.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A MariaDB or PostgreSQL connection that a Java program enlists itself can lose a commit, and its database is used on
 
-Known from reading the code, and reproduced by its tests. Fixed.
+Known from reading the code, and reproduced by its tests.
 
 **How it showed.** The database was restored, or an operator rolled a branch back while its link was broken. The owner had been told "committed", and later transactions ran without that half.
 

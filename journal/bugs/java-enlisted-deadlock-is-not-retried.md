@@ -1,6 +1,10 @@
+---
+state: open
+kind: delay
+---
 # `transact` does not try again after the database's own deadlock on a connection that a Java program enlists itself
 
-Found by an independent check. Open.
+Found by an independent check.
 
 **How it shows.** The transaction is rolled back, and the driver's error comes out of `transact`. Nothing is lost.
 

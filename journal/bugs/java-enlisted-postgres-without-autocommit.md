@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On an enlisted PostgreSQL connection with autocommit off, a commit is acknowledged before it is applied, and the next transaction misses it
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** With no fault, each commit was left to recovery. At `SERIALIZABLE`, the connection's next transaction read the old value 1.5 s later, and committed. If recovery's connector also turned autocommit off, the branch stayed prepared for good, and so did one in MariaDB.
 

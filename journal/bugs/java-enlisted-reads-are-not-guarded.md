@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # Reads on a connection that a Java program enlists itself can see half of a commit, and in PostgreSQL miss an acknowledged one
 
-Known from the manual, and reproduced by its tests. Open.
+Known from the manual, and reproduced by its tests.
 
 **How it shows.** In MariaDB, the connection loses its session and its locks, and a later call shows the other half of a commit. That transaction then aborts. In PostgreSQL no read locks, so the transaction also commits. It also misses an acknowledged commit whose branch is still prepared.
 

@@ -1,6 +1,10 @@
-# An XA resource that a Java program enlists itself can lose a commit without being refused, if no receipt can be written there
+---
+state: open
+kind: wrong answer
+---
+# An XA resource that a Java program enlists itself can lose a commit without being refused, unless it is MariaDB's or PostgreSQL's and its user may write `amalgam_branches`
 
-Known from reading the code, and reproduced by its test. Open.
+Known from reading the code, and reproduced by its test.
 
 **How it shows.** The resource breaks XA's rule that it keeps what it has prepared or committed: an operator rolls a branch back, or restores it. The owner is told "committed", and the resource is used on. Nor are its waits seen, and a transaction that aborts may be shown a mix on its connection.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A PostgreSQL table with the commits of enlisted connections is served after a restore of that table alone
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After five sales and a `pg_restore --clean` of `bills`, the next sale committed: two bills, six sales.
 

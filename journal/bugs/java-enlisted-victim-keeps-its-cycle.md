@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deadlock's victim that waits in the database on an enlisted connection keeps its rows until a deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A waited in the database for B, B there for C, and C in a store for A. B was chosen, but all three stood for 9.6 s, and A timed out.
 

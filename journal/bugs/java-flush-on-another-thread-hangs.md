@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java synchronization that waits for another thread's work hangs for ever
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Both threads hung in the commit.
 

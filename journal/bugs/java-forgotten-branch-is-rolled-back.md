@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Java's recovery rolls a prepared branch back when its outcome is forgotten
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A committed branch that came back as prepared after a day, as from a restore, was rolled back in silence.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An aborted Java transaction keeps its rows while its database takes no connections
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** At `max_connections`, a waiting statement outlasted its deadline by 50 s.
 

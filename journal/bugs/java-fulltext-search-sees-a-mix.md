@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A full-text search in a Java transaction sees half of a commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A reader saw an order in the store, missed its note, and committed.
 

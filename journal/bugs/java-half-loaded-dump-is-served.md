@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool serves a database while its dump is still being loaded
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Transactions counted no bills and one order, and committed.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A MariaDB session whose client has vanished keeps a Java commit prepared for hours
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Only the client noticed a broken link. The confirmed row stayed missing and locked.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction can see half of a commit through a full-text search in a MariaDB view or routine whose text its pool has not read
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A user without `SHOW VIEW` read a view that searches. Another transaction added a matching row and changed a store. The reader saw the store's change without the row, and committed.
 

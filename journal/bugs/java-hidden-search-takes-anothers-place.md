@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction can see half of a commit through a full-text search that its user cannot see, if the same statement spells another that does not run
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A view, routine or trigger that the user can read led, with its definer's rights, to one that the user cannot even list, and that one searched. The SQL that the pool could read had as many searches that did not run, as in a comment or a branch that was not taken. The hidden search had no lock, and the transaction committed. The same happened across two statements that share one check, as before `FOUND_ROWS()`. And outside a transaction, such a search missed an acknowledged commit whose branch was still prepared.
 

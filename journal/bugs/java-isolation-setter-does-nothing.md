@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `setTransactionIsolation` in a Java transaction on MariaDB succeeds and does nothing
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two transactions asked for `SERIALIZABLE`, and one's update was lost.
 

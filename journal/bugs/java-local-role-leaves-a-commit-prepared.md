@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that sets a role in PostgreSQL stays prepared after its commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After `SET LOCAL ROLE`, the confirmed row never appeared.
 

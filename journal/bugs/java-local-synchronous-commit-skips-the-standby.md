@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that turns `synchronous_commit` off votes before its standby has the branch
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After a failover, the store had the order and the database had no bill.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool goes on with a database that has lost commits
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A restored database, or another one under the same name, was used without a word.
 

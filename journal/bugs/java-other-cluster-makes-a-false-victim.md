@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction is a deadlock's victim because another cluster uses the same id
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two clusters shared a database, and a plain queue lost a member.
 

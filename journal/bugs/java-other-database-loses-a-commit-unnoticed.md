@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool for a database other than MariaDB, MySQL and PostgreSQL does not notice a lost commit
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** The pool's name was pointed at an empty database, which it used without a word.
 

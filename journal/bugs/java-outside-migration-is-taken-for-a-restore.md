@@ -1,6 +1,10 @@
-# A Java program is refused after a migration has made one of its PostgreSQL tables anew, outside its pools and transactions
+---
+state: open
+kind: delay
+---
+# A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools and transactions
 
-Found by an independent check. Open.
+Found by an independent check.
 
 **How it shows.** A table has a commit of an enlisted connection. That connection then drops and makes it outside JTA. Transactions abort as `failure` until somebody runs the statement that the error gives. A migration tool beside a pool has the same effect. Nothing is lost.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement of another thread commits by itself after its Java transaction's rollback
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Of 238 rollbacks beside eight threads, six left a row.
 

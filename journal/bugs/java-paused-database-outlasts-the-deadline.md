@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A paused database holds a Java thread long past its deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A timeout of 3 s took a minute.
 

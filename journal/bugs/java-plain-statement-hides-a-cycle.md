@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle through a statement outside any Java transaction lasts until a deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Both transactions aborted as `timeout`.
 

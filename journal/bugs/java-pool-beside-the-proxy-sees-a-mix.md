@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction sees half of a commit if its PostgreSQL database is also behind the proxy
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It counted no bills. Another owner added one through the proxy, with tea in a store. The first then saw the tea, and committed.
 

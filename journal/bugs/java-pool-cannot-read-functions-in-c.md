@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction can see half of a commit if the proxy writes its table through a function in C that borrows another's rights
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** The proxy's role had no right on the table, but called a `SECURITY DEFINER` function, which led to a function in C, or to a plain trigger's dynamic SQL, that wrote it. The pool did not [veto that table](java-pool-misses-the-proxys-indirect-write.md), and the proxy takes no turn.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a power loss, a Java program cannot start while its own branch is prepared in PostgreSQL
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Every `dataSource` failed with "could not serialize access", so the branch kept its locks.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction can see half of a commit if the proxy writes its table through a function that a default, check, policy or view calls for a definer
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A definer inserted a row, whose default called a plain function that wrote another table. The pool did not [veto that table](java-pool-misses-the-proxys-indirect-write.md).
 

@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer
 
-Known from the manual, and reproduced by its tests. Open.
+Known from the manual, and reproduced by its tests.
 
 **How it shows.** A member aborts as `timeout`. No answer is wrong.
 

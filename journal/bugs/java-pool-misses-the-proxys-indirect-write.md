@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction sees half of a commit if the proxy's role writes its table through a view or a SECURITY DEFINER function
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

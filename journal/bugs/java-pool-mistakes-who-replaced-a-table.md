@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool takes a restore for its program's migration, or the reverse
 
-Found by an independent check of [the fix for replaced tables](java-replaced-postgres-table-is-served.md). Fixed.
+Found by an independent check of [the fix for replaced tables](java-replaced-postgres-table-is-served.md).
 
 | how it showed | cause | fix |
 | --- | --- | --- |

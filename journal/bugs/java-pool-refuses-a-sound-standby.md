@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool refuses a promoted synchronous standby that has every commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A step of the counter waited for the standby. A restart of the primary made it visible, and the log took it. The standby then seemed to lack commits.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a promotion, a Java pool goes back to the former primary when that restarts, and confirms a commit there
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The URL named both servers. The pool had made only statements outside transactions at the new one.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A slow CREATE TABLE ... AS SELECT in another database of a MariaDB server makes all of a Java pool's transactions time out
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a planned switchover, a Java pool keeps watching the former primary, and its transactions abort without end
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A balancer sent new connections to the new primary, and ended no old ones. Every confirmation then failed as `conflict`.
 

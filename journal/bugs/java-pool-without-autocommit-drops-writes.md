@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With `autocommit=false` in its URL, a Java pool drops writes and cannot recover
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A write outside a transaction succeeded and vanished. Recovery could finish no branch.
 

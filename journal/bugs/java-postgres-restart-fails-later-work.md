@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a restart of PostgreSQL, Java's `transact` fails once for each idle connection
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Four of six orders failed with SQLSTATE 57P01, and no retry.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that reads PostgreSQL sees half of a commit, and commits
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A reader found an acknowledged order in the store and not in the database, even with `FOR SHARE`.
 

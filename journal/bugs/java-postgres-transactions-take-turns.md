@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others
 
-The cost of [a fix](java-postgres-snapshot-misses-a-commit.md). Open.
+The cost of [a fix](java-postgres-snapshot-misses-a-commit.md).
 
 **How it shows.** A transaction waits for one that uses other tables, perhaps until its deadline. The detector sees that wait. No answer is wrong.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A MariaDB procedure that handles a deadlock commits the rest of its work outside its Java transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** One order left two bills.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A read on a Java pool outside any transaction misses an acknowledged commit
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** While a committed branch was still prepared, such a read gave the old rows.
 

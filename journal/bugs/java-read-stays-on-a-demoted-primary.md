@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a planned switchover of MariaDB, a Java pool's read goes to the former primary, and misses an acknowledged commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** That server stayed up as a lagging replica. A pool that only read met no error that would move it.
 

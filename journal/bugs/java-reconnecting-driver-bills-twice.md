@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A driver that connects anew commits statements of an aborted Java transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** With `autoReconnect` or a failover URL, a program that went on after an error billed twice.
 

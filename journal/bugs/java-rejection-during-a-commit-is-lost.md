@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction commits although a call that was still under way is rejected
 
-Found by trying the bugs of the other SDKs in Java. Fixed.
+Found by trying the bugs of the other SDKs in Java.
 
 **How it showed.** One thread's call waited for a lock while the owner asked to commit. It was rejected as the pool ended its branch, and the rest committed. So did a statement that failed in a second pool.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool serves a PostgreSQL table that was restored alone, without its later commits
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** After `pg_restore --clean -t bills`, transactions missed that table's half of earlier commits.
 

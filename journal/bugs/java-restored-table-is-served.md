@@ -1,6 +1,10 @@
-# A Java pool serves a database whose receipts are whole although another table is not, after one table is refilled, or restored in MariaDB, or while a dump's load into MariaDB stalls or goes row by row
+---
+state: open
+kind: wrong answer
+---
+# A Java pool serves a database whose receipts are whole although another table is not: after one table is refilled, or restored in MariaDB, or while a dump's load into MariaDB stalls or goes row by row
 
-Known from reading the code, and reproduced by its test. Open.
+Known from reading the code, and reproduced by its test.
 
 **How it shows.** Transactions miss that table's half of earlier commits.
 

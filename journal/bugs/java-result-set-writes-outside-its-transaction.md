@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An updatable result set writes outside its Java transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** `updateRow` on a result from before `begin` stayed after the rollback.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java commit returns as usual although somebody has rolled its branch back
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** An administrator's `ROLLBACK PREPARED` came just before the commit. Nothing reported the loss.
 

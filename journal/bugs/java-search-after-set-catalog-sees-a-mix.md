@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a full-text search, a Java pool overwrites FOUND_ROWS() and ROW_COUNT()
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A search found 7 rows, and `CALL note(FOUND_ROWS())` committed 1.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java program's plain full-text search is vetoed if another database on its server has a full-text table
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A batch of searching updates, or a `WITH` clause that was used twice, never committed.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Half of an enlisted PostgreSQL branch commits if the program asks its XAConnection for a second handle
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The program called `getConnection` twice in one branch, and did not close the first handle. Only the work after the second call committed, with that of the stores.
 

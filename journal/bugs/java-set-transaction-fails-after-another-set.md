@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a Java pool for PostgreSQL, SET TRANSACTION cannot change the level after another SET, or import a snapshot
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** After `SET`, `LOCK` or `setSchema`, a change of level failed with "must be called before any query". `SET TRANSACTION SNAPSHOT` always failed.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A silent database holds a Java commit's rows in a sound one
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** `commit` hung, and the other database's branch stayed prepared.
 

@@ -1,6 +1,10 @@
+---
+state: open
+kind: delay
+---
 # After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s
 
-Found by an independent check, in 3 of 170 runs. Open.
+Found by an independent check, in 3 of 170 runs.
 
 **How it shows.** The program gets its error in time, but the rows are freed 2 s later. No answer is wrong.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # MariaDB's snapshot conflict comes out of Java's `transact` with no retry
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** "Record has changed since last read" ended the first try.
 

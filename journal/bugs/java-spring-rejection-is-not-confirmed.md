@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Java's `transact` passes on a stale rejection if Spring has marked the transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It threw "out of stock" after the stock had arrived.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `COMMIT` in SQL commits part of a Java transaction on PostgreSQL
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A script with its own `BEGIN` and `COMMIT` left its row after the transaction aborted.
 

@@ -1,6 +1,12 @@
+---
+state: open
+kind: wrong answer
+note: >
+  So does a second handle behind a wrapper.
+---
 # A Java program's own `ROLLBACK` or `COMMIT` in SQL splits a branch on a PostgreSQL connection that it has enlisted itself
 
-Found by an independent check. Open.
+Found by an independent check.
 
 **How it shows.** After `ROLLBACK`, only the later work commits with the transaction. After `COMMIT`, the earlier work outlives an abort. [A second handle](java-second-handle-rolls-back-an-enlisted-branch.md) has the first effect if a wrapper hides the driver's `XAResource`. The connections that a statement or `DatabaseMetaData` returns can end a branch too, since the driver guards only its first handle.
 

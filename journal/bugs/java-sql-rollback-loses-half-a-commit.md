@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `ROLLBACK` in SQL drops a Java transaction's writes to PostgreSQL, and the rest commits
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A routine sent `BEGIN`, and `ROLLBACK` after an error. The store had the order, and the database did not.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The Java pool ran statements in the wrong transaction, and could lose them
 
-Found by an independent check of the Java client. Fixed.
+Found by an independent check of the Java client.
 
 `PoolTest` has each case, and each failed before its fix.
 

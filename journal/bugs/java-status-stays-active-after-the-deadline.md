@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction's status stays active after its abort
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** `getStatus` said so 3 s after the deadline.
 

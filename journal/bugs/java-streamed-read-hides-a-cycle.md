@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle through a Java query with a fetch size lasts until a deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** One member got `timeout`, and the reader a `NullPointerException`.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that needs a server's lock from the one that it has suspended waits until a deadline, unless Spring suspended that and the program has an XA resource
 
-Known from reading the code, and reproduced by its tests. Fixed.
+Known from reading the code, and reproduced by its tests.
 
 **How it showed.** The inner transaction aborted as `timeout`. No answer was wrong.
 

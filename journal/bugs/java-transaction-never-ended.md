@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that nobody ends is never freed
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** A thread began a transaction and died, or suspended and forgot it. Its native half and its closed connection stayed in memory.
 

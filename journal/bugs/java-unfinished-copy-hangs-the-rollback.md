@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java rollback in the middle of a `COPY` hangs for ever
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The thread and its rows were still held long after the deadline.
 

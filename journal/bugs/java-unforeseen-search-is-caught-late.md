@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction can see half of a commit, through a full-text search that its pool had no cause to expect
 
-Known from reading the code, and reproduced by its tests. Fixed.
+Known from reading the code, and reproduced by its tests.
 
 **How it showed.** The search was in a view, routine or trigger that was made after the branch began, that a lock had hidden when the pool read the catalog, that only another definition may reach, or that lay behind a `USE` of which the driver was not told. Its rows were shown, and the transaction aborted only at its commit. Beside a readable search, it committed.
 

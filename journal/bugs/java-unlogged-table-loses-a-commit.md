@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction commits a write to an unlogged PostgreSQL table, and a crash then erases that half unnoticed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After a crash of PostgreSQL, the store had the order and the database had no bill.
 

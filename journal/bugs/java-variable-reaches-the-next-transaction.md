@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # What a query, function or procedure leaves in a session reaches the next Java transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** `SELECT ... INTO @price` showed an aborted transaction's value to the next. Settings, locks and temporary tables stayed too.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The Java test of dropped votes fails on a loaded machine
 
-Found by CI. Fixed.
+Found by CI.
 
 **How it showed.** `logKeepsVoteOnlyUntilItsBranchIsCommitted` waited 60 s for the log to shrink, in vain.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java pool votes although its prepare has reached no synchronous standby, so a failover loses the commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The standby was down, and an operator cancelled the waiting `PREPARE TRANSACTION`. The owner was told "committed". The promoted standby had no bill.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction that waits for its own lock under another name hangs until its deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It aborted as `timeout`.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** Two transactions wrote one large object and one key of a store, in opposite orders. The cycle ended by `timeout`, and the member inside the Blob got only the driver's I/O error.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle through a Java pool for PostgreSQL lasts until a deadline
 
-Known from reading the code, and reproduced by its test. Fixed.
+Known from reading the code, and reproduced by its test.
 
 **How it showed.** Its members aborted as `timeout`.
 

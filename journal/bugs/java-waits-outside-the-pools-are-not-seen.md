@@ -1,6 +1,10 @@
-# A Java cycle lasts until a deadline if an enlisted connection and another resource's wait for each other
+---
+state: open
+kind: hang
+---
+# A Java cycle lasts until a deadline if a connection that the program enlists itself waits for that of another resource, or is not MariaDB's or PostgreSQL's
 
-Known from the manual, and reproduced by its test. Open.
+Known from the manual, and reproduced by its test.
 
 **How it shows.** A member aborts as `timeout`. No answer is wrong. [A pool misses three rarer waits too](java-pool-misses-rare-waits.md).
 

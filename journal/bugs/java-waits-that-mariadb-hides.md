@@ -1,6 +1,10 @@
-# A Java cycle ends as `conflict`, and not as `deadlock`, if MariaDB does not say who holds its lock, or after a plain `suspend`
+---
+state: open
+kind: hang
+---
+# A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`
 
-Known from reading the code, and reproduced by its tests. The hang is gone, but not the wrong reason. Open.
+Known from reading the code, and reproduced by its tests. The hang is gone, but not the wrong reason.
 
 **How it shows.** The wait is for a table's metadata lock, or for a read lock beside a monitor and a long transaction. The members used to abort as `timeout`. No answer is wrong.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The word "execute" in a trigger of a cascading child table vetoes every Java transaction
 
-Found by an independent check of [a fix](java-pool-cannot-read-functions-in-c.md), before any release had it. Fixed.
+Found by an independent check of [a fix](java-pool-cannot-read-functions-in-c.md), before any release had it.
 
 **How it showed.** The proxy could delete orders, whose lines cascade. A trigger on the lines raised `cannot execute this order`. All tables of their owner were vetoed.
 

@@ -1,6 +1,10 @@
-# Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's XAResource or shares the program's connection
+---
+state: open
+kind: hang
+---
+# Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection
 
-Left by [a fix](java-enlisted-postgres-without-autocommit.md). Open.
+Left by [a fix](java-enlisted-postgres-without-autocommit.md).
 
 **How it shows.** A branch whose own commit has failed stays prepared, with its locks, and a warning is logged each minute. Nothing is lost.
 

@@ -1,6 +1,10 @@
-# Parallel parts of a blocking Python owner lose an update if they read through a pool's job
+---
+state: open
+kind: wrong answer
+---
+# Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool
 
-Found by an independent check. Open.
+Found by an independent check.
 
 **How it shows.** Two jobs, or the owner beside one, each read a key by `pool.submit(get).result()` and then write it. Both commit the same value. And a job that looks at a key, awaits a job of its own that changes it, and then changes it too, is vetoed although nothing is parallel.
 

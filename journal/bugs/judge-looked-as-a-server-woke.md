@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The simulator called a server late at the instant at which it woke from a pause
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The simulator called a host well although its disk had just refused it a file
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The simulator's judge did not see fences that go through a relay
 
-New. Fixed.
+New.
 Found by the simulator, in seed 310073081 with `--hosts 50` at `024af642`.
 
 ## How it showed

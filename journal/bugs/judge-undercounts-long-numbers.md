@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The simulator said that a nearly full disk keeps too much
 
-Found by the simulator, with seed 1099511628681. Fixed.
+Found by the simulator, with seed 1099511628681.
 
 ## How it showed
 At rest, a host on a disk with a quota kept 35 segments, a few more than the judge allows for what is live.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L5
+---
 # The files of a damaged log were deleted while they were the last copy
 
-L5. Fixed.
+L5.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

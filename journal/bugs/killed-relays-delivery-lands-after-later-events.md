@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a relay is killed, its slow delivery runs on, and lands after later events.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

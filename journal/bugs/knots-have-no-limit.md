@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H9
+---
 # Nothing kept a knot from growing until its cycles outlasted 3 s
 
-H9. Fixed.
+H9.
 Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,13 @@
-# On hosts that are short of processor time, a knot within the limit is not all broken as deadlocks in 3 s
+---
+state: open
+id: H9
+kind: hang
+note: >
+  Some of its members are then aborted as `overload` or `failure`, and not as `deadlock`.
+---
+# A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core
 
-H9. Open.
+H9.
 Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Guardians called a lost commit aborted although its birth host had found the loss
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 A group was restored from old copies, and its host refused to serve. Hosts that could not reach it were told "aborted" of a commit whose other half stood.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A restored founder still hid a lost disk if the only replica that knew of it rebooted
 
-New. Fixed.
+New.
 Found by an independent check.
 
 ## How it showed

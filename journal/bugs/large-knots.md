@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H9
+---
 # Cycles stood for 9 to 13 s among 20,000 upgrades or 64,000 waits
 
-H9. Fixed.
+H9.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

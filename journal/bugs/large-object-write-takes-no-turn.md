@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction sees half of a commit, and commits, if that commit changed only a large object in PostgreSQL
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind** wrong answer.
 

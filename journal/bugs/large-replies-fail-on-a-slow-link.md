@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Large replies on a slow link aborted as `failure`, with no fault
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Of 30 parallel reads of 1 MB at 40 Mbit/s, about half heard "the replicas of host 1 do not confirm its answer".

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H3
+---
 # A server that was too large for a checkpoint filled the disks for everybody
 
-H3. Fixed.
+H3.
 Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

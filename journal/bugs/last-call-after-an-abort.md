@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Last calls were still made after one of them had aborted the transaction
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-deferred-constraint-sees-a-mix.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L5
+---
 # The loss of the last page of three logs stalled their groups
 
-L5. Fixed.
+L5.
 Found while L5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

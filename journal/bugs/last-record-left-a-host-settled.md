@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that died just after its server's first record was not marked as unsettled
 
-New. Fixed.
+New.
 Found by an independent check of the promises, on real processes.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last resort went ahead beside a majority that neither the operator nor the survivor reached
 
-New. Fixed.
+New.
 
 Found by its fixer, by reading.
 

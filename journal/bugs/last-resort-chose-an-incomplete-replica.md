@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L2
+---
 # The last resort chose a replica that was still fetching, and erased the complete ones
 
-L2. Fixed.
+L2.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

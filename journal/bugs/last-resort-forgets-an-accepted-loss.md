@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a last resort, `outcome` called a commit aborted whose loss had been accepted before
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 A commit was lost by a restore, and was "unknown" after `accept-loss`. After a later `refound` it was "aborted", although its other half stood.

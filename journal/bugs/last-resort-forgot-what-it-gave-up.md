@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Records that the last resort had given up could still come back, and those that it had kept could go
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](given-up-records-came-back.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet refound` said "copying" while its new members waited for the operator
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Hosts that had been replaced earlier in their present run waited for the dead ward, until the command gave up.

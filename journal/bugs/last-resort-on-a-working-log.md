@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last resort went ahead on a log that worked
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's tools, on real processes.
 

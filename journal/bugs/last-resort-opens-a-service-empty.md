@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After the last resort, a named service that had never moved opened empty by itself
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 All disks of the log of a service's first host were lost, and that log was founded anew. The service opened empty, although the manual says that it stays closed until `service move --accept-data-loss`.

@@ -1,6 +1,10 @@
-# After the last resort, a named service can open by itself with an older copy
+---
+state: open
+kind: wrong answer
+---
+# After `fleet refound` has lost a named service's newest copy, the service opens by itself with an older one if another host has kept that
 
-Found by an independent check, on real processes. Open.
+Found by an independent check, on real processes.
 
 ## How it showed
 A service failed over because its process had ended, so its former host kept a copy. All disks of the new host's log were lost, and `refound --accept-data-loss` founded it anew. The service opened with the old copy, and no command said so.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After the last resort has lost a commit, no backup can be taken while that log's host is dead
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last resort went ahead if the survivor missed only its leader, or its cut had just healed
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's tools, on real processes.
 

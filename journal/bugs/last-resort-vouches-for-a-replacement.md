@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The word of a last resort spared a replacement on a full disk from being heard by all
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](crash-loop-on-a-full-disk.md).
 
 ## How it showed

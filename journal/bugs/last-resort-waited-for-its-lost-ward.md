@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last resort never ended if the ward was among the lost hosts
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two last resorts from different survivors had the same epoch
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's tools, as a suspicion, and confirmed by its fixer in a story and on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a power loss, the last few retries could be turned away from a busy key for seconds
 
-Found by the simulator. Fixed.
+Found by the simulator.
 
 ## How it showed
 A transaction was refused as `overload` again and again, and committed over 5 s after the hosts had started. The cluster had long been calm.

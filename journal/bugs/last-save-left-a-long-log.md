@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A large save could leave an idle log longer than the cleaner allows
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H16
+---
 # An owner with no tries to spare was turned away from a busy lock after one short stall
 
-H16. Fixed.
+H16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

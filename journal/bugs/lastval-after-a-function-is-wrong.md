@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `lastval()` still stores the wrong number through the proxy if a function drew the right one.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

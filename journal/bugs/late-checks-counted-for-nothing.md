@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle through a server that took 0.8 s to answer was never broken
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
-# After a power loss that leaves a host down, six replicas free some locks only after 5 s
+---
+state: open
+kind: hang
+---
+# After a power loss on an overloaded cluster, a retry can wait 5 s to begin
 
-New. Open.
+New.
 
 ## How it showed
 Twelve hosts lose power under load, and one of each copyset stays down. The others open with no operator. But of 120 probes for the locks of a dead host's transactions, 91, 2, 4, 1 and 19 got them after more than 5 s, in five runs.

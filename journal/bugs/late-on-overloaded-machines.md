@@ -1,6 +1,12 @@
-# On overloaded machines, some decisions, calls and locks were late for unknown reasons
+---
+state: open
+kind: hang
+note: >
+  The causes are unknown.
+---
+# On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back
 
-Found by the audit and the lab's checker. Open.
+Found by the audit and the lab's checker.
 
 | what was seen | what has been looked into |
 | --- | --- |

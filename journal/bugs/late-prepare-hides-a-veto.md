@@ -1,6 +1,10 @@
-# With no fault, a veto can be reported as `failure` if its cancel overtakes a prepare
+---
+state: open
+kind: wrong answer
+---
+# In a rare race with no fault, a veto is reported as `failure`, and so retried
 
-Found by the simulator, with seed 70369624181616, one of 10,000 with many vetoes. It fails at d64862be too. Open.
+Found by the simulator, with seed 70369624181616, one of 10,000 with many vetoes. It fails at d64862be too.
 
 ## How it showed
 A server voted no. The owner heard `failure`, "host 2 has lost its part", so `transact` would run the transaction again. It is aborted everywhere either way.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a group that had ever been reopened, a replacement could vote before all had heard of it
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
-# A birth host that can poll a majority, but not force on one, keeps the lead
+---
+state: open
+kind: hang
+---
+# If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends
 
-Found by an independent check, on real processes. Open.
+Found by an independent check, on real processes.
 
 ## How it showed
 Of six replicas one disk hung, and the ward was cut from two guardians. A commit stayed undecided, with its locks, for as long as that lasted, although four sound guardians reached each other.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Followers completed a handover on the strength of a copy that its leader had lost
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](unannounced-handover.md).
 
 ## How it showed

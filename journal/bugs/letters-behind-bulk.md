@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H12
+---
 # A bulk transfer on a slow link made cycles late
 
-H12. Fixed.
+H12.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

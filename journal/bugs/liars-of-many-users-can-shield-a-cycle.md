@@ -1,6 +1,11 @@
-# Servers of many users that lie about the same callers can keep their cycle standing
+---
+state: open
+id: S5
+kind: security
+---
+# Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded
 
-S5. Small knots are no longer shielded, but large ones are. Open.
+S5. Small knots are no longer shielded, but large ones are.
 Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

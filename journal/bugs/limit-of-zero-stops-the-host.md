@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A limit of 0 was accepted, and stopped all work
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 For one limit, not even `reload` could undo it.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service's list could lose the host with its data
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 While the process restarted, `service add` signed a list without its host. Two removals then destroyed the service.

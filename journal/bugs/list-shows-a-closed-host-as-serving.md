@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `service list` showed a host without a majority as serving
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Every call failed, and the command exited with 0.

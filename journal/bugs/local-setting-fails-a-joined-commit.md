@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The PostgreSQL proxy vetoes a joined request that says `SET LOCAL`, if a function that it calls could have made that setting for the session.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

@@ -1,6 +1,10 @@
+---
+state: open
+kind: stall
+---
 # A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 An owner writes at a store on another host, and then its own group loses its majority. The store hears nothing for as long as that lasts, and no command frees the locks.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L5
+---
 # A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file
 
-L5. Fixed.
+L5.
 
 Found by an independent check of the mirror, by reading.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `log verify --socket` checked another log
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It called a damaged log sound.

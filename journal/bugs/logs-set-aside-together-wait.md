@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand
 
-Found by an independent check of the manual, and then played in a test. Fixed.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 One bit is flipped in the label of every file on three hosts of four. No record is damaged, but the group stays closed.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a very long field, a turn with a small input can allocate megabytes
 
-New. Fixed.
+New.
 Found by a fuzzer, in its first long run since it counts costs.
 
 ## How it showed

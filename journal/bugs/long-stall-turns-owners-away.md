@@ -1,6 +1,10 @@
-# A stall of over a second at hot keys turns away owners that do not retry
+---
+state: open
+kind: delay
+---
+# A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's
 
-Found by reading, and then played in the simulator. Open.
+Found by reading, and then played in the simulator.
 
 ## How it showed
 Sixteen hosts get 800 transactions a second, and every fsync takes 100 ms for two seconds. 603 owners without retries got `overload`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # When the round trip to a majority rose by 125 ms, almost nothing began for 20 s
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Two of six hosts are 140 ms away, and a near guardian dies. A transaction then needs 0.46 s, but at 60 a second the median was 15 to 21 s.

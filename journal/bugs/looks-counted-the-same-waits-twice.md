@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A sweep counted a knot again in each look, and turned its members away within the limit
 
-New. Fixed.
+New.
 
 Found by the independent check of another fix, by reading.
 

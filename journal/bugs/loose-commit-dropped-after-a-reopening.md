@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last copy of a commit was dropped in silence after a reopening if its log was damaged further back
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](commit-written-over-before-a-reopening.md).
 
 ## How it showed

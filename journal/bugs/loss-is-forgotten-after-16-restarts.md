@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that was restored from an old copy missed its loss after 16 restarts
 
-Found by reading the manual, and then played in a test. Fixed.
+Found by reading the manual, and then played in a test.
 
 ## How it showed
 A group was restored to before a commit, and its host restarted 16 times before it met the host that had the other half. Both then served.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A request commits twice if its response is lost or given up after the head
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The client sent it again in the same transaction. In Rust a commit could also overtake a failed body.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a restore, a rescue or the last resort, `outcome` called lost commits aborted
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 The owner had been told "committed".

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L6
+---
 # A lost last page took many commits with it in silence, even after a clean stop
 
-L6. Fixed.
+L6.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts
 
-Found by reading, and then played in a test. Open.
+Found by reading, and then played in a test.
 
 ## How it showed
 The owner has read one key, and the server's restart takes its lock. One transaction overwrites that key, and a later one changes another, with no lock or host in common. The owner is shown the second. It cannot commit, and `confirm` fails.

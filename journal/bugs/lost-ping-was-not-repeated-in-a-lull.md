@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A healthy peer was taken for down, because a ping that its link had lost was not repeated
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: full disk
+---
 # A record that is damaged on every replica makes their logs grow without end
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 One record of host 0 is rotten on all four disks. Host 1 writes and drops 100 segments, and its log then takes 118.

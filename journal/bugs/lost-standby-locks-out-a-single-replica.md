@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With one replica, a lost standby closed the service for ever
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 After the serving host's next restart, its claim waited for a log that was gone. No command could change the list.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that was added again after a restore repeated its old ids
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Transactions that had aborted were called committed.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # A wake-up of the Rust SDK's connection could be lost
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Lowering `log_mib` below the size of a store closed it at each write
 
-Suspected by an independent check, and then played in a test. Fixed.
+Suspected by an independent check, and then played in a test.
 
 ## How it showed
 Each write made the store recover again, which aborted its readers too.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The manual's examples of `restore` and `rescue` failed for a cluster with six replicas
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## The cause
 Both name four machines, and both commands kept the old number of replicas.

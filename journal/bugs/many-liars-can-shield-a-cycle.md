@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S5
+---
 # Many servers of one user could keep a cycle of their callers standing
 
-S5. Fixed.
+S5.
 Found while S5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

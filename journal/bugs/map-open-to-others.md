@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S6
+---
 # A local user who could write the map's files could become the cluster's authority
 
-S6. Fixed.
+S6.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

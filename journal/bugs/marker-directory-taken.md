@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Any local user could take a daemon's marker away, and a run without one left an earlier marker standing
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Three restored disks lost a commit on machines that had stayed up, if those had run on empty disks in between
 
-New. Fixed.
+New.
 
 Found by an independent tester of the core, on real processes.
 

@@ -1,6 +1,10 @@
-# In Python, middleware inside `Join` that swallows an error can commit half of a handler's work
+---
+state: open
+kind: wrong answer
+---
+# In Python frameworks other than Starlette, middleware inside `Join` that answers an endpoint's error with a success commits half of its work
 
-Found by reading the code. Fixed if the function that began the response has failed. Open.
+Found by reading the code. Fixed if the function that began the response has failed.
 
 **Cause.** `Join` [saw an error](inner-middleware-commits-half-an-endpoint.md) only if it was raised, or was being handled as the body ended.
 

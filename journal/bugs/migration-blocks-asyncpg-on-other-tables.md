@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While any migration is open in the PostgreSQL proxy, a new asyncpg connection cannot read an unrelated table that has an enum.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A paste that starts with a mistyped `begin` runs each call alone
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After `BEGIN` the shell printed an error, and committed each later call by itself.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W10
+---
 # An owner was shown a mix after a server that had offered its vote lost a lock and quit
 
-W10. Fixed.
+W10.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

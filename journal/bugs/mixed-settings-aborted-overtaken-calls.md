@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host with `machines_are_never_set_back` aborted calls of hosts without it
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-forgets-what-was-not-logged.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A planned move stopped a service that could not move
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 One transaction had a lock there, and its birth host's log had no majority. The whole service stayed down.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `service move` to a host that was no standby never returned
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The service moved, and the command waited out its timeout.

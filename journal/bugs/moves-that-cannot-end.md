@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H15
+---
 # A move that could not end was never given up
 
-H15. Fixed.
+H15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host with a DNS name did not listen on IPv6 where `bindv6only` was set
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 On machines with only IPv6 and `net.ipv6.bindv6only = 1`, each daemon listened on `0.0.0.0`, and none opened.

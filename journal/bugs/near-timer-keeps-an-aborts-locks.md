@@ -1,6 +1,10 @@
-# A Python handler's harmless timer can keep an aborted transaction's locks for up to 10 s
+---
+state: open
+kind: hang
+---
+# In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s
 
-Found by an independent check of [a fix](call-later-writes-after-its-abort.md), which had caused it. Open.
+Found by an independent check of [a fix](call-later-writes-after-its-abort.md), which had caused it.
 
 **How it shows.** A server with its own state expires a cache entry by `call_later(8, ..)`. A deadlock's victim hears of it at once, but the survivor gets the lock 8 s later. Stores are not affected.
 

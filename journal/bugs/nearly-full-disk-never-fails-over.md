@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that had outgrown its disk refused all writes, and did not fail over
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 A store grew until its host's disk was 97% full. Every write then aborted with "its disk is too small", while a standby with room waited.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L11
+---
 # `fleet replace` said that a host with data had never run, and its removal was not refused
 
-L11. Fixed.
+L11.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

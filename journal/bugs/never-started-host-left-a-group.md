@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H15
+---
 # Removing a host that had never started blocked every later rolling restart
 
-H15. Fixed.
+H15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

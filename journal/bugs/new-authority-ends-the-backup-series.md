@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A new authority ended a series of backups
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Any cut that failed ended it too.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that had just been named could stay closed on every host
 
-Found by the simulator. Fixed.
+Found by the simulator.
 
 ## How it showed
 Its first host was taken off the list before it had opened. All candidates kept claiming and yielding.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that was added while the service was down was called ready
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `service move` to it waited out its timeout.

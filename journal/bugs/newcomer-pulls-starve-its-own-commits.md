@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that copied other logs onto a slow disk kept its own decisions waiting
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

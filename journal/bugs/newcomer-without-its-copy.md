@@ -1,6 +1,12 @@
-# A move lets a sound replica go although its newcomer has lost its copy
+---
+state: open
+kind: stall
+note: >
+  In a group of four with a dead member, or one of three, one more lost disk stalls it until that member is back or the last resort is taken.
+---
+# A move goes ahead although the new member has just lost its disk
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

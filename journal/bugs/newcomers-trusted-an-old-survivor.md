@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a reopening, two lost disks were rebuilt from one that was old
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](survivor-restored-during-a-reopening.md).
 
 ## How it showed

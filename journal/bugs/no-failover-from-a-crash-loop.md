@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service did not fail over from a crash loop or a full disk
 
-Suspected by an independent check, and then played in tests. Fixed.
+Suspected by an independent check, and then played in tests.
 
 ## How it showed
 A process that died and was started again within a second kept its service for ever. So did a host that refused all work because its disk was full. Sound standbys waited meanwhile.

@@ -1,6 +1,13 @@
+---
+state: open
+id: H3
+kind: full disk
+note: >
+  If large servers that share guardians begin checkpoints at once, their writes may be refused until the disks have more room. A server that shares small disks with other writers can fill them.
+---
 # A checkpoint that does not fit on the disks is never given up
 
-H3. Open.
+H3.
 Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

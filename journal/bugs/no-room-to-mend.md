@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On a full disk, a last file that was cut short was not mended from its mirror
 
-New. Fixed.
+New.
 
 Found by an independent tester of [the mirror](log-ends-without-a-mirror.md), on real processes.
 

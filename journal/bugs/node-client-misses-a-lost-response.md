@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The example clients take a proxy's error for the gateway's
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** After a 502 in JSON, the work fell back to another host, and both calls committed.
 

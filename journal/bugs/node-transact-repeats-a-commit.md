@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The Node client's `transact` runs its work again after that work has committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** It retried any transient error, even one that the work met after its own `commit`.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup was silent about a PostgreSQL adapter that makes no restore points
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It exited with 0.

@@ -1,6 +1,10 @@
+---
+state: open
+kind: security
+---
 # While a host is down and not replaced, an old authority's key stays good on daemons of 0.2.0, and after a rotation that 0.2.0 began
 
-Found by reading our own design. Open.
+Found by reading our own design.
 
 ## What is checked
 A new authority's decree now names every host's certificate, so any operator can finish an interrupted rotation and [spare the silent hosts](stolen-authority-stays-trusted.md). A host that was added, replaced or renewed under the new authority needs no sparing. So `fleet replace` and another `rotate` always end the old key at once, whatever release runs. While that key is good, `rotate` and `fleet show` say so, and exit with 1.

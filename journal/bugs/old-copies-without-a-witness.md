@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # Hosts that are restored from old copies serve without some commits, if no host in reach has seen those
 
-Found by an independent reading. Open.
+Found by an independent reading.
 
 ## How it showed
 A whole copyset was put back to an earlier copy while the other hosts were down, and the operator vouched that no disk was restored. It served its old data.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G4
+---
 # An old copy of a host vouched for an empty disk, and a confirmed commit was lost
 
-G4. Fixed.
+G4.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

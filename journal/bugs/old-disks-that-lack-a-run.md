@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G5
+---
 # Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts
 
-G5. Fixed.
+G5.
 Found while G5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # Three restored disks among a group's former members lose a commit if no host in reach has heard of the move
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 Three hosts of eight are cut off while guardians move, and a transaction commits. Two present members and a former one are restored from before the moves, and reach only those three hosts.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind** wrong answer.
 

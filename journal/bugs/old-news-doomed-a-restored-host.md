@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host whose log had gone back could commit nothing, because others remembered a later term
 
-New. Fixed.
+New.
 Found by reading, before the rebuilt commit was released.
 
 ## The cause

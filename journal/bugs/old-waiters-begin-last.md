@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H16
+---
 # On a busy host, a transaction could wait over 5 s to begin while newer ones passed it
 
-H16. Fixed.
+H16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

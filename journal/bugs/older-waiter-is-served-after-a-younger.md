@@ -1,6 +1,10 @@
+---
+state: open
+kind: delay
+---
 # A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last
 
-Found by an independent check. Open.
+Found by an independent check.
 
 ## How it showed
 Three transactions asked for a key in the order youngest, middle, oldest, and were served in that order. It costs time, and no answer.

@@ -1,6 +1,10 @@
-# If a transaction aborts before a request's response, the PostgreSQL proxy refuses that process's unmarked writes
+---
+state: open
+kind: delay
+---
+# If a transaction aborts before a request's response, the PostgreSQL proxy refuses that process's unmarked writes: for 10 s, or until it ends if the request's `COMMIT` had succeeded
 
-Found by an independent check. Open.
+Found by an independent check.
 
 ## How it shows
 A program has one connection for requests, and one for a job. A request's transaction aborts, and the job's writes fail with 0A000. That lasts for 10 s if the join has failed, and until the process ends if it had ended well. The code of 1b8ef2bc does not have it.

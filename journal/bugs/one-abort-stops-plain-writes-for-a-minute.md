@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After one joined request aborts, the proxy refuses unrelated writes on that pooled connection until `--timeout` has passed or it joins again.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

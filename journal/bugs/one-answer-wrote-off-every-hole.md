@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Word that one damaged record was needless let the cleaner erase the last copy of another
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](cleaner-erased-unmended-damage.md).
 
 ## How it showed

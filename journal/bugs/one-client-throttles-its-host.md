@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One client whose work waited for locks could have its host refuse the work of others
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](holds-fed-the-thrashing.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One client could use up a service's calls, and so abort all of its other callers
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A client had 4,096 calls waiting for its own lock, through a service that made two further calls for each. Every other user's transaction there aborted as `overload`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One client's waits had every other waiter on a host aborted
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A client kept 1,000 readers and a waiter on keys of its own, in two stores. Every wait in a third store then aborted as `overload`.

@@ -1,6 +1,10 @@
-# After a power loss, a group without a majority keeps the stores of all busy hosts closed
+---
+state: open
+kind: stall
+---
+# After a power loss, one group without a majority keeps the stores of all busy hosts closed
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 A store's group loses power while another group has no majority. The store stayed closed until that one was back, although no transaction from there had ever called it.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # No backup could be taken while one host's log had a full disk
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The host could not log the cut, and its guardians stand in only once it has stopped.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One handler that could not be validated kept everybody from committing on its host
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](handler-sees-a-mix.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While one host's disk hangs, no backup of the cluster can be taken
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a broken promise, with an ordinary fault.
 

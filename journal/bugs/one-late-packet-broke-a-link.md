@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One packet that was a quarter of a second late aborted every call on its link as `failure`
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](cycles-ended-as-conflict.md).
 
 ## How it showed

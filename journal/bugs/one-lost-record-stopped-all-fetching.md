@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One record that nobody had kept a replica from fetching those of all later servers
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](last-resort-chose-an-incomplete-replica.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A one-phase server heard that a transaction had aborted, although its owner had heard that it committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 No two-phase server wrote. A host between the owner and a `Standard` server was paused, so the server's host asked for the outcome, and was told that the transaction had aborted.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L12
+---
 # With one replica, removing or losing a birth host closed other hosts' stores for ever
 
-L12. Fixed.
+L12.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

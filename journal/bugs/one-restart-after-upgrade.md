@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One restart on a new binary stranded a host
 
-Found on real daemons. Fixed.
+Found on real daemons.
 
 A daemon converted its log as it started, before it had met any peer. The old peers refused its protocol, and the old binary refused its log.
 

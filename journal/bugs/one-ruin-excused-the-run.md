@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two wiped disks anywhere excused a whole simulated run from coming to rest
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One user could take all transactions of a host with a small `transactions_max`
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 With a limit of 100, one user held 100, and root got `overload`.

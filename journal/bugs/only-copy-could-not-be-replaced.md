@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With one replica, a backup from before a rotation could never be used again
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's commands, on real processes.
 

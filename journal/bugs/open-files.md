@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H13
+---
 # A long log used up the open files
 
-H13. Fixed.
+H13.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

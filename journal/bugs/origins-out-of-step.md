@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a reopening or two moves, a daemon that restarted could take itself for another copy
 
-New. Fixed.
+New.
 
 Found by an independent reader of [an earlier fix](own-origin-lost-in-a-move.md), and then shown by stories.
 

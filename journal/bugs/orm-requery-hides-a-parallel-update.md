@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two parallel calls of one transaction lose an update in PostgreSQL if one queries its SQLAlchemy object a second time.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A PostgreSQL function that inserts into one table and then reads another's currval can get the number of an undone statement, and commit it.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A transaction inserted task 1. It called a function that wrote an audit row, read `currval('tasks_id_seq')`, and inserted a task from a table that was not locked yet. The function got 2. The same held for `lastval`.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H1
+---
 # After an outage, one lost request for a voucher could stop a host for over 5 s
 
-H1. Fixed.
+H1.
 Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

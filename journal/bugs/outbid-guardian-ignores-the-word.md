@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A guardian that a dead copy of its host had outbid stayed out in spite of the operator's word and the site's setting
 
-New. Fixed.
+New.
 Found in simulation.
 
 ## How it showed

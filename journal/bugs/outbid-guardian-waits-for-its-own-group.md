@@ -1,6 +1,12 @@
-# A guardian that a dead copy of its host has outbid stays out until its own group has a majority or an operator vouches
+---
+state: open
+kind: stall
+note: >
+  It stays out while its host's own group has no majority, or until `amalgam fleet vouch --old-machines-are-off`.
+---
+# A replica may not rejoin after a second instance of its host has briefly run
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam outcome` now refuses to tell a client of an abort, unless that user is also an inspector
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a regression from the fix that calls a commit unknown after the last resort.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W14
+---
 # Outcomes were forgotten early when a host came back with another clock
 
-W14. Fixed.
+W14.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

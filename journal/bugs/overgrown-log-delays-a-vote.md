@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H21
+---
 # A log that was mostly garbage was read whole before its host voted
 
-H21. Fixed.
+H21.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

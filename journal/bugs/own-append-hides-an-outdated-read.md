@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A call that appends to a key between its read and its `put` can overwrite a parallel call's update
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** The store kept only the last change of each key, and ignored the call's own.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A config with its own `metrics` address failed its pod's probes
 
-Suspected by an independent check, and then played in a test. Fixed.
+Suspected by an independent check, and then played in a test.
 
 ## How it showed
 The manifest probes port 9400 of the pod. A host that was installed with another address would never pass.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a move, a daemon that restarted took its own earlier run for another copy
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

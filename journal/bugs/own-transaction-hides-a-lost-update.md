@@ -1,3 +1,6 @@
+---
+state: fixed
+---
 # A Python task that opens a transaction of its own loses a parallel update in the one that started it
 
 Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md). Fixed for tasks.

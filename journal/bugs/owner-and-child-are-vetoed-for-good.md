@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python owner beside its own task, and greenlets, are vetoed even under `transact`
 
-Found by an independent check of [a fix](sound-parallel-work-is-vetoed-for-good.md). Fixed.
+Found by an independent check of [a fix](sound-parallel-work-is-vetoed-for-good.md).
 
 **Cause.** In the retry a part waits until the others that have called are over. An owner is never over, so it was left out. Greenlets were known by a thread's id, and so seemed to be over at once.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The udev rule waited for a reboot, and probes failed with only IPv6
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 Neither was run, since our tests have neither udev nor Kubernetes.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With unlocked reads, parallel calls of one transaction lose an update in PostgreSQL if a function makes the write.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

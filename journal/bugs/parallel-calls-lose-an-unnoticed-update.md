@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls of one transaction can lose an update in PostgreSQL if one reads only another column of the row again, or if they write by TRUNCATE or to a large object.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A call read `n`, and another changed it. The first read only that row's `id`, wrote `n`, and was not vetoed.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls of one transaction still lose an update in PostgreSQL if they read the row with `RETURNING`.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two parallel calls of one transaction lose an update if their handler reads a key by one call to a store, and writes it by another
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** A store [orders the calls that it gets](../parallel-calls.md), and these four are serial there: read, read, write, write.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls of one transaction lose an update in a store
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two calls each took 6 of 10 crates under `get_for_update`. Both committed, and 4 were left.
 

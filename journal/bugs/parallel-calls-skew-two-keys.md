@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls of one transaction can each read a key that the other then writes, and both commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** The store checked only a write to a key that the same call had read, and a server's own lock table checked nothing.
 

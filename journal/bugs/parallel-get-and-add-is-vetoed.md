@@ -1,6 +1,12 @@
+---
+state: open
+kind: delay
+note: >
+  Use `get_for_update`.
+---
 # Parallel calls that each `get` a key and then `add` or `append` to it are vetoed, except under Rust's and Python's `transact`
 
-Found by an independent check. Open.
+Found by an independent check.
 
 **Cause.** Both have seen the value before either has changed it, so they [fit no serial order](../parallel-calls.md).
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel handlers lose an update one hop away if the store's setter looks at the key before it writes
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two handlers each got a balance by one call, and set it by another, which first checked that the account exists. 0 + 1 + 1 committed as 1.
 

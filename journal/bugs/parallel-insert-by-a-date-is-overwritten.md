@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A call overwrites a parallel call's insert in PostgreSQL if the row's key is a date.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls that each insert an order with its lines through SQLAlchemy, and then update their own order, are vetoed although they share no row.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

@@ -1,6 +1,12 @@
+---
+state: open
+kind: wrong answer
+note: >
+  Python's tasks are safe at a store in all but rare shapes, and in PostgreSQL for simple writes by the same key. A plain thread beside its owner is not.
+---
 # Parallel tasks of one transaction can lose an update if each reads by one call and writes by another
 
-Found by reading the code. Fixed for Python's tasks and threads at a store or a PostgreSQL row that a key names, and at a store in other languages where their reads overlap. Open.
+Found by reading the code. Fixed for Python's tasks and threads at a store or a PostgreSQL row that a key names, and at a store in other languages where their reads overlap.
 
 ## The cause
 Two tasks of one owner or handler send read, read, write, write. So does one task that reads twice and then rightly writes twice.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls of one transaction lose an update in PostgreSQL if a trigger makes it in another row of its own table.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

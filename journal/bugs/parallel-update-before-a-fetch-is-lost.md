@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A call that reads by a cursor in PostgreSQL overwrites a parallel call's update from before its first fetch.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

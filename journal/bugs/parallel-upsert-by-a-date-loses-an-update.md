@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel calls of one transaction lose an update in PostgreSQL if one upserts the row by a unique date.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python owner loses an update of its own task if it reads by `gather` or `wait_for`
 
-Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md). Fixed.
+Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md).
 
 **Cause.** The owner took a number only when it called by itself. A read by a helper task so shared none with its write.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S3
+---
 # Any local user could freeze the daemon by passing it a socket
 
-S3. Fixed.
+S3.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Before Linux 6.16, a client could freeze its daemon by passing it a socket that lingers
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 After some hundreds of passed sockets, the event loop stood still for as long as the sender liked. `nor_on_a_kernel_that_cannot_refuse_it` failed now and then for the same reason.

@@ -1,6 +1,7 @@
+---
+state: fixed
+---
 # A reader that passed a convoy made its lock count as busy
-
-Fixed.
 
 Found by the simulator's `Reasons` judge, in seed 205.
 

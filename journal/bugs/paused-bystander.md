@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H7
+---
 # A paused server kept a cycle standing in which it had no part
 
-H7. Fixed.
+H7.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

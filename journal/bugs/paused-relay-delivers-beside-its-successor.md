@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A relay that was paused delivers the rest of its old batch after its successor has delivered later events.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A paused server with no room for a `Check` still kept a cycle of others standing
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](paused-bystander.md).
 
 ## How it showed

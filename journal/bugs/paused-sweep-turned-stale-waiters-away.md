@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A sweep whose host had been paused aborted transactions as overload for waits that might be long gone
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](starved-sweep-had-no-time-limit.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With `carry` and no digest, an owner can commit with the response of a run that a VM rollback has undone
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** The handler runs again and may answer otherwise. Only a digest tied a response to its run, and that was optional.
 

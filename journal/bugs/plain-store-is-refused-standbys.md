@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A store with plain two-phase commit was refused standbys
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 `service add` refused a store with `coordinator_log=False`, which the manual recommends. At first only the message was mended.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On Kubernetes a drained host blocked all evictions, and a rolling update did not wait for guardians
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## The cause
 The readiness probe asked `/readyz`, which says whether transactions may begin there.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A jam that lasted for 15 s taught the slow start that polls of seconds were usual
 
-New. Fixed.
+New.
 Found in simulation.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The Java pool drops the user variables that a MariaDB URL sets, so later transactions commit wrong values
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind** wrong answer.
 

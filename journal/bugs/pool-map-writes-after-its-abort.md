@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Work that a Python handler gives to `ThreadPoolExecutor.map` outlives its abort
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** `map` calls `submit`, so the job counted as a library's own.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction failed for lack of a right after it had found a key absent and changed its role
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter looked for the key again under the new role. It also took that look for a read by the next statement, and locked the table.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A read by a row's address took no lock if its statement also inserted there
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-reads-that-no-count-shows.md).
 
 ## How it showed

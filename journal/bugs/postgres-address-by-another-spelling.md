@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A read by address beside an insert took no lock if it was escaped, or run by text search
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-address-beside-an-insert.md).
 
 ## How it showed

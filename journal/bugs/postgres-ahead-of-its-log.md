@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service served a database that had commits which its restored cluster had lost
 
-New. Fixed.
+New.
 Found by reading, while backups were designed.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A driver's pool waited for a connection to reset its own, while all were held by requests that waited for it
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The reset ran as a transaction.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement with a backslash in a key locked its table
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 What a backslash means depends on a setting, so the adapter gave up.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One large `INSERT` took gigabytes of memory, and stopped the proxy for seconds
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy built all its tokens and its tree.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction that reads PostgreSQL's catalog or a sequence can see both sides of another's commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Only a superuser may lock the catalog. Every statement scans it, so its counts cannot show who has read it.

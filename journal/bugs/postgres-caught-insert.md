@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A row that a function found by failing to insert it was not locked
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-reads-show-a-mix.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The service exited if it started while its database allowed no connections
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 It took that error for a lasting refusal. On PostgreSQL 13, its error also named a setting and not the version.

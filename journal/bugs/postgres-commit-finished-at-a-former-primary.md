@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A commit that was finished at a former primary was missed at its successor
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-former-primary-reached-again.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A commit just after `pg_restore --clean` hid the loss of earlier commits for good
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A connection was checked only when it was opened. The new commit's row then vouched for commits that were gone.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # SQL that computes the name of `dblink` or `max_parallel_workers` reads without a lock
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter found them only by their names, and nothing shows a second session afterwards.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reader's `NOTIFY` behind a computed name was sent at its vote
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter looked only for the word.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Half a call committed when PostgreSQL's counts missed its write
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes. An attempt to [let a reader reject](postgres-reader-cannot-reject.md) had brought it in.
 

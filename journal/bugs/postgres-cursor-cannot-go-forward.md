@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # asyncpg's `cursor.forward()` failed through the PostgreSQL proxy
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 It sends `MOVE FORWARD` with the name of a portal, and only the proxy knows that portal.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement that had closed a cursor was run again, and one that had only waited beside a cursor was vetoed
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-function-moves-a-cursor.md).
 
 ## How it showed

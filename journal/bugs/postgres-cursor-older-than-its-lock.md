@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cursor that was older than its table's lock gave an old answer
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, by reading.
 

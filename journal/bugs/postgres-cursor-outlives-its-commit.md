@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A call's cursor stayed open for the transaction's next call
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The client's `COMMIT` closed nothing in PostgreSQL.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A driver's cursor showed writes that came after it was opened
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 PostgreSQL takes a query's snapshot at `Bind`. The proxy ran it at its first `Execute`.

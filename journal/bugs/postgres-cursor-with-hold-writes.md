@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cursor `WITH HOLD` could write at a reader's vote, outside its transaction
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, by reading.
 

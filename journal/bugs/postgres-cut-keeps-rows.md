@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H11
+---
 # After a cut from its database, an aborted transaction kept its rows
 
-H11. Fixed.
+H11.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

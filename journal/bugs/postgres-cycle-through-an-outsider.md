@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deadlock through a session that bypasses the PostgreSQL adapter lasts until a deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter reported only waits for its own transactions.

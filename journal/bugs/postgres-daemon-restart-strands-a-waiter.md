@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement that waited for an absent key or a connection never returned after a restart of the daemon
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Nobody ended the parts of the old run.

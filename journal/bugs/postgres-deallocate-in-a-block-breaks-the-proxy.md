@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `DEALLOCATE ALL` in a `DO` block made all later clients fail
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The connection went back to the pool without the adapter's statements.

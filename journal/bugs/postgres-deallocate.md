@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `DEALLOCATE ALL` spoiled a connection for later transactions
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, by reading.
 

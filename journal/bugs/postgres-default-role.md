@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # The adapter panicked if its login role had a default role
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

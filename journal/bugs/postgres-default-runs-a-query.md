@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A default or a check that gave a query to one of PostgreSQL's own functions read without a lock
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-address-by-another-spelling.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W4
+---
 # A deferred constraint missed an acknowledged commit
 
-W4. Fixed.
+W4.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

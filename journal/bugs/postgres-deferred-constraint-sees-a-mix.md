@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deferred constraint was satisfied by a transaction that came after its own
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deferred trigger ran under the settings of another call
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 All ran at the end, under those of the last statement.

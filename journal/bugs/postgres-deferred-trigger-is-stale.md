@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deferred trigger missed an acknowledged commit, and let a violation commit
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

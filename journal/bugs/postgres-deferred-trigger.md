@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deferred trigger was shown a mix, and its transaction committed
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-reads-show-a-mix.md).
 
 ## How it showed

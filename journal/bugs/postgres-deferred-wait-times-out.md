@@ -1,6 +1,10 @@
-# A deferred constraint of PostgreSQL that waits for 2.5 s aborts, long before its deadline
+---
+state: open
+kind: delay
+---
+# A deferred constraint of PostgreSQL that waits for 2.5 s aborts as `conflict`, long before its deadline
 
-Found by an independent check. Open.
+Found by an independent check.
 
 ## The cause
 It runs once the owner has asked to commit, and the daemon gives that and the votes 3 s in all.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If a service behind the PostgreSQL proxy sends no digest, a rollback of its machine can leave its caller with the response of a run that did not commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy never sees the response, so only the service's own call of `amalgam_digest` ties that to a run.

@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # A transaction in doubt holds up unlocked PostgreSQL statements at `REPEATABLE READ`, and all statements if it has changed the catalog
 
-Left by [the fix for other statements](postgres-doubt-holds-up-other-tables.md). Open.
+Left by [the fix for other statements](postgres-doubt-holds-up-other-tables.md).
 
 ## Why it is open
 Its owner may have been told of a commit, so nothing may miss it. A transaction's first query at `REPEATABLE READ` takes the snapshot for all later ones. In one history those read the rows in doubt, and in the other they do not. The first query is the same in both.

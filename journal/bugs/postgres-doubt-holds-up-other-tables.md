@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction in doubt held up unlocked PostgreSQL statements with a function, and all statements after a restart
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter did not know what a function would read, what an unlocked statement had written, or what an earlier run's vote had. After a restart even locking statements waited, for want of that vote's claims.

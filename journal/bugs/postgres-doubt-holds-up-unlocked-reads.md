@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One transaction in doubt holds up every unlocked statement of its PostgreSQL service
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Such a statement must see all acknowledged commits, and takes no lock that would show which it needs.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H21
+---
 # One transaction in doubt stopped its whole PostgreSQL service
 
-H21. Fixed.
+H21.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

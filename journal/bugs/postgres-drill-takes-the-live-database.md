@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service in a restore drill could take over the live cluster's database
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 It has the same identity, and with no commit since the cut, the database agreed with its log.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W8
+---
 # A dropped statement aborted nothing
 
-W8. Fixed.
+W8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a dump was loaded, the first service of a database passed for its last
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-former-service-needs-no-word.md).
 
 ## How it showed

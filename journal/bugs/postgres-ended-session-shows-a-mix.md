@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An owner whose session PostgreSQL had ended was shown a mix
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L9
+---
 # After a failover to a synchronous standby, the janitor rolled back an acknowledged commit
 
-L9. Fixed.
+L9.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Overlapping calls lost an update of a PostgreSQL row that a write had read `FOR UPDATE` through a view
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Such a table has only the lock that the check of a foreign key takes, and the statement does not name it. So it was taken for only checked, and not read. The same held for a table that inherits.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W11
+---
 # A write to a foreign table stayed after an abort
 
-W11. Fixed.
+W11.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A former primary that could be reached again answered from before a commit
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-former-primary.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a failover, a former primary that lived on answered from before a commit
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-failover-loses-a-commit.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that was retired, or followed under an earlier version, took its database back unasked
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-successor-on-an-old-disk.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W15
+---
 # A full queue at `Sql::lock` could end as a veto
 
-W15. Fixed.
+W15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

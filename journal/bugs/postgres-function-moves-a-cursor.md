@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement that was run again skipped the rows that its function had fetched from a cursor
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-address-by-another-spelling.md).
 
 ## How it showed

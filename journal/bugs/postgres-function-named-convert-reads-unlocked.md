@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # What a function named `convert` read was not locked
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The parser has forms of its own for such names, and they were not noted as calls.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # What a function set for the session ended with its transaction
 
-Found while a related fault was being fixed. Fixed.
+Found while a related fault was being fixed.
 
 ## The cause
 The proxy keeps a client's settings, and did not know of that one. After `SELECT set_tenant('bob')`, the next transaction ran as the earlier tenant.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Overlapping calls of one transaction lost an update of a PostgreSQL row whose key was generated
 
-Suspected by an independent check, from reading, and then reproduced. Fixed.
+Suspected by an independent check, from reading, and then reproduced.
 
 ## How it showed
 One call finds a row absent, or scans its table. Another inserts that row with a key that PostgreSQL draws. The first then overwrites it by its key, and nothing is vetoed.

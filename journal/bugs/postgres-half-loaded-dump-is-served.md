@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that started during a `pg_restore` served empty tables
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A dump loads `amalgam_commits` before most other tables, so the history was in order.

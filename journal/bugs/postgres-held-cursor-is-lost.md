@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Through the PostgreSQL proxy, a cursor `WITH HOLD` ended with its transaction, so Django's `iterator()` failed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 PostgreSQL keeps such a cursor's rows in the session, which goes to another client.

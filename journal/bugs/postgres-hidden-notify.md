@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A notification in a function, view or rule was sent before its transaction was decided
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

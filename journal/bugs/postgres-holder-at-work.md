@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H10
+---
 # A cycle through a holder that kept running statements was not broken in time
 
-H10. Fixed.
+H10.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W15
+---
 # PostgreSQL's idle timeout was reported as a failure
 
-W15. Fixed.
+W15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

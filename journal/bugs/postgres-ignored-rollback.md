@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W2
+---
 # Half a call committed after a refused `ROLLBACK`
 
-W2. Fixed.
+W2.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

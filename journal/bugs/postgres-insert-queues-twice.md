@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An insert that might do nothing lost its place in the queue for its table
 
-New. Fixed.
+New.
 Found by the audit.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reader of a large object could see a mix and commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 They are kept in the catalog, which only a superuser may lock.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `lastval` gave the number that an undone trial had drawn
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 It does not go back with a savepoint. Overlapping calls share it too.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two transactions that excluded each other both committed, after reading a list of keys with casts
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Values that the adapter could not work out were equal to each other, so the list passed for one key.

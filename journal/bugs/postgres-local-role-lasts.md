@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `set_config` that did not run made a `SET LOCAL ROLE` last for the session
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy read the setting back after the statement, and kept whatever it found.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L10
+---
 # `SET LOCAL ROLE` left a commit half applied, and the service dead for good
 
-L10. Fixed.
+L10.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

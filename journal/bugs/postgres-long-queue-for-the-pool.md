@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H10
+---
 # A cycle through the pool outlived all its victims
 
-H10. Fixed.
+H10.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A commit through the proxy raised no error and stored nothing, after a nested block had failed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 psycopg only logs a failed `ROLLBACK TO`. The proxy then answered `COMMIT` with the tag `ROLLBACK`, which drivers ignore.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W15
+---
 # After `ADD COLUMN`, a sound `SELECT *` was vetoed
 
-W15. Fixed.
+W15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After `ALTER ROLE .. SET`, transactions got the old or the new default by chance
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A backend reads its defaults once, and the pool kept it for ever.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A deadlock went unseen while PostgreSQL had no free connection
 
-New. Fixed.
+New.
 Found by an independent review.
 
 ## How it showed

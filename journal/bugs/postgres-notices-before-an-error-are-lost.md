@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement's notices were lost if it failed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Only the error was kept. Its position also counted from its own statement, not from the text.

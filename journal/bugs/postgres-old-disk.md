@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L14
+---
 # PostgreSQL came back on an old disk, and its service answered from before a commit
 
-L14. Fixed.
+L14.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

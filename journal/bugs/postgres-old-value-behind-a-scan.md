@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle through a row's sharer was not seen while a writer that asked for the old value waited for the table
 
-New. Fixed.
+New.
 Found by the audit.
 
 ## How it showed

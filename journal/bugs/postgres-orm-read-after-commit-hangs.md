@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An ORM's read after its commit hung until the request's deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The read joined nothing, and waited for the joined transaction, which waited for the response.

@@ -1,6 +1,12 @@
+---
+state: open
+kind: delay
+note: >
+  Bind SQLAlchemy's session to one connection.
+---
 # The PostgreSQL proxy refuses an ORM's read of its own rows after a joined `COMMIT`
 
-Left by [the fix for its hang](postgres-orm-read-after-commit-hangs.md). Open.
+Left by [the fix for its hang](postgres-orm-read-after-commit-hangs.md).
 
 ## How it shows
 With SQLAlchemy's defaults, `session.commit()` returns the connection to its pool, and the next use of an object reads its row again. That fails after 2 s, and the error names the ways out.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `NOWAIT` and `pg_try_advisory_xact_lock` met the locks of a commit that had been acknowledged
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 An owner hears of its commit before `COMMIT PREPARED`, and these statements do not wait.

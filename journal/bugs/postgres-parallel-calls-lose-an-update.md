@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two calls of one transaction read a row, both wrote it, and one update was lost
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 They share a connection and its locks.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A table that only a parallel worker read was never locked
 
-New. Fixed.
+New.
 Found by an independent review, with PostgreSQL's default settings.
 
 ## How it showed

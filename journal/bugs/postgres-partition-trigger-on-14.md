@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A user's trigger that the catalog calls internal read without locks
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, by reading.
 

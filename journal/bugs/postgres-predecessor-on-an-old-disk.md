@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that was said to have stopped for good took its database back if that was restored to before its successor
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-dump-hides-the-last-service.md).
 
 ## How it showed

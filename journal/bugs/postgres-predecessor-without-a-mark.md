@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that was followed under an earlier version, or from another cluster, took its database back if that was restored to before the move
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-predecessor-on-an-old-disk.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A prepared transaction that had locked `amalgam_commits` kept the service from ever starting
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A start reads that table before it finishes anything.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A prepared `SELECT *` gave its columns in a new order under the old names
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy compared only their types.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The proxy listened on any address, although it has no TLS
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 It lacked the gateway's check.

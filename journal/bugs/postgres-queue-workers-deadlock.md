@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Workers that took jobs with `FOR UPDATE SKIP LOCKED` deadlocked
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Each got `SHARE` on the table, and then none could write.

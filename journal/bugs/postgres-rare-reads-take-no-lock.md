@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Five rare kinds of read took no lock
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 They were a materialized view behind a caught error, a unique index that is stricter than `=`, a float that equals several keys, `DO NOTHING` with a repeated key, and a read that prunes all partitions after an unlocked one.

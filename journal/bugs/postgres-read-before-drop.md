@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A function that copied a table and then dropped it lost a committed row
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-read-before-truncate.md).
 
 ## How it showed

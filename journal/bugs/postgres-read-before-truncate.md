@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A function that copied a table and then emptied it lost a committed row
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-reads-show-a-mix.md).
 
 ## How it showed

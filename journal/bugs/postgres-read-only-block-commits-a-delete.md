@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `READ ONLY` transaction could delete rows and move sequences
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy judged a statement afterwards, and an unlocked one by its tag alone.

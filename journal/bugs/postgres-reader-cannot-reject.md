@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A PostgreSQL handler that has only locked rows cannot always reject
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

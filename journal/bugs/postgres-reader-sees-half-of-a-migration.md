@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A PostgreSQL reader saw a function from before a migration, and rows from after it
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A migration replaces a function, and updates the rows that go with it. A reader calls the function before that, reads a row afterwards, and commits. And two transactions that each ran `DROP TABLE IF EXISTS` for the other's new table both committed.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reader that had waited long for a row was made to wait as a writer, and became the victim of a cycle that was none
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

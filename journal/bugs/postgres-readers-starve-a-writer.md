@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Readers of one row kept its writer waiting until its deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 PostgreSQL lets a new sharer pass a writer that waits.

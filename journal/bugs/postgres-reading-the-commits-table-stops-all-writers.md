@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reader of `amalgam_commits` stopped every vote
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter locked it like any other table.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W3
+---
 # Through PostgreSQL a reader was shown a mix, and committed
 
-W3. Fixed.
+W3.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A read by an index that was then dropped, or by a row's address, took no lock
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-read-before-drop.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # A PostgreSQL table that is emptied and filled from an older dump is served without its later commits
 
-Found by an independent check. Open.
+Found by an independent check.
 
 ## The cause
 `pg_restore --data-only -t` keeps the table's id, and leaves `amalgam_commits` alone. To the adapter that is a write by another session.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L13
+---
 # A removed host's commits stayed prepared in PostgreSQL, and its successor read past them
 
-L13. Fixed.
+L13.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement stored the label that its string had meant before a rename
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Parsing fixes a label, and the adapter kept the parsed text.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A stalled client that had changed `application_name` kept its rows after a restart of the daemon
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The next run finds the last one's sessions by that name.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `SET SESSION AUTHORIZATION DEFAULT` kept the role
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy reset only the setting of that name.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Open connections went on serving a database that the service had refused
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The janitor only logged its refusal.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A single table that was restored from an older dump was served
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 `pg_restore --clean -t` leaves `amalgam_commits` alone, and nothing else was checked.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A database that went back to before any service was taken as it was by a new one
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # A retired name could never be used again for PostgreSQL
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The PostgreSQL proxy refused `ROLLBACK TO`, so no nested block of a driver or an ORM could outlive an error
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 `ROLLBACK TO` frees the locks taken since the savepoint, although the client has seen what they covered. An error frees them sooner still.

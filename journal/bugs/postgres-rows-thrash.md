@@ -1,6 +1,10 @@
-# Rows that many wanted in PostgreSQL thrashed for as long as the load lasted
+---
+state: open
+kind: hang
+---
+# Busy PostgreSQL rows can thrash on hosts that are short of CPU, so that few transactions commit and deadlocks are broken late
 
-Fixed but for hosts that are short of CPU. Open.
+Fixed but for hosts that are short of CPU.
 Found by the audit.
 
 ## How it showed

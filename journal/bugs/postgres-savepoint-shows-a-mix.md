@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement that failed after a handler's own savepoint freed its locks unnoticed
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-ended-session-shows-a-mix.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `SET search_path TO "default"` reset the path
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy dropped a name's quotes before it looked for keywords. It also took `schema.x` and `session.x` for keywords.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Through the PostgreSQL proxy, a request's write on a connection that has never joined commits by itself
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 Only connections that had joined were checked. A join did not count if it had ended with an error, or if its connection had joined again.

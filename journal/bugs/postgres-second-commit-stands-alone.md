@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # What a request wrote after its first `COMMIT` committed by itself, and stayed when the owner aborted
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The join ended there, and the proxy gave the rest a transaction of its own.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cancelled PostgreSQL statement could abort as `vetoed`
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

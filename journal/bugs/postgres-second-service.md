@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W4
+---
 # With two services on one database, reads were stale and cycles were not seen
 
-W4. Fixed.
+W4.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

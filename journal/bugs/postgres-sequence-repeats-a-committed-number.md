@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A committed `nextval` was given again after a crash of PostgreSQL
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A transaction that had only drawn a number passed for a reader, and committed without a force.

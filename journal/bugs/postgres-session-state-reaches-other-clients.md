@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One transaction's role, tenant, seed or advisory lock reached the next on its connection
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A Rust handler's connection was never reset. The proxy's was reset only at its next use, and kept its seed.

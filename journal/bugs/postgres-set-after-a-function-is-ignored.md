@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `SET` or `RESET` was dropped after a function had changed that setting, and the next call inherited the function's
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy sent only what differed from its own notes.

@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # Through the PostgreSQL proxy, a session setting that dynamic SQL makes ends with its transaction if no statement, code or small table spells its name
 
-Found while settings of unknown scope were being fixed. Open.
+Found while settings of unknown scope were being fixed.
 
 ## The cause
 PostgreSQL lists its own settings, but none of the user's, such as `app.tenant`. The proxy can only ask for one by its name. It tries those that the statement, its parameters, the client's earlier settings or any stored code spell.

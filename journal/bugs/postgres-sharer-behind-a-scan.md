@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H10
+---
 # A cycle through a row's sharer was not seen while its writer still waited for the table
 
-H10. Fixed.
+H10.
 Found while H10, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # A deadlock through a PostgreSQL row's second sharer can be missed if no key names the row, and its writer shares it too or that sharer waits in the same database
 
-Found while the search for sharers was being built. Open.
+Found while the search for sharers was being built.
 
 ## The cause
 [The search for sharers](postgres-sharer-without-a-key.md) needs the row, and an idle connection to ask. A writer that shares the row itself has no lock that names it. And a sharer that waits in the same database cannot be asked.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With warnings turned off, a vote was cast that no standby had
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-failover-loses-a-commit.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The adapter's own query fixed a snapshot before the handler's first, which then missed an acknowledged commit
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

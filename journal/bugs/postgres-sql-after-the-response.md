@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W2
+---
 # SQL that ran after the response committed in part
 
-W2. Fixed.
+W2.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A function with a `BEGIN ATOMIC` body made every scan lock its tables
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter printed all such bodies, which locks their tables, and took that for a read.

@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # A statement that was sent again stored an old time
 
-Fixed.
-Found by an independent check of the proxy.
 
 ## How it showed
 `UPDATE visits SET seen = '1970-01-01 00:00' WHERE id = 0` stored midnight in the time zone of an earlier transaction. With `'now'` it stored that transaction's time.

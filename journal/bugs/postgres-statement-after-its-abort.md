@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W7
+---
 # A statement began after its abort, and made a false victim
 
-W7. Fixed.
+W7.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A removed host's commit was forgotten while it was still prepared in PostgreSQL
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-removed-host.md).
 
 ## How it showed

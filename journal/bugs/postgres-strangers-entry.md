@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S7
+---
 # Any user of a database could keep its service from starting, with one `PREPARE`
 
-S7. Fixed.
+S7.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

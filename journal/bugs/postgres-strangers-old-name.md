@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Any user of a database could keep its service from starting, with the name of an old commit
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-strangers-entry.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The adapter used a table of commits that a stranger had made
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-strangers-entry.md).
 
 ## How it showed

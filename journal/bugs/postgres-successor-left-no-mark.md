@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A successor that had moved under an earlier version never marked its predecessor's log
 
-New. Fixed.
+New.
 
 A successor now [has the log marked before it serves](postgres-predecessor-without-a-mark.md), which replaced the fix below.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that was new to a database could not tell that it was on an old disk
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-old-disk.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction that had locked a table was turned away from the queue that waited for it
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-rows-thrash.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A PostgreSQL table was served half loaded while a data-only script filled it, or after the load of a table without keys was interrupted
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A load counted as over once all tables had their keys, and neither `pg_restore` nor a `COPY` was running.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `NOWAIT` and the timeouts did not end a wait for an absent key, a connection or an earlier outcome
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 PostgreSQL does not see those waits.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A trigger that a deferred trigger put off again ran after other servers had let go
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-deferred-constraint-sees-a-mix.md).
 
 ## How it showed

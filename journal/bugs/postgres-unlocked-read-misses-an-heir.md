@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An unlocked PostgreSQL statement missed a commit in an inheriting table, or one that a partition's trigger reads
 
-Found by following a lead of an independent check. Fixed.
+Found by following a lead of an independent check.
 
 ## How it showed
 A commit takes over 200 ms to reach PostgreSQL. An unlocked read of a parent table passes it, although it has written a table that inherits from that one. So does an insert into a partitioned table, whose partition has a trigger that reads what the commit wrote.

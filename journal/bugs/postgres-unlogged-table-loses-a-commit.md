@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A crash emptied an unlogged table, and so undid half of a commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter did not look at a table's persistence.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # What an operator, a cast or a domain read in PostgreSQL was not locked
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-reads-show-a-mix.md).
 
 ## How it showed

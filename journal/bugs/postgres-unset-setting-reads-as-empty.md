@@ -1,6 +1,10 @@
-# Through the PostgreSQL proxy, a setting of your own that only another client has made reads as empty, not as null
+---
+state: open
+kind: wrong answer
+---
+# Through the PostgreSQL proxy, a setting of your own reads as empty, not as null, if another client of the same transaction has made it
 
-Found by an independent check. Fixed, but for clients that join the same transaction. Open.
+Found by an independent check. Fixed, but for clients that join the same transaction.
 
 ## The cause
 Once a session has heard a name such as `app.tenant`, nothing makes PostgreSQL forget it, not even `DISCARD ALL`. Its value is gone. But `current_setting` gives `''` where a new session gives null or an error.

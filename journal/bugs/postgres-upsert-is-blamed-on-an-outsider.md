@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An upsert that gave a row a key which it had found absent could never commit
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The adapter took any row that the upsert had not plainly inserted for another session's.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle through a row's second sharer stood if its writer was an upsert, or its table had a trigger
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

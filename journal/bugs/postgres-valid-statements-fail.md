@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Some sound statements failed through the proxy, and a text with a late syntax error committed its start
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The tokenizer differs from PostgreSQL's, a setting's name in data was taken for the setting, and `json_arrayagg` was not known as an aggregate. Brackets around a token and a driver's large objects were not understood.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A victim of PostgreSQL's own detector was told of a cycle with only itself in it
 
-New. Fixed.
+New.
 Found by an independent check.
 
 ## How it showed

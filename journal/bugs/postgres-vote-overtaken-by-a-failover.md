@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A commit at a former primary was acknowledged after its successor had been found to lack nothing
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](postgres-former-primary.md).
 
 ## How it showed

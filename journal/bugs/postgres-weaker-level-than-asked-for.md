@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With unlocked reads, a client that asked for `SERIALIZABLE` got `READ COMMITTED`
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 The proxy ignored the level. It ignored `UPDATE pg_settings` too.

@@ -1,6 +1,12 @@
-# Without `amalgam.unjoined_writes = refused`, a request that goes on after an error, or a restart of the PostgreSQL proxy, can commit a write by itself
+---
+state: open
+kind: wrong answer
+note: >
+  So can any whose process the proxy cannot see, on a new connection.
+---
+# Without `amalgam.unjoined_writes = refused`, a request that goes on after an error, its own `ROLLBACK` or a restart of the PostgreSQL proxy can commit a write by itself
 
-Left by [the fix for requests that hear nothing](postgres-write-long-after-an-abort.md). Open.
+Left by [the fix for requests that hear nothing](postgres-write-long-after-an-abort.md).
 
 ## How it shows
 - A request is told that its join has failed, or itself rolls back. It writes again without a join: over 10 s later, or on a new connection once the first has closed.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A request that went on, unaware of its abort, committed a write through the PostgreSQL proxy: after 10 s, or on a new connection without a pool
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A request's joined `COMMIT` succeeds, and its transaction aborts. Over 10 s later the request writes again, and that commits by itself. A service without a pool need not wait, if it has closed the connection that joined.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A writer that turned out to need its whole table was passed by later scans
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A power loss at NATS loses events that the relay has deleted
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Twenty events were acknowledged and deleted. After the power loss nobody had them.
 

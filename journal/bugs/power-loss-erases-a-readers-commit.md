@@ -1,6 +1,10 @@
-# A power loss within a second of a reader's commit erases that commit
+---
+state: open
+kind: wrong answer
+---
+# If most of a group lose power within a second of a reader's commit, `outcome` says "aborted, or changed nothing"
 
-Found by reading, and then played in a test. Open.
+Found by reading, and then played in a test.
 
 ## How it showed
 The owner is told `committed`, and most of its group then lose power. `outcome` now says "aborted, or changed nothing", and `resolve` gives false. No data is lost, since the transaction changed nothing.

@@ -1,6 +1,12 @@
-# After a power loss that leaves one replica down, three of four run and decide nothing
+---
+state: open
+kind: stall
+note: >
+  Two reboots beside one dead host are enough. The wait ends when that host is back, or with `amalgam fleet vouch --no-disk-was-restored`.
+---
+# With four replicas, a power loss that leaves one down stalls the other three
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

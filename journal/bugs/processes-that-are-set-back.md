@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An owner or a handler that was set back with its machine could be shown a mix
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

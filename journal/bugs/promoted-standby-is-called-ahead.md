@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The PostgreSQL adapter refuses a promoted synchronous standby as "ahead of its log", and leaves a confirmed commit prepared there.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash. It takes ordinary faults, and the recommended synchronous standby.
 

@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # `amalgam postgres` ignored SIGTERM
 
-Fixed.
-Found by an independent check of the proxy.
 
 ## How it showed
 After `kill` the proxy went on serving, and its replacement found the address in use.

@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # A client of the proxy got another's `lastval`
 
-Fixed.
-Found by an independent check of the proxy.
 
 ## How it showed
 In autocommit mode a client inserted a row and asked for `lastval()`. It got the id of a row that another client had inserted in between.

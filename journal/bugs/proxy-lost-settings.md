@@ -1,7 +1,8 @@
+---
+state: fixed
+---
 # The proxy lost some of a client's settings, and kept others too long
 
-Fixed.
-Found by an independent check of the proxy.
 
 ## How it showed
 - `SELECT set_config($1, $2, $3)` with `false` lasted only for its transaction, so later statements used another `search_path`.

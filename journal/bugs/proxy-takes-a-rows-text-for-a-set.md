@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The PostgreSQL proxy refuses a row with the text "Reset password." if its table has a trigger that uses EXECUTE.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A guardian on a small disk waited for ever for room that its pull did not need
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

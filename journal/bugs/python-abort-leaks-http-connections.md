@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Aborts used up the connections of an asynchronous HTTP client
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

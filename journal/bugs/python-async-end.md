@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python server's `async def end` never ran
 
-New. Fixed.
+New.
 
 ## How it showed
 `handle` and `vote` are `async def`, so it is natural to write `end` that way. The owner was told that its transaction had committed, and the server never applied it.

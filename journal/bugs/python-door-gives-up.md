@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # Python's `Join` shut its door for good if the old process kept the name for two seconds
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

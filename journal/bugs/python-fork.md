@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H17
+---
 # After a fork, the death of a Python owner or server went unnoticed
 
-H17. Fixed.
+H17.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

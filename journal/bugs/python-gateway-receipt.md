@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W15
+---
 # A Python gateway that passed on the headers of a response aborted every time
 
-W15. Fixed.
+W15.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # A Python `Host` that nobody held kept its connection for ever
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

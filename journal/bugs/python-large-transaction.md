@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H18
+---
 # A large transaction could never commit in the Python store
 
-H18. Fixed.
+H18.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

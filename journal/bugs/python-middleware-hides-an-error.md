@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Half of a streamed body's work commits behind middleware that is inside `Join`
 
-New. Fixed.
+New.
 
 Found by an independent tester who attacked [an earlier fix](python-stream-behind-middleware.md), on real processes.
 

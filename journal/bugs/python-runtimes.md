@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The Python package hung, or gave a false reason, under gevent, after a fork and on a second event loop
 
-New. Fixed.
+New.
 
 ## How it showed
 - Under gevent, every call of `Host` said that it "would block the event loop".

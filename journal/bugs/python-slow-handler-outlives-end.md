@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python handler that was slow to stop left a trace of its aborted transaction
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W11
+---
 # A Python request ran on after its abort, and left a trace
 
-W11. Fixed.
+W11.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Half of the work of a streamed body committed behind other middleware
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, on real processes.
 

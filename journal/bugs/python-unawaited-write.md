@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python transaction committed without a write or a call that lacked its `await`
 
-New. Fixed.
+New.
 
 ## How it showed
 A handler said `store.put(key, value)` and forgot `await`. The owner was told that the transaction had committed, with the handler's other writes and without that one. Python printed only a warning.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python request was told of a veto while its transaction committed without it
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](cached-response.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L8
+---
 # A Python server lost the write of a late call in a transaction that committed
 
-L8. Fixed.
+L8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

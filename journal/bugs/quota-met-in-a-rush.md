@@ -1,6 +1,12 @@
-# A host that first meets a user's quota while it catches up can stay full
+---
+state: open
+kind: full disk
+note: >
+  Raise the quota.
+---
+# A host that first hits a disk quota during a burst of writes can stay full
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A log under a user's quota used up its reserve, and stayed full for ever
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

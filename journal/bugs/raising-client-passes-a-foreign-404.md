@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If a Python HTTP client raises for its status, a cache's 404 passes for the handler's answer
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** An exception without a receipt counted as a request that got nowhere.
 

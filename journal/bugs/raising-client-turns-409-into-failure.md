@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python client that raises for a 4xx makes `transact` retry
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The handler ran 17 times.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Round trips that are long only now and then cost a host of a wide fleet a part of its load
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

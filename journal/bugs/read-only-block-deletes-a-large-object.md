@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On PostgreSQL 15, a `READ ONLY` block through the proxy now deletes a large object and commits.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet readdress` took names that the hosts could not look up
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The old links hid that until a restart.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The commands called a reader aborted whose owner had been told that it committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `outcome --json`, `abort --json` and the shell said `aborted` at once, with no fault.

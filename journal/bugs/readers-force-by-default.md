@@ -1,6 +1,12 @@
-# A reader after a pause, and a volatile voter that is not a store, force the log
+---
+state: open
+kind: delay
+note: >
+  The reader waits for one fsync on each host that has had no call for 10 s.
+---
+# A read after an idle time waits for a force, as does a volatile server that is not a store
 
-New. Open.
+New.
 Found by an independent check.
 
 ## How it showed

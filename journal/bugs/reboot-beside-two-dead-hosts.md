@@ -1,6 +1,12 @@
+---
+state: open
+kind: stall
+note: >
+  The wait ends when one of them is back, or with `amalgam fleet vouch --no-disk-was-restored`.
+---
 # With six replicas, a reboot beside two dead hosts stalls the group
 
-New. Open.
+New.
 It is the known price of [recovery by counting](../replicas-by-counting.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reboot started a superseded copy of a host again
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 It was not run, since no systemd runs in our tests.

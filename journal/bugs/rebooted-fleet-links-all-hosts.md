@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a whole fleet has rebooted, each host links to every other before it opens
 
-New. Fixed.
+New.
 Found while measuring [the bounded census](../replicas-by-counting.md).
 
 ## How it showed

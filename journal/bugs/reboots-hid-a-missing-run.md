@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Three restored disks lost a commit unnoticed if any machine rebooted again before the fourth replica was heard
 
-G5. Fixed.
+G5.
 
 Found by its fixer, by reading, and then shown by a story.
 

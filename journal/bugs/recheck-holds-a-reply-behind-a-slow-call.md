@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With no fault, a call's reply is held until an unrelated parallel call returns, and the transaction times out if that call waits for the owner
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 Kind: hang or crash. It came with "Prove an id before its owner gets it, and recheck locks before a reply".
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a half-upgraded fleet with no fault, a veto is now and then reported as `failure`
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 Kind: other (minor: a wrong reason, and `transact` retries it).
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The recorder aborted the transactions of a slow host, and so broke its cycles for it
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

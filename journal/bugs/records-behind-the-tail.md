@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S8
+---
 # A service could pass `log_mib` by moving its tail past an open transaction's records
 
-S8. Fixed.
+S8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

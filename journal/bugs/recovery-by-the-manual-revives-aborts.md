@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server that recovers as the Python manual says revives aborted work
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** 100 aborted tons were back after a restart.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H3
+---
 # Redo took the room on the disks that the next checkpoint needed
 
-H3. Fixed.
+H3.
 Found while H3, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction that a server had aborted could end as `failure` without a fault
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

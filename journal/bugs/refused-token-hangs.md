@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H6
+---
 # A token that was refused at a limit hung its handler, or the commit, for ever
 
-H6. Fixed.
+H6.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

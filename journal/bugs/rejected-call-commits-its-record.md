@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server with its own state commits what it did before it rejected a call
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A handler logged a debit and then rejected. The owner caught that and committed, and the debit stood.
 

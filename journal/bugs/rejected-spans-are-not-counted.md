@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Spans that a collector rejected were not counted as dropped
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 An OTLP collector answered 200 with `partialSuccess`, and `amalgam_spans_dropped_total` stayed at 0.

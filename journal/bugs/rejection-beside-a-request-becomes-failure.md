@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An error that cancels a parallel HTTP request is reported as `failure`, and retried
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Under `try_join!`, one request got 409, and `transact` ran until its patience ended.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A transaction commits although a call was rejected and nobody saw that
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** An owner started a debit with `create_task`, and awaited only the credit. The debit was rejected, and the credit committed. A dropped future did the same in Rust.
 

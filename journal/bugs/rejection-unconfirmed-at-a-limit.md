@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `transact` passed on a rejection that it had not been able to confirm
 
-New. Fixed.
+New.
 
 Found by an independent tester of the clients, by reading.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The relay gives NATS only 10 s
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It failed then despite `--timeout-s 60`.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The relay cannot delete the events that have filled a store
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It delivered the same 524 for ever.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The relay exits if NATS is down when it starts
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The event never came.
 

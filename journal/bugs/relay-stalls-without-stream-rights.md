@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A relay whose NATS user may not ask about its stream stalls after 150 s
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** It first asked when an event was due for deletion, and NATS does not answer a forbidden request.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `reload` stopped at the first host that was down
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The later ones kept their old configs.

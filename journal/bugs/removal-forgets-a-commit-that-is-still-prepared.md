@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A removal let the outcome of prepared work be forgotten
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A two-phase server that wrote no records had committed work prepared. `fleet remove --dead` did not ask for `fleet settle`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet remove` succeeded although one removed key could still deceive a host that was down
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](removed-key-at-a-start.md).
 
 ## How it showed

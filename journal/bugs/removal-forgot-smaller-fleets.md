@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet remove` succeeded although the removed key and the hosts that were down had been most of the fleet
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](deaf-with-old-rosters.md).
 
 ## How it showed

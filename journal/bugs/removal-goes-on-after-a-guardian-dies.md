@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet remove` stalled a log if a guardian died while it waited
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The host was shut out all the same, and its log had no majority.

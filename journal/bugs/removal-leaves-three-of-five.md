@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet remove` left a group of five with too few replicas to go on
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-with-five-replicas.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Removing a running host while one of its guardians was down left its log without a majority
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

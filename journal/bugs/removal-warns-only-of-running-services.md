@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet remove` did not warn of the data of servers that were down
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Its warning named only the servers that took calls, and none for a dead host.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A removed host that ran on could be told that its commit was forgotten, and abort its part
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Once a named service had begun empty, a removed host's old copy outranked the new one
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 A service left a host, which kept its copy and was removed. The newest copy was lost, and the operator let the service begin empty. `restore --service` from a later cut then gave the removed host's data. After a `rescue`, the next restart closed the service again.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S4
+---
 # A removed host's key erased logs, by way of a host that had been down
 
-S4. Fixed.
+S4.
 Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

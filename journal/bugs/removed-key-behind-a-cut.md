@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S4
+---
 # A host that was cut off during a removal, and ran on, still believed the removed key
 
-S4. Fixed.
+S4.
 Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

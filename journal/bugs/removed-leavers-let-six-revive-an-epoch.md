@@ -1,3 +1,6 @@
+---
+state: fixed
+---
 # Two old disks revived an ended epoch of six replicas, after two hosts were removed
 
 New. Fixed before any release.

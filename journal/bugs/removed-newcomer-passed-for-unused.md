@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reopened group lost a commit if a newcomer that had been rebuilt was removed
 
-New. Fixed.
+New.
 Found by an independent check.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A named service that was removed with its only host comes back by itself, and answers from a former host's outdated copy
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

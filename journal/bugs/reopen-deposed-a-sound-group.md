@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H14
+---
 # `fleet reopen` kept deposing a group whose missing host had returned
 
-H14. Fixed.
+H14.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reopening after a last resort stopped all backups, and then closed healthy hosts
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 `refound` lost a commit of a dead host, and its log was reopened before that host was replaced. Every cut then failed, and after `replace` the host and its witnesses refused to serve.

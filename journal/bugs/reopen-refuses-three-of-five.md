@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A log of five replicas that has lost its host and one guardian can be neither reopened nor refounded
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reopening lost a commit if a survivor's machine had been set back with its memory
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

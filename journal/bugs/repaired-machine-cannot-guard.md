@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A repaired machine joined the failure domain of the host that had left it
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 With six hosts on six machines, `grow` refused.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `tx.request` keeps only the last value of a repeated header
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Of three tags one arrived, and committed.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G4
+---
 # `fleet replace` succeeded while a member that could go on with the old machine lacked its decree
 
-G4. Fixed.
+G4.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet replace` silently dropped `[access]`, `[limits]`, settings and metrics
 
-New. Fixed.
+New.
 Found by an independent check, which followed the installation guide.
 
 ## How it showed

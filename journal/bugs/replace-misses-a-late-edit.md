@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet replace` missed an edit that only the dead host's config had, if no `fleet` command had run since
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## The cause
 Only that machine and the operator's copy held a config.

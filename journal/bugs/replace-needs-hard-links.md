@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet replace` failed if the operator's files could not be linked
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It had voided the certificate by then.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet replace` put two replicas of a log on one machine
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 That machine's death stalled its copyset.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet replace` brought back a right that all hosts had revoked
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 An old copy of the config had `access.clients`, and the revoked user could write again.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A repeated `fleet replace --address` kept the first `metrics` address
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 The kept config still named the host's first address, and the second command knew only its second.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A replacement kept the dead machine's IP address in its config
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Its name led to the new machine by then, and the daemon could not bind.

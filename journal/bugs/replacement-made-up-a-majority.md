@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A replacement let the small side of a cut give out a host's id, or reopen a log, a second time
 
-New. Fixed.
+New.
 Found by the fixer of [the same mistake in seals](seal-counted-a-replacement.md), by reading.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S2
+---
 # One report of waits could stall its daemon, or kill those of other hosts
 
-S2. Fixed.
+S2.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `backup` reports a PostgreSQL restore point that a crash of the database then erases
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a confirmed cut cannot be restored for its database. It takes an ordinary fault, in a short window.
 

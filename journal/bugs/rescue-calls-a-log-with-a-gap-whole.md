@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `rescue` says that a log "has every commit", although its store loses acknowledged commits
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer. The loss itself follows from the lost disks, but the operator is told that this host has none.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A rescue forgot that its cluster had been restored from a backup
 
-Found by an independent reading, and not played with a database. Fixed.
+Found by an independent reading, and not played with a database.
 
 ## The cause
 The map named either a restore or a rescue. The PostgreSQL adapter needs the former to keep a drill off the live database.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `rescue` read a leftover `log/`, and not the log that the config names
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It said that every commit was there, and the new cluster lacked all since the log had moved.

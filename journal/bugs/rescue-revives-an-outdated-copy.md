@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a rescue, a service that is said to begin empty answers from an outdated copy
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer, with rare faults.
 

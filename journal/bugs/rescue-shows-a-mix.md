@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `rescue` served copies of different times as one state
 
-Found by an independent check on real daemons. Fixed.
+Found by an independent check on real daemons.
 
 Hosts 0 to 3 were copied, 20 transfers committed between hosts 1 and 6, and hosts 4 to 7 were copied. Started in place, such copies [refuse to serve](restore-shows-a-mix.md).
 But a backup is often restored on other machines, and only `amalgam rescue` changes addresses. It said of each log that it had every commit, and forgot what the hosts had seen of each other.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `rescue` called a log whole although its group had gone on without those disks
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## The cause
 Half of a group's disks have every commit, and would show a move. But they hold the same bytes whether or not the other half has reopened the log without them.

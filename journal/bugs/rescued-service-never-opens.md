@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service whose newest copy was lost never opened
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 After `rescue` or `refound`, all its hosts stood by for ever.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Restarts and large ledgers still left a full disk full for ever
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](full-for-ever.md).
 
 ## How it showed

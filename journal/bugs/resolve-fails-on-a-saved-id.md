@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Python's `resolve` fails on an id that was saved as text
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It raised `AttributeError`.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A request that was given up just after its response had come aborted nothing, so a retry paid twice
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](grpc-reply-lost-after-head.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A statement's error through the PostgreSQL proxy could reach its owner as `failure`
 
-Found by one failure of `a_pool_can_reset_and_test_a_connection_while_joined_transactions_have_all_seats` beside a load. Fixed.
+Found by one failure of `a_pool_can_reset_and_test_a_connection_while_joined_transactions_have_all_seats` beside a load.
 
 ## How it showed
 The owner's error lacked the statement's SQLSTATE. That run did not print the error, so it is only likely that this was its cause. With the proxy's daemon paused for a moment, the owner heard "its response was lost" in 8 of 8 runs. `transact` would have repeated vetoed work.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that restarts in the middle of an upgrade passes for moved until its next restart
 
-New. Fixed.
+New.
 Found by an independent tester who attacked [an earlier fix](upgraded-hosts-passed-for-moved.md), on real processes.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a server's restart, its redo could fill a small disk again
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](redo-filled-the-disk.md).
 
 ## How it showed

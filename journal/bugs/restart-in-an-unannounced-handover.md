@@ -1,6 +1,12 @@
-# A reboot just after a handover whose leader was lost keeps the next epoch at its gate
+---
+state: open
+kind: stall
+note: >
+  The leader dies between committing the change and announcing it, and another member reboots within about two seconds. The group waits for that leader, or for `vouch`.
+---
+# With four replicas, a reboot just after a change of members can stall the group
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

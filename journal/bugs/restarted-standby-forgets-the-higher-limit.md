@@ -1,6 +1,10 @@
-# A standby with too low a `log_mib` takes over after its own restart, and refuses all writes
+---
+state: open
+kind: hang
+---
+# A standby whose `log_mib` is too low for its service can take over after its own restart, and then refuses all writes until the service is moved
 
-Found by an independent check, on real processes. Open.
+Found by an independent check, on real processes.
 
 ## How it showed
 A store of 24 MB had a standby with `log_mib = 32`, which rightly was not ready. Both daemons were killed, and the standby's came back first. It took over, and refused every write, also once the other host was back. Nothing is lost, and `service move` or a higher limit ends it.

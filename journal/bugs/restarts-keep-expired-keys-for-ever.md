@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A store that is full of idempotent results stays full for ever if it restarts more often than its keys last
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang. It takes plain use, such as keys of a week and a deployment each day.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cleaner that had come to rest could spin
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The manual's restore drill does not start if the cluster has its own service named `billing`
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a broken promise, in plain use.
 

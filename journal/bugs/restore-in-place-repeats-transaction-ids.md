@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a restore in place, aborted and erased transactions were called committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 All hosts' directories were put back from copies, and the cluster did new work. `outcome` then said `committed` of transactions from between the copy and the restore.

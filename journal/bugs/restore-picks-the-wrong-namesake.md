@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `restore --service` gave a named service in place of a plain server of that name
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 No command could restore the plain one.

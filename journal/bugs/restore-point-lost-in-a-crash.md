@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A crash of PostgreSQL could lose the restore point of a finished backup
 
-Found by the audit's `backups_with_postgres`. Fixed.
+Found by the audit's `backups_with_postgres`.
 
 ## How it showed
 A database was killed soon after `amalgam backup` had succeeded. Its recovery to that cut later ended without reaching the point.

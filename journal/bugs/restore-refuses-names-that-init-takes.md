@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `restore` refused names that do not resolve yet
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 So a cluster in containers could not be restored.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `restore --machines` shifted every host if an edge host was not the last
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 With the same five machines as in `init`, edge host 0 got the last of them. So a guardian ran on the unreliable machine.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Copies of different times were served as one state
 
-Found on real daemons. Fixed.
+Found on real daemons.
 
 Eight hosts were restored from directories that had been copied a few seconds apart. Transfers in between were committed on one side and gone on the other, so 1,000 crates
 became 1,100, and `status` found nothing wrong. Nothing compared one host's log with another's.

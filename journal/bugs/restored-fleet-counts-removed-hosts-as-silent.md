@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A restored cluster counts every host that was ever removed as silent
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a broken promise, with an ordinary fault.
 

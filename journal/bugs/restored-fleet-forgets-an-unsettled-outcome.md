@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A restored fleet forgot the outcomes that its next unsettled host needed
 
-Found by an independent check of [another fix](unsettled-host-lets-outcomes-pile-up.md), which had caused it. Fixed.
+Found by an independent check of [another fix](unsettled-host-lets-outcomes-pile-up.md), which had caused it.
 
 ## How it showed
 A fleet with an unsettled host was restored, and another host was removed. Outcomes from before that removal were forgotten without `fleet settle`.

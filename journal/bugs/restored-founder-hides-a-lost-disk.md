@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A restored founding disk hid a lost one, and commits vanished without a word
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](restored-founder-voids-every-word.md).
 
 ## How it showed

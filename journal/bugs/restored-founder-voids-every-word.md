@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Beside a restored founding disk, no replica took the operator's word
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

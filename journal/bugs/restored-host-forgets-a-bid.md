@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that was restored during a cut could let two operators give out one id, or reopen both halves of a log
 
-New. Fixed.
+New.
 Found by an independent tester, by reading, beside [the same mistake in seals](seal-trusted-a-restored-host.md).
 
 ## How it showed

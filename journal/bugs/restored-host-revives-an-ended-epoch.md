@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G2
+---
 # One restored host revived an epoch that had ended, and then overwrote the true replicas
 
-G2. Fixed.
+G2.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

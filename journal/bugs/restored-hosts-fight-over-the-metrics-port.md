@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Hosts that were restored onto one machine shared a metrics port
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Three of four daemons exited.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java program in a restore drill rolls back the live cluster's confirmed commits
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data. It takes an operator's slip: the drill's copy of the program still names the live database.
 

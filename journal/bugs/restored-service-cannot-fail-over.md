@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a restored cluster, a standby cannot take over from a host that has not started yet
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang.
 

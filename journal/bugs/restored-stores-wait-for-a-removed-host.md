@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Restored stores waited for a host that had been removed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 With three replicas or fewer, they never opened.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A survivor that lost its disk during a reopening helped commit what was then overwritten
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,12 @@
-# A survivor that is restored before the newcomers are rebuilt can leave a reopened group to the last resort
+---
+state: open
+kind: stall
+note: >
+  That happens if both new members are still being rebuilt, and one has restarted. Run `fleet refound` from the other survivor.
+---
+# Restoring a survivor just after `fleet reopen` can stall the group
 
-New. Open.
+New.
 Found by the simulator.
 
 ## How it showed

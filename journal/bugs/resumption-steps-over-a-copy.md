@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A run that resumed could outrank another copy of its host by chance, and lose that copy's commits
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

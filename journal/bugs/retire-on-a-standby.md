@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `retire` on a new standby deleted the service's data
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The command counted as a process of the service, took it over, and deleted all its records.

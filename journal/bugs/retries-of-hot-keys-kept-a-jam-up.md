@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The retries of hot keys kept a jam up long after its cause
 
-Found by benchmarks, and then played in the simulator. Fixed.
+Found by benchmarks, and then played in the simulator.
 
 ## How it showed
 Twelve real daemons lost most of their CPU for 5 s. Ten seconds later half of all tries were still turned away.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The retry of Rust's `transact` commits the lost update that its first try was vetoed for
 
-Found by reading the code, and then played in a test. Fixed.
+Found by reading the code, and then played in a test.
 
 **Cause.** The retry makes single calls one by one. Two futures of a `join!` then send read, read, write, write. No calls overlap, and overlap is all that shows [tasks without names](parallel-tasks-race-between-their-calls.md).
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The retry of a blocking Python owner commits the lost update of its one greenlet or thread
 
-Found by an independent check of [a fix](owner-and-child-are-vetoed-for-good.md), which had caused it for greenlets. Fixed.
+Found by an independent check of [a fix](owner-and-child-are-vetoed-for-good.md), which had caused it for greenlets.
 
 **Cause.** Only the overlap of their calls showed the race in the first try, and turns can remove that. Nothing says who has started a greenlet or a plain thread, so it counted as a step of the owner's.
 

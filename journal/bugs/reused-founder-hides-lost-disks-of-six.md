@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With six replicas, a second use of an added host's first disk beside two lost disks could lose commits
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 Two guardians had missed the last commits, two had lost their disks, and the fifth was down. The host started again from the disk that `fleet add` had made, and the group opened without those commits.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An owner can be handed the response of one run of a handler while another run commits
 
-New. Fixed.
+New.
 Found by the simulator's [reverts of whole machines](../reverts-in-the-simulator.md), in one seed of 10,000.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reader whose machine is rolled back can hear `committed`, and then `failure` for the same transaction
 
-Found by the audit, which then excused it. Fixed.
+Found by the audit, which then excused it.
 
 ## How it showed
 The snapshot was taken during a transaction that only read. Its owner was told that it had committed. After the rollback it asked to commit again, and was told of a failure. With no fault at all, `outcome` said "aborted, or changed nothing" of every reader.

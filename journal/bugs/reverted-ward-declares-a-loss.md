@@ -1,3 +1,6 @@
+---
+state: fixed
+---
 # A reverted ward declared a commit lost that its own log held
 
 New. Fixed before any release had it.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reverted ward could stay closed for good, although every host ran
 
-New. Fixed.
+New.
 Found by the simulator's [reverts of whole machines](../reverts-in-the-simulator.md), in five seeds of 5,000.
 
 ## How it showed

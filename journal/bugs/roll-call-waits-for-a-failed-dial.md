@@ -1,6 +1,12 @@
-# After a power loss, hosts can wait 3 s for a dead host whose guardians could answer
+---
+state: open
+kind: hang
+note: >
+  Only the simulator has shown it.
+---
+# After a power loss, hosts can open over 5 s late, since they ask a dead host's guardians only once a dial has failed
 
-Found by the simulator, with seeds 2199793258157 and 37384275345065. Open.
+Found by the simulator, with seeds 2199793258157 and 37384275345065.
 
 ## How it showed
 All hosts lost power, one stayed down, and two came back with bad disks. One was still "comparing its log with what other hosts have seen of it" after 5 s. Nothing was lost.

@@ -1,6 +1,12 @@
-# Another host's rollback restarts a store, and calls between hosts that are well fail meanwhile
+---
+state: open
+kind: delay
+note: >
+  Only the simulator has shown it.
+---
+# Another host's rollback can restart a store, and calls to it fail meanwhile
 
-Found by the simulator, with seed 28588182328880. Open.
+Found by the simulator, with seed 28588182328880.
 
 ## How it showed
 Host 7 was rolled back. A call from host 11 to a store on host 0 then failed, since that service "is not running". Nothing was lost.

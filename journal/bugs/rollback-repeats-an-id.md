@@ -1,6 +1,10 @@
+---
+state: open
+kind: wrong answer
+---
 # After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was
 
-Found by the audit. Open.
+Found by the audit.
 
 ## How it showed
 A machine is rolled back with its memory, under a hypervisor that shows no generation. It gives out an id again under which it had committed. The second owner is shown nothing and cannot commit, but `outcome` answers for the first.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An owner that is rolled back to before its first call is told that its new write has committed, and loses it
 
-Found by an independent check of [another fix](rollback-repeats-an-id.md), which had caused it. Fixed.
+Found by an independent check of [another fix](rollback-repeats-an-id.md), which had caused it.
 
 ## How it showed
 The transaction had committed before the rollback. Afterwards its owner wrote elsewhere, got the reply, and heard of that earlier commit.

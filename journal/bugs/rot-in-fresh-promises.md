@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Damage to the promises that three disks had just made stalled their group
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L5
+---
 # One rotten bit near the end of each of three logs put their data out of reach
 
-L5. Fixed.
+L5.
 Found while L5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

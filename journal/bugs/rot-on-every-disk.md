@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L5
+---
 # One rotten bit on each of four hosts lost all their data
 
-L5. Fixed.
+L5.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

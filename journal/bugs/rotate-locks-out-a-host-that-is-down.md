@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet rotate` retires the old authority without sparing a host that is down, and so locks that host out
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a sound host is shut out. With one replica its committed data is out of reach until the host is replaced and its log is carried over by hand. It is new since `f5844a5e`.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet rotate` broke links that carried large calls
 
-New. Fixed.
+New.
 Found by an independent tester of the operator's tools, on real processes.
 
 ## How it showed

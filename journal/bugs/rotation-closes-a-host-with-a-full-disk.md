@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A rotation closed every host whose disk was full
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Its peers dropped its messages, and no command named the disk.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `rotate --authority` deleted the old key when only one host knew the new one
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 Four of five hosts died just before the decree came. The fifth then died for good, and the four came back. Every command failed, since the directory had no key for their authority.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A rotation that reached only a cut-off machine voided the certificate of its later replacement
 
-New. Fixed.
+New.
 
 Found by an independent tester of operations, on real processes.
 

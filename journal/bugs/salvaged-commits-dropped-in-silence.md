@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After the last resort, salvaged replicas destroyed the commits that it had given up
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](rot-after-the-last-save.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A salvaged replica could leave its disk full for ever
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](fetch-past-a-hole-fills-the-disk.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A save could take more room than the cleaner's reserve, and the disk then stayed full
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

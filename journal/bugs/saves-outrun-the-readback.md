@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With short segments, saves made garbage faster than a start could read it back
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

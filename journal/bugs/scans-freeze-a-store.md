@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A burst of scans and writes freezes a store, and their cycles end as timeouts
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** With 4,000 at once the store grew to 2,400 MiB. Of 1,500 scanners that then wrote, none became a victim.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a restore, a rescue or the last resort, the SDKs call a lost commit aborted
 
-Found by reading the code. Fixed.
+Found by reading the code.
 
 **Cause.** Only `amalgam outcome` read `may_be_lost` and the cluster's first term.
 

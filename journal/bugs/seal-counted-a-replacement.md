@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A replacement or two removals let the small side of a cut seal, and a new host's log was set aside
 
-New. Fixed.
+New.
 
 Found by an independent tester who attacked [an earlier fix](seal-covered-an-unknown-host.md), on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A rotation that reached one host had the log of a newly added host set aside
 
-New. Fixed.
+New.
 Found by an independent tester of the operator's tools, on real processes.
 
 ## How it showed

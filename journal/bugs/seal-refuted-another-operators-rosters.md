@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A rotation on the small side of a cut had the true replicas of a log set aside
 
-New. Fixed.
+New.
 Found by an independent tester of the operator's tools, on real processes.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One restored host let the small side of a cut seal, and a new host's log was set aside
 
-New. Fixed.
+New.
 Found by an independent tester who attacked [an earlier fix](seal-counted-a-replacement.md), on real processes.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a long pause, a detector planned a search for a quarter of a minute later
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

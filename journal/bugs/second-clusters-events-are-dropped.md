@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # JetStream drops a second cluster's events as repeats
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two new clusters relayed five events each to one stream, which kept five.
 

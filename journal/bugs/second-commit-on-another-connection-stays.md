@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A joined request that commits twice still keeps its second write after the abort, if the pool gives it another connection.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

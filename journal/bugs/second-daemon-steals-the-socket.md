@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A second daemon took the socket of a running one, so that processes reached the wrong cluster
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Two configs named one socket. Owners and a restarted store reached the second daemon with no error. Committed data read as absent, and new commits went to the wrong log.

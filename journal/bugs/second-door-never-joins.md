@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Behind a second `Join`, a request seems to have no transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The endpoint committed by itself, and outlived its caller's abort.
 

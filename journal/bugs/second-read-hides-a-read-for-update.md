@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A plain read after `get_for_update` lets parallel calls both append to an outdated value
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two calls of one transaction sold the same seat, if each also asked for the list's size.
 

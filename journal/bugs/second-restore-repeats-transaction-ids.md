@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A second restore called the first one's transactions committed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 It had none of them.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A log that had just been mended was thrown away by the next start
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel requests to a Rust PostgreSQL service lose an update if a handler calls `Sql::from` on its visit twice.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

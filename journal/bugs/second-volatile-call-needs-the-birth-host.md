@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A second call to a volatile store fails if that store's host is cut off from the birth host
 
-Found by the audit. Fixed.
+Found by the audit.
 
 ## How it showed
 In the audit's `cut_links_make_no_cycle_yield`, a member of a ring ended as `failure` in all five tries, although the links of all its own calls worked.

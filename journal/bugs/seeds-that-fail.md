@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Four fixed seeds of the simulator failed, two by calling a veto a failure
 
-Found by the simulator, at d61fbf6d. Fixed.
+Found by the simulator, at d61fbf6d.
 
 | seed | what happened | the cause |
 | --- | --- | --- |

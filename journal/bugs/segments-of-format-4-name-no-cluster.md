@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host that has never run a later format than 4 takes another cluster's segments for its own, if the file `log/cluster` says so
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## What is checked
 [That file](foreign-segments.md) must name this cluster, and must not say that the log was ever converted. A cluster that was founded with protocol 11 or later now refuses such segments whatever the file says.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server that waited for no force put four times as much ahead of every decision as one that does
 
-New. Fixed.
+New.
 
 Found by its fixer, on real processes, while working on [decisions that wait behind a server's records](decision-waits-behind-a-servers-records.md).
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server with a wrong socket runs on in silence
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It printed nothing.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After the last resort, a named service lost its new commits at its next restart
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 The log with a service's newest copy was lost and founded anew. The service opened again, empty or from an old copy, while a former standby was paused, and it committed. At the next restart it began empty again, or went back to that standby's copy.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a promotion, the PostgreSQL adapter goes back to the former primary when that restarts, and confirms commits there.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data. It takes ordinary faults, and a former primary that starts by itself when its machine is back.
 

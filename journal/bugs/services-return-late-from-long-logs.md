@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With long logs, services can return more than 5 s after a power loss
 
-Also at `867efd1f`. Fixed.
+Also at `867efd1f`.
 
 ## How it showed
 Each of four hosts holds 300 MB of live records. Three lose power, and the fourth loses its disk at the same moment.

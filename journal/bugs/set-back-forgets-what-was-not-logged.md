@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G3
+---
 # A machine that was set back with its memory forgot what it had promised without logging it
 
-G3. Fixed.
+G3.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

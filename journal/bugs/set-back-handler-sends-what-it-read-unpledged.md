@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server that took its own locks could show a bearer a mix, if its machine was set back
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

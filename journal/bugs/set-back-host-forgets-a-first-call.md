@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could forget a call that rested on no lock, and a handler was then shown a mix
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-host-forgets-an-orphan.md).
 
 ## How it showed

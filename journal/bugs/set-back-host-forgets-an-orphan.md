@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could forget a call, whose handler was then shown a mix
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back and then refused a call could leave an orphan that was shown a mix
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could take a forgotten commit for an abort, and have a database undo its part
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-host-undoes-an-outside-part.md).
 
 ## How it showed

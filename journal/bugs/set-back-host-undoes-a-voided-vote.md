@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could have a server undo a vote that a late call had voided
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

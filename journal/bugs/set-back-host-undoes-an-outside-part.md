@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could have a database on another machine undo its part of a commit
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-forgets-what-was-not-logged.md).
 
 ## How it showed

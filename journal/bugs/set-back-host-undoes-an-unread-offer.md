@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-host-undoes-an-outside-part.md).
 
 ## How it showed

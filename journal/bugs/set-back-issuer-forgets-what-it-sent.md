@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A machine that was set back could forget a read that it had sent on with a token, and the bearer was then shown a mix
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-host-forgets-a-brief.md).
 
 ## How it showed

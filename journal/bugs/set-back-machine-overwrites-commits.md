@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G3
+---
 # A machine that was set back to a snapshot with its memory lost commits for good
 
-G3. Fixed.
+G3.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

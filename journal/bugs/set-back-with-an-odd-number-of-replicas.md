@@ -1,6 +1,12 @@
-# With three replicas or one, a machine that is set back can replace a commit
+---
+state: open
+kind: wrong answer
+note: >
+  The hypervisor shows no generation, and the machine reaches only the replica that missed that commit. Four replicas or more are safe, and `init` makes fewer only with `--replicas`.
+---
+# With three replicas or one, a VM rollback can lose a commit
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With five or seven replicas, a machine that was set back could replace a commit
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

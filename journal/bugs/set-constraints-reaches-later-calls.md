@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

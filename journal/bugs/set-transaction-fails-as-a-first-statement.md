@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** PostgreSQL said "must be called before any query". Conversely, `SET SESSION CHARACTERISTICS` lowered the running transaction's level. Neither happened at f5844a5e.
 

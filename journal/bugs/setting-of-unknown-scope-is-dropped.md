@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The PostgreSQL proxy drops a function's setting for the session if that code could also make it locally, so the next transaction runs under the former value.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 A block had `SET LOCAL app.a` in one branch and `SET app.a` in another, and ran the second. After the commit, the session had its former value. So it was after a nested function, a trigger, a view or dynamic SQL.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S4
+---
 # The keys of several removed hosts could have any log dropped, by way of a host that had missed their removals
 
-S4. Fixed.
+S4.
 Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,10 @@
-# A helper of a Python server that looks shared, such as a queue's worker, can change its state after an abort
+---
+state: open
+kind: wrong answer
+---
+# A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort
 
-Found by reading the code. Fixed for most daemon threads. Open.
+Found by reading the code. Fixed for most daemon threads.
 
 An abort [stops what its handlers have started](task-writes-after-its-abort.md). It used to spare a daemon thread that took over 10 s more.
 

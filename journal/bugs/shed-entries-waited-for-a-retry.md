@@ -1,6 +1,7 @@
+---
+state: fixed
+---
 # A guardian that had dropped entries sat idle until its leader's next retry
-
-Fixed.
 
 Found by the simulator: seed 1309 (`DecidedInTime`), and seed 2077 (`Rest`), whose trace shows the same pauses.
 

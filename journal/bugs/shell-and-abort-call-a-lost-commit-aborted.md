@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a restore or the last resort, the shell's `outcome` and `amalgam abort` still call an acknowledged commit aborted
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam shell` changed the white space in a request, and misread scripts with CR line ends
 
-New. Fixed.
+New.
 
 ## How it showed
 `call 0 files append note {"to": "a  b"}` stored one space where the script had two. A tab or a no-break space became a plain space too.

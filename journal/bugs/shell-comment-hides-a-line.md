@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A comment in a shell script hides the line after U+2028
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** That line was skipped in silence.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The shell commits the rest of a pasted transaction after its first call has failed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** At a terminal, the debit aborted, and the credit then ran in a transaction of its own. After a rejected debit, the pasted `commit` committed the credit.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `shell --host` denies the host whose socket it was given
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** It said that the host is not on this machine.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A shielded task that waits for a cancelled one keeps its aborted transaction's locks for ever
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** An abort waited without a limit for a shielded consumer, and had cancelled its producer. It also cancelled the tasks that a shielded one had started.
 

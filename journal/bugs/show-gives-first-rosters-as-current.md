@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While only a host that has missed a change answers, `fleet show` gives each group's first roster as its present one, with hosts that have been removed.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

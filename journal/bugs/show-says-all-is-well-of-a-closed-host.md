@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet show` and `status` passed a host that an unfinished removal had closed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Every call to it failed, and both exited with 0.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A second operator's `fleet show` undid a restore
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 All hosts were restored to undo a removal. The command delivered that removal again, and the host was gone with its new commits.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # systemd left a daemon down that SIGHUP had killed
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 An operator meant SIGHUP as a reload. The daemon died, and the unit would not have started it again.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host without guardians took a far peer for a full network once its near peer missed a ping
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](far-peer-passed-for-a-queue.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # If the first server of a connection string goes silent, the PostgreSQL adapter never reaches the promoted second one.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang or crash. The service is down for as long as the former primary is silent. It takes an ordinary fault, and the recommended synchronous standby.
 

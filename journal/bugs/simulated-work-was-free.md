@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Judged runs of the simulator charged nothing for work or packets, and their disks had no limit
 
-New. Fixed.
+New.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

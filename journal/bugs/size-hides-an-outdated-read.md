@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A call that asks for a key's size between its read and its `put` can overwrite a parallel call's update
 
-Found by reading the code. Fixed.
+Found by reading the code.
 
 **Cause.** The store checked a `put` against the call's latest read of the key, and `size` counted as one.
 

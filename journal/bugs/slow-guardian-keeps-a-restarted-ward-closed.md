@@ -1,6 +1,10 @@
-# Beside a dead host and a very slow disk, a restarted ward can stay closed for a minute or more
+---
+state: open
+kind: hang
+---
+# Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more
 
-Found by an independent check, on real processes. Open.
+Found by an independent check, on real processes.
 
 ## How it showed
 Of four hosts one was dead, and another's flushes took 450 to 900 ms. A third's daemon was restarted, and waited "for a majority of its replicas to elect it" for 20 to 67 s. Release 0.2.0 took 23 to 41 s.

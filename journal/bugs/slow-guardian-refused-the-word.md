@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A slow guardian of an added host refused the operator's word
 
-New. Fixed.
+New.
 
 Found by the simulator, in seed 2702080937 of a7cd6dcd.
 

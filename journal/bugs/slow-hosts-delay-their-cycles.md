@@ -1,6 +1,11 @@
-# Cycles through a host that is far slower than the rest can stand for over 3 s
+---
+state: open
+id: H21
+kind: hang
+---
+# A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s
 
-H21. Open.
+H21.
 Found while H21, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

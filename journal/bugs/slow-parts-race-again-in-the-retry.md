@@ -1,6 +1,10 @@
-# Python tasks that take over a second between their calls are vetoed even under `transact`
+---
+state: open
+kind: delay
+---
+# Python tasks that race, and take over a second between their calls, are vetoed even under `transact`
 
-Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md), which had caused it for parts that only look at a key and then change it by one sound call. Open.
+Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md), which had caused it for parts that only look at a key and then change it by one sound call.
 
 **Cause.** In the retry a part waits a second for its turn, and then goes on. Greenlets without gevent's monkey patches meet the same limit, since none runs while another waits.
 

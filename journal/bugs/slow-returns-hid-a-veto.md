@@ -1,6 +1,7 @@
+---
+state: fixed
+---
 # A veto was reported as a failure when cancelled calls took over 50 ms to return
-
-Fixed.
 
 Found by the simulator's `Reasons` judge, in seeds 139 and 1099511629076.
 

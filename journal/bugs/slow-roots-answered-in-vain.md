@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H21
+---
 # A cycle with a root on a host that was 800 ms slower than the rest was never broken
 
-H21. Fixed.
+H21.
 Found while H21, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

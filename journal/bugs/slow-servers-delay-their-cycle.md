@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A cycle whose servers took a second or more to answer could stand for over 3 s
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

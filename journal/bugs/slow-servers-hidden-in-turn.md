@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Slow servers of one cycle were hidden in turn, so that no sweep saw it whole
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](paused-bystander.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A slow service held back all owners of a host
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 With 300 transactions a second for a service that sleeps 0.2 s, over half never began, and a bystander waited 5 s. The daemon was nearly idle.

@@ -1,6 +1,10 @@
+---
+state: open
+kind: stall
+---
 # If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back
 
-Found by an independent check of the manual, and then played in a test. Open.
+Found by an independent check of the manual, and then played in a test.
 
 ## How it showed
 Two guardians of a birth host stop, and its owner then asks to commit. The other hosts stop later. A store at which that transaction has read and written stays closed at its next start, until the birth host's group runs.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A round trip that grew for good kept a host of a wide fleet at a tenth of its load
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](storm-of-handshakes.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that started slowly bounced between its hosts, and each hung start slowed the next failover
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 A planned move of a service that needs 12 s to recover took 37 s, and six starts. And the same hung start was given up after 7, 13, 23 and 42 s.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H1
+---
 # A load just beyond its network jammed a fleet of 48 for seconds before anybody held back
 
-H1. Fixed.
+H1.
 Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

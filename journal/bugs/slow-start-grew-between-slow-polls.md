@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After a long rush, a small fleet on a full network stayed down
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](slowest-polls-were-no-sign.md).
 
 ## How it showed

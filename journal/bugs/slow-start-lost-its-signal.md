@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A full network stayed full, because the slow start had nothing left to time
 
-New. Fixed.
+New.
 Found by the load tests, before the rebuilt commit was released.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Round trips that were long only at times kept a host of a wide fleet at a fraction of its load
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](slow-start-after-a-longer-round-trip.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With one replica, a lightly loaded wide fleet took its idle time for a full network
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](slow-start-after-a-longer-round-trip.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A slow user directory froze a host during a reload
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 One lookup took 4 s, and transactions that called the host meanwhile aborted as `failure`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A network so full that polls took a second started no slow start
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Many small calls for a large value exhaust a server's memory
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** 3,000 reads of 500 kB grew a server to 4,600 MiB.
 

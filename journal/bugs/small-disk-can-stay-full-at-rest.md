@@ -1,6 +1,10 @@
-# A host with a small disk can still stay full at rest
+---
+state: open
+kind: full disk
+---
+# A host with a small disk can stay full, and refuse work, after the load has ended
 
-Found by the audit, on real processes. Open.
+Found by the audit, on real processes.
 
 ## How it showed
 In one run of `small_disk_on_one_guardian`, a guardian with 100 MB beside 35 MB of values refused all work for nearly a minute after the large writes had ended, until the audit gave up.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H3
+---
 # Hosts with small disks stayed full at rest
 
-H3. Fixed.
+H3.
 
 Found by the audit's three scenarios `small_disk*`, on real processes.
 

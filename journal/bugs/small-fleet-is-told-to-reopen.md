@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # In a fleet of five, `status` and the manual advised a `fleet reopen` that is refused
 
-Found by running the manual's examples on a default cluster. Fixed.
+Found by running the manual's examples on a default cluster.
 
 ## How it showed
 With two of five hosts dead, `status` said that `reopen` gives their groups a majority again. It refused, since too few hosts answered. The example of `refound` was refused likewise, and that of `rescue` named a directory that a new cluster lacks.

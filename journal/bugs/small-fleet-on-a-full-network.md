@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H1
+---
 # A fleet of six hosts or fewer whose network was full stayed down under its usual load
 
-H1. Fixed.
+H1.
 Found while H1, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

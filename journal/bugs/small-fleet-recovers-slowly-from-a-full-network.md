@@ -1,6 +1,12 @@
-# Six hosts on a narrow network still carry less than their load 23 s after a cut
+---
+state: open
+kind: hang
+note: >
+  0.2.0 carried that load.
+---
+# Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it
 
-Found by a fault test that had passed at 453e84da. Open.
+Found by a fault test that had passed at 453e84da.
 
 ## How it showed
 Six simulated hosts with four replicas share 4,000 packets a second, and half of them are cut off for 4 s. From 23 to 29 s after the cut, about 420 of 600 transactions commit, where 540 are demanded.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One user with many small servers could have the callers of another's larger server aborted
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](full-sweep-turned-bystanders-away.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The manual says that a request may be any bytes, but one prefix is refused
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** That prefix marks the requests that a store answers itself, and whose rights the daemon checks.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Parallel parts that each check a key and then increment it are vetoed even under `transact`
 
-Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md), which had caused it. Fixed.
+Found by an independent check of [a fix](parallel-tasks-race-between-their-calls.md), which had caused it.
 
 **Cause.** Only the owner's own calls or tasks went one by one in the retry. Handlers that fan out never heard of it, and threads took turns only for single calls.
 

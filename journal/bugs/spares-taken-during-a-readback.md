@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A replica filled a gap from spares although the holder only had yet to find the record
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](empty-answer-about-another-gap.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Redo was refused for a disk that had room again
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,13 @@
-# A host that reaches only the keys of several removed hosts believes them until it meets a true one
+---
+state: open
+id: S4
+kind: security
+note: >
+  A thief has the keys of two of its three guardians, or of three members of another group, and reaches it before any true peer does. Until one does, the host can be stopped, lose its replicas, or give its services wrong answers. See [stolen keys](../../docs/security.md#stolen-keys).
+---
+# A host that has missed several removals believes the removed keys
 
-S4. Open.
+S4.
 Found while S4, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

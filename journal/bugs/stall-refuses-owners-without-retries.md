@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A stall at hot keys turns away owners that do not retry
 
-New. Fixed.
+New.
 It was the known price of [one cap on a lock's queue](../one-cap.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `service add` that stalls for 30 s puts a standby's own commits out of reach, and its callers read another server's data
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data (the records stay in the log, but no call reaches them), and wrong answer.
 

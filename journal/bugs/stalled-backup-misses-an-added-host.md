@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A backup that stalls while a host is added takes a cut without that host, with half of an acknowledged transaction
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A standby whose log had no majority stopped a running server
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `service add` accepted it, and the first claim waited for its group.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A standby whose `log_mib` is below its service's size passes for ready and takes over, and every write then closes the store's connection
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** hang, and a wrong reason. It takes a `log_mib` that was raised only on the serving host, and a failover.
 

@@ -1,6 +1,12 @@
-# A large service fails over late if its standby has fallen behind
+---
+state: open
+kind: hang
+note: >
+  In one planned move of twelve, a transaction used up its retries.
+---
+# A service of 1 GB can take over 5 s to fail over if its standby has fallen behind
 
-Found by our own benchmark. Open.
+Found by our own benchmark.
 
 ## How it showed
 A service of 1 GB [took over 7.6 s](../service-names.md), where 5 s are required. Its host was killed just after all of that had been written.

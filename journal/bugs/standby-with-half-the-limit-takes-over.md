@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A standby whose `log_mib` was under twice its service's size took over, and refused all writes
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 A store of 12 MB failed over to a standby with 16 MiB, although the next had room. Every write aborted, and `service list` exited with 0.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A standby without room for the service was called ready
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `service move` waited out its timeout with "standing by".

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service's list could not be changed after a restore
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Each try blamed another operator.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On a slow link, a standby's copy of a large service made its healthy host count as down
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 At 25 Mbit/s, a standby began to follow a store of 12 MiB. From 30 to 95 small transactions at another store of its host aborted as `failure`.

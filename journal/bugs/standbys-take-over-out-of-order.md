@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Standbys took over out of their order
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 When the process died, about half of the services went to the second standby.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A start from the last save wrote zeros over a page that it could not read
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](start-zeroed-unread-frames.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A start wrote zeros over intact frames when one read failed
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](unreadable-sector.md).
 
 ## How it showed

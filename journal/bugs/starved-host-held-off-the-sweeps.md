@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One starved host kept the quick ones from sweeping, and cycles stood for over 3 s
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](gridlock-beside-slow-hosts.md).
 
 ## How it showed

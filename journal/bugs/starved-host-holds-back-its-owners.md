@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On a machine that was short of CPU, a slow service or long pauses held back all owners
 
-Found by an independent check, and in the simulator. Fixed.
+Found by an independent check, and in the simulator.
 
 ## How it showed
 On a crowded machine, 73 calls to [a service that sleeps](slow-service-holds-back-all-owners.md) never began. And a host that was paused for 89% of the time kept its owners waiting for 1.8 s, although it could carry their load.

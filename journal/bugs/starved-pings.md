@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H4
+---
 # A host that waited on 100 others, or knew 100 to be down, never pinged the rest
 
-H4. Fixed.
+H4.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

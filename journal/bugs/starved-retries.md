@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H16
+---
 # Old retries starved at a key that was merely busy
 
-H16. Fixed.
+H16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

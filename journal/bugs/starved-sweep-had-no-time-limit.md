@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H9
+---
 # A sweep that was short of processor time went on choosing victims for as long as that took
 
-H9. Fixed.
+H9.
 Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W9
+---
 # A stateless server's `Quit` was ignored, and the transaction committed
 
-W9. Fixed.
+W9.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

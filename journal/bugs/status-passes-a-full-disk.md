@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `status` exited with 0 although all disks were full
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 No transaction could begin.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A stolen authority's key stayed good while any host was down
 
-Found by an independent reading. Fixed.
+Found by an independent reading.
 
 ## How it showed
 After `rotate --authority`, a certificate that the old key had just signed was let in.

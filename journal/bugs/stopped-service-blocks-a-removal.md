@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A stopped service pinned every host that had ever been on its list
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 `fleet remove` of a former standby was refused.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H5
+---
 # A store that reached `log_mib` could never start again
 
-H5. Fixed.
+H5.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H8
+---
 # One call that waited for many keys stopped a Rust store for minutes
 
-H8. Fixed.
+H8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

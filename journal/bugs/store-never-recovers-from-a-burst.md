@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server never catches up after a burst
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** 99 s after the burst, a load that it had carried still timed out.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A store that has filled a small disk can go on refusing writes after the load has ended
 
-New. Fixed.
+New.
 
 ## How it showed
 15 MB of values are overwritten again and again for 15 s, on disks of 85 MB. From 3 s after that, a write of a few bytes was refused in all 13 tries, with "has no room in the log (its disk is too small)". Nothing was lost.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # A task that waited for a lock of the Rust store was never woken when its transaction aborted
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

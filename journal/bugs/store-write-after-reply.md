@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L7
+---
 # The Rust store committed and showed a write that it had never logged
 
-L7. Fixed.
+L7.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

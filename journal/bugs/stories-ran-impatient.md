@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Nearly all stories tested a patience that nobody runs
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H1
+---
 # After a rush, a wide fleet kept its cores busy with handshakes and sweeps
 
-H1. Fixed.
+H1.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The simulator owed no time to anybody while any host had a fault
 
-New. Fixed.
+New.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

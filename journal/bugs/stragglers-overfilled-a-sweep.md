@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Hosts that answered late could take a sweep far beyond its limit
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](full-sweep-turned-bystanders-away.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `amalgam check` never timed the locks that a lost owner or birth host left behind
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

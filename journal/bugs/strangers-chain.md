@@ -1,6 +1,10 @@
+---
+state: fixed
+id: S1
+---
 # One handshake by a stranger stopped a daemon for nine seconds
 
-S1. Fixed.
+S1.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A timeout inside a Python request's body is taken for the deadline
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** `transact` retried, and sent the spent stream as an empty body.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # With requests and `stream=True`, `tx.request` garbles a chunked response
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** The body was put back without its framing, and urllib3 still looked for chunks.
 

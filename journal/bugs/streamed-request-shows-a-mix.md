@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A request that was streamed while its sender made other calls could show a handler a mix
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](handler-sees-a-mix.md).
 
 ## How it showed

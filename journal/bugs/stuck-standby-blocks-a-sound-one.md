@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A standby that could not import kept a sound one from taking over
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Its own log had a gap that a stalled group kept open. It stayed at "copying", and refused its rival.

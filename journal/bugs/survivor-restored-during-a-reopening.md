@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reopening lost a commit if a survivor went back in time after the command had begun
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](restored-survivor-forgot-its-vote.md).
 
 ## How it showed

@@ -1,6 +1,12 @@
-# A survivor that is wiped just after a reopening stalls its group until the last resort
+---
+state: open
+kind: stall
+note: >
+  The other survivor has the whole log, and `fleet refound` goes on from that.
+---
+# Wiping a survivor just after `fleet reopen` can stall the group
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A reopening wrote over a commit if its survivors were on two branches of a ward that had been set back
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](commit-written-over-before-a-reopening.md).
 
 ## How it showed

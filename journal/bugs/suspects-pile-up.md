@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A server that reported waits faster than they were looked at could fill its daemon's memory
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](crowd-of-searches.md).
 
 ## How it showed

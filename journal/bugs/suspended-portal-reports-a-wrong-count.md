@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The PostgreSQL proxy ends a driver's cursor with the count of all its rows, so postgres.js yields an extra, empty batch.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

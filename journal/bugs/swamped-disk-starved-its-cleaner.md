@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A disk that was far behind starved its cleaner, and rival copies could put it ever further behind
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

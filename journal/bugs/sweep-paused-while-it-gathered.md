@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A sweep that was paused while it gathered aborted transactions as overload for waits that might be long gone
 
-New. Fixed.
+New.
 
 Found by its fixer, by reading.
 

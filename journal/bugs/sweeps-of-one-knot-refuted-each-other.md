@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H9
+---
 # Several sweeps worked on one large knot at once, and refuted each other's accusations
 
-H9. Fixed.
+H9.
 Found while H9, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

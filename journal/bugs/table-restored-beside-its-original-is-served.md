@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A table that is renamed aside and restored from an older dump is served, although it lacks confirmed commits.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The last resort gave up all of a server's records, although they were intact
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](rot-after-the-last-save.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While all answers were slow, a peer that kept talking was given up after a quarter of the patience
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A task or `threading.Thread` that a Python handler leaves running can change its server's own state after an abort
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Cause.** `end` waited only for the handler and its executor jobs. A plain `asyncio.gather` is enough to leave a task behind, if one of its members fails.
 

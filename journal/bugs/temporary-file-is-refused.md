@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A large temporary file is refused as a streamed body
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** 20 MB from a `NamedTemporaryFile` got `Refused`.
 

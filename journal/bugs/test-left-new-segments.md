@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The test of putting kept files back failed now and then
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

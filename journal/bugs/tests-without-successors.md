@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Tests went with their mechanisms, and nothing took their place
 
-New. Fixed.
+New.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

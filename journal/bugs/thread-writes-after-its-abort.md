@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Python handler's thread overwrites a later commit after its own transaction has aborted
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A handler awaited `asyncio.to_thread`, and timed out. `end` undid it and freed the lock, and the thread then wrote.
 

@@ -1,6 +1,13 @@
-# Three bad disks of four lose a commit unnoticed if the fourth replica knows of no commit that they all lack
+---
+state: open
+id: G5
+kind: wrong answer
+note: >
+  All three disks that hold a commit go bad at once, at least two of them by a restore from backup and a reboot, and the fourth replica has seen nothing newer than those backups. Another host may still show its part of the transaction. Six replicas lose it only if the fourth that holds it is silent too.
+---
+# Three bad disks of four can lose a commit unnoticed
 
-G5. Open.
+G5.
 Found while G5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

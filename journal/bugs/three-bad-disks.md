@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G5
+---
 # With an old disk and two empty ones, a group opened without a word and showed a mix
 
-G5. Fixed.
+G5.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

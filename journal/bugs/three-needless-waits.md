@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Three needless waits: after a stop, for a rebuilding host, and for a hung log
 
-Independent checks found them on real processes. Nothing was lost in any. Fixed.
+Independent checks found them on real processes. Nothing was lost in any.
 
 ## A store stayed closed after all hosts had got SIGTERM
 A host left as soon as its own work was done. A birth host whose guardians had left first could not force its last decisions, so its participants stopped in doubt, and needed that group at their next start.

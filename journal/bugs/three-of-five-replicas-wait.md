@@ -1,6 +1,12 @@
-# With the defaults, a group of five decides nothing while two of its hosts are down
+---
+state: open
+kind: stall
+note: >
+  Nor does one of seven without three. Four or six replicas are not affected.
+---
+# A group of five decides nothing while two of its hosts are down
 
-New. Open.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G5
+---
 # Three disks were restored across reboots, and the group opened although the fourth replica could see it
 
-G5. Fixed.
+G5.
 Found while G5, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

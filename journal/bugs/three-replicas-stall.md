@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G8
+---
 # With three replicas, a dead host and a restarted daemon left a majority that decided nothing
 
-G8. Fixed.
+G8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A delivery that has timed out lands after later events
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** The receiver got 1, 2, 1.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # `fleet show` said "All is well" of a growth that had stopped halfway
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 The help had promised that a change goes on after the timeout.

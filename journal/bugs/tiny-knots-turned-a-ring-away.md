@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Beside a crowd of tiny knots, the members of an ordinary cycle were aborted as overload
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](knots-have-no-limit.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host forgot that its round trips were long at times, and held its work back again every three minutes
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

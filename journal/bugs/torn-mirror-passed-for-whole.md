@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A mirror that the next segment had torn could pass for whole
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](last-page-of-three-logs.md).
 
 ## How it showed

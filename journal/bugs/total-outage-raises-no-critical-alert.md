@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # No critical alert fired when all hosts of a group were down
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 There were only warnings.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Work under `transact` checkpoints, and is then called aborted or runs again
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Python raised a plain `Timeout` with half the work in. The Node and Go clients ran all of it again.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `transactional` endpoint demands a parameter `tx`
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Every request got 422.
 

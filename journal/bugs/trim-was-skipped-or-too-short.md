@@ -1,6 +1,10 @@
-# An idle log can still rest longer than the cleaner allows
+---
+state: open
+kind: full disk
+---
+# A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares
 
-New. Open.
+New.
 
 Found by the simulator, in seed 2201725331477 of a7cd6dcd.
 

@@ -1,6 +1,12 @@
-# A true log is given up if its daemon has just been started on a backup
+---
+state: open
+kind: stall
+note: >
+  On three hosts of a group that leaves only the last resort. Delete the [markers](../../docs/reference.md#a-hosts-directory) before you go back to the sound logs.
+---
+# A sound log counts as lost if you put it back after starting the daemon on an old copy
 
-New. Open.
+New.
 
 Found by an independent tester of operations, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Three true logs were given up if their machines had rebooted with the logs' directories unmounted
 
-New. Fixed.
+New.
 
 Found by an independent tester of operations, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A move that raced with a seal was taken for a forgery, and the log's replicas were set aside
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](several-removed-keys.md).
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H19
+---
 # A restart waited for a birth host that ran on without a majority
 
-H19. Fixed.
+H19.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

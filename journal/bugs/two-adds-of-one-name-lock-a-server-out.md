@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # The loser of a race for a service name never opened again
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 After its host's next restart, the server stayed closed.

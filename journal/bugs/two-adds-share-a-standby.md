@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two services got the same server of a standby
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Two `service add` commands at once both succeeded. That host then answered the calls of both from one service's data.

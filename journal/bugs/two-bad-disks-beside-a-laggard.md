@@ -1,6 +1,12 @@
-# Two bad disks and a power loss can stall a group until an operator vouches, although all its hosts are back
+---
+state: open
+kind: stall
+note: >
+  The third replica has rebooted and lacks the last commits. Name its host in `amalgam fleet vouch --no-disk-was-restored --on N`.
+---
+# Two bad disks and a power loss can stall a group of four although all its hosts are back
 
-New. Open.
+New.
 Found by an independent check.
 
 ## How it showed

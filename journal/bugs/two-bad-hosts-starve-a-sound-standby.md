@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A service that kept dying on two hosts never reached its sound standby
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 
 ## How it showed
 The program died at each call on the first two hosts of its list. In 60 s each of those opened it 21 times, and the third never.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two stuck chains had a host refuse work that needed no lock
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](last-tries-turned-away.md).
 
 ## How it showed

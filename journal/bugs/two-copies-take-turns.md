@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G7
+---
 # Under the packaged unit, two copies of a host pushed each other out for ever
 
-G7. Fixed.
+G7.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

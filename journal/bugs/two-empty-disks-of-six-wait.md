@@ -1,6 +1,10 @@
+---
+state: open
+kind: stall
+---
 # After a power loss, five of six replicas wait for the operator if two of them have empty disks
 
-Found by the audit, which then excused it. Open.
+Found by the audit, which then excused it.
 
 ## How it showed
 One host stays down, two come back with empty disks, and two had missed the last commits. The group stays closed until the sixth is back, or until `fleet vouch --no-disk-was-restored`.

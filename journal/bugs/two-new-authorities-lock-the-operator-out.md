@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two `rotate --authority` at once lost the cluster's key
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Every later command said that the key was not that of the latest authority.

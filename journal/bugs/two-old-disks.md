@@ -1,6 +1,10 @@
+---
+state: fixed
+id: G1
+---
 # Two old disks beside a silent replica lost a confirmed commit
 
-G1. Fixed.
+G1.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two relays on one topic each get only some of its events
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** A second relay took and deleted an event that the first was still delivering.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two removals at once took both hosts of a service
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Both commands succeeded, and the service was gone.

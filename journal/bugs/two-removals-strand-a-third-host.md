@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two removals at once left a removed host on a service's list
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Once that host's log was dissolved, the next restart closed the service for ever.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two guardians that stalled together could each hold up the same commit
 
-New. Fixed.
+New.
 Found by a test of the project, once other fixes had changed which guardians rest in it.
 
 ## How it showed

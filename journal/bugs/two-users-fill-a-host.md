@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two users together can take all of a host's transactions
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 Each user could have half of `transactions_max`. Whoever came after two such users was refused as `overload`.

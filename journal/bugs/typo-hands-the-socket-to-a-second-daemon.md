@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A mistake in a host's config let a second daemon take its socket
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Two configs named one socket. The first host was down because of a typo in its config, and the second daemon started. Committed data then read as absent.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H21
+---
 # A ward that was lost just as it replaced a dead guardian left its transactions undecided
 
-H21. Fixed.
+H21.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An uneven network held owners back
 
-Found in the simulator. Fixed.
+Found in the simulator.
 
 ## How it showed
 Eight hosts get 2,400 transactions a second, over a network whose round trips take 16 ms, with a tail of 60. All of them commit. But with four seeds, 3 to 28% of the begins were delayed, and their 99th percentile was 0.6 to 2.7 s.

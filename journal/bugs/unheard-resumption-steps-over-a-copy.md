@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An old copy that restarted twice could outrank its successor by chance
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H20
+---
 # The unit stopped restarting a daemon that had failed for five seconds
 
-H20. Fixed.
+H20.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One call that waited for the pledge of an abort held up the calls to every server of its host
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-host-undoes-an-unread-offer.md).
 
 ## How it showed

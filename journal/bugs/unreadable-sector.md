@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H13
+---
 # A sector that could not be read kept its host down for good
 
-H13. Fixed.
+H13.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: hang
+---
 # A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline
 
-Known from reading the code, and reproduced by its test. Open.
+Known from reading the code, and reproduced by its test.
 
 **How it shows.** A member aborts as `timeout`, and none as `deadlock`. No answer is wrong.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Rust handler's `COPY FROM STDIN`, or a statement with too many parameters, aborts as `failure` with no fault, and is retried.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other: a wrong reason, and needless retries. It takes plain use.
 

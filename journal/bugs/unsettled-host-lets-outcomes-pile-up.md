@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While a removed host awaited `fleet settle`, no host forgot any outcome
 
-Found by reading the manual. Fixed.
+Found by reading the manual.
 
 ## How it showed
 Every ledger grew by a bit for each transaction, and by eight milestones a day, until an operator settled the host.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # While an added host has not started, one dead host stops all backups
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

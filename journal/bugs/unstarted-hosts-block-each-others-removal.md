@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Two hosts that had never run blocked each other's removal
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## How it showed
 Each was refused, since the other could not say whether it needed that log.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Four hosts that rebooted stayed closed if two hosts had been added and had not started yet
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 ## The cause
 A group of four [asks hosts outside it](whole-group-waits-for-the-fleet.md) whether its members have changed, and wanted one of the two outsiders to answer.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # One unused function that calls `set_config` makes the proxy veto parallel calls that only read.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** other.
 

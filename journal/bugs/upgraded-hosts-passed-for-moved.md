@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # After an upgrade, a reopening waited for its dead ward until every daemon had restarted once more
 
-New. Fixed.
+New.
 
 Found by an independent tester of the operator's commands, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Several users together could fill the 256 MiB of calls that one server has yet to answer
 
-Found by reading, and then played in a test. Fixed.
+Found by reading, and then played in a test.
 
 ## How it showed
 Eight users kept their share of calls waiting at one server. Every other user's call to it then aborted as `overload`.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A key that another user has used returns that user's result, and the work is not done
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **How it showed.** Two users chose the same key.
 

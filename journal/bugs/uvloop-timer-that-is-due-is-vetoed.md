@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # Under uvloop, a Python handler that calls `call_later(0, ..)` is vetoed
 
-Found by an independent check of [a fix](call-later-writes-after-its-abort.md), which had caused it. Fixed.
+Found by an independent check of [a fix](call-later-writes-after-its-abort.md), which had caused it.
 
 **Cause.** For a time that has come, uvloop returns the handle of `call_soon`, which has no `when`.
 

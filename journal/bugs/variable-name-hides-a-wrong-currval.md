@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent.
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** wrong answer.
 

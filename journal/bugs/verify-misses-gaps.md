@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W13
+---
 # `amalgam log verify` said that no record was missing when most were
 
-W13. Fixed.
+W13.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

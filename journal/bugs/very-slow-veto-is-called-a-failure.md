@@ -1,6 +1,10 @@
-# A veto whose returns take over 3 s is reported as `failure`, and so retried
+---
+state: open
+kind: wrong answer
+---
+# A veto is reported as `failure`, and so retried, if its calls take over 3 s to return
 
-Found while [the same bug with shorter delays](veto-climbs-a-deep-tree-too-slowly.md) was being fixed. Open.
+Found while [the same bug with shorter delays](veto-climbs-a-deep-tree-too-slowly.md) was being fixed.
 
 ## How it showed
 In a test, the last of a chain of 12 hosts vetoes, and each return takes 300 ms. The owner hears `failure`, so `transact` would run the transaction again. It is aborted everywhere either way.

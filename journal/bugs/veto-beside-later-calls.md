@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A veto was reported as a rollback if further calls reached the vetoing host
 
-New. Fixed.
+New.
 Found by the simulator, in seed 1099821720803 at `6dc011f6`. It was one of some 39,000 fresh seeds.
 
 ## How it showed

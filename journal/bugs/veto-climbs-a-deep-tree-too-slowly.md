@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A veto in a deep tree of calls is reported as `failure` on busy hosts, and so retried
 
-Found by the simulator, in seed 70368744181805. Fixed.
+Found by the simulator, in seed 70368744181805.
 
 ## How it showed
 With no fault, the owner heard "a server vetoed it, but its hosts did not all confirm their calls". The bug is older than the commits that shifted the seed onto it.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W16
+---
 # A veto could rest on a mix
 
-W16. Fixed.
+W16.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

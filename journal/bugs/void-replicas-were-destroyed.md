@@ -1,6 +1,10 @@
+---
+state: fixed
+id: L6
+---
 # A replica that was left out, or overruled, destroyed its copy without a word
 
-L6. Fixed.
+L6.
 Found while L6, which an independent review had reported, was being fixed and checked.
 
 ## How it showed

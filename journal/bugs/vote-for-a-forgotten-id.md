@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A vote waited for ever for an id that its birth host had forgotten
 
-New. Fixed.
+New.
 Found by the simulator, in one of 6,000 seeds with a revert, before the commit with one force was released.
 
 ## How it showed

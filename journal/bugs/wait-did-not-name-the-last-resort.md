@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An empty disk beside an old one did not name the last resort
 
-New. Fixed.
+New.
 
 Found by reading.
 

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: W6
+---
 # A request for a lock outlived its call, and a transaction that waited for nobody was aborted as a deadlock
 
-W6. Fixed.
+W6.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # On a host without a majority, calls waited until their deadlines for the locks of a transaction that had aborted
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](set-back-host-undoes-an-unread-offer.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A `fleet show --wait` that is waiting while the hosts are restored removes a host again
 
-Found by an independent check. Fixed.
+Found by an independent check.
 
 **Kind:** loses data: it is out of reach until all hosts are restored once more. It is a case that the fix for `fleet show` after a restore misses.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A wait that outlasted its server's part in the transaction kept a true cycle standing
 
-New. Fixed.
+New.
 Found by the independent check of [another fix](invented-waits.md).
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A ward that had been set back could copy the false branch at the gate, and never open
 
-New. Fixed.
+New.
 Found by the simulator.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A ward that had made way deposed every successor, and one slow disk could make it give way
 
-Found by an independent check, on real processes. Fixed.
+Found by an independent check, on real processes.
 Both came with [the fix for a leader that cannot force](leader-that-cannot-force-keeps-the-lead.md).
 
 ## How it showed

@@ -1,3 +1,6 @@
+---
+state: fixed
+---
 # A host that was rebuilding its log could stay closed for ever
 
 New. Fixed before any release.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H8
+---
 # One transaction with very many calls stopped its callee's daemon
 
-H8. Fixed.
+H8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

@@ -1,6 +1,12 @@
-# A wide fleet on slow machines jams
+---
+state: open
+kind: hang
+note: >
+  400 hosts on slow machines jammed altogether, and have not been run since.
+---
+# After a slow spell, the backlog of the hottest keys can last for tens of seconds
 
-Found on 100 virtual machines. Nothing was lost. Open.
+Found on 100 virtual machines. Nothing was lost.
 
 [The runs](../one-force-on-vms.md#a-hundred-machines) show three faults:
 

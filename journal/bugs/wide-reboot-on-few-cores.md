@@ -1,6 +1,10 @@
-# Hundreds of daemons that share a few cores need over 10 s to open after a reboot
+---
+state: open
+kind: hang
+---
+# 400 daemons that share four cores need 10 to 19 s to open after a reboot of all
 
-Found by a benchmark. Open.
+Found by a benchmark.
 
 ## How it showed
 400 daemons on four cores needed 10 to 19 s.

@@ -1,6 +1,10 @@
+---
+state: fixed
+id: H8
+---
 # Two transactions that waited for thousands of keys stopped their host's daemon
 
-H8. Fixed.
+H8.
 Found by the independent reviews of `7223469`.
 
 ## How it showed

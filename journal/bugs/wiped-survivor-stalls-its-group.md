@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A survivor that was wiped during an interrupted reopening stalled its group until the last resort
 
-New. Fixed.
+New.
 Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # An idle log was not trimmed if work had come just after its last trim
 
-New. Fixed.
+New.
 Found by the simulator, in seed 2199333302684 with `--hosts 50` at `925782c7`.
 
 ## How it showed

@@ -1,6 +1,10 @@
+---
+state: open
+kind: delay
+---
 # A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks
 
-Found by reading, and then played in a test. Open.
+Found by reading, and then played in a test.
 
 ## How it showed
 Its first 16 transactions at another host look older than they are. It costs others time, and no answer.

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A host whose clock was behind starved the owners of all other hosts at a busy key
 
-New. Fixed.
+New.
 
 Found by an independent tester of the transaction manager, on real processes.
 

@@ -1,6 +1,9 @@
+---
+state: fixed
+---
 # A Java transaction committed although its XA resource had rolled back
 
-Found by an independent check of the Java client. Fixed.
+Found by an independent check of the Java client.
 
 After a failed statement, PostgreSQL answers a prepare with a rollback and reports success. The client knew that, and looked for the branch in `recover` if it had seen an SQL error.
 But it wraps only connections and statements. An error from `ResultSet.next` or from the driver's `COPY` passed it by. If the program caught that error and committed, the stores committed and PostgreSQL did not.
