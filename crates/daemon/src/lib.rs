@@ -2,15 +2,18 @@
 //!
 //! [`setup`] makes a cluster's files, [`HostConfig`] reads one host's, and [`run`] is that host's
 //! daemon: one event loop for every socket and timer, and threads that only wait for the disk.
-//! [`Probe`] asks a running daemon a question, and the [`operator`] changes a running cluster.
+//! [`Probe`] asks a running daemon a question.
 
 pub mod backup;
-mod certificate;
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
+pub mod certificate;
 mod chore;
-mod clock;
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
+pub mod clock;
 mod config;
 mod disk;
-mod durably;
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
+pub mod durably;
 mod event_loop;
 mod examine;
 mod generation;
@@ -18,7 +21,6 @@ mod guard;
 mod kinship;
 mod links;
 pub mod machine;
-pub mod operator;
 mod overlay;
 mod poller;
 mod privacy;
@@ -34,11 +36,12 @@ mod supervisor;
 mod telemetry;
 mod upgrade;
 
-pub use config::{Address, Cluster, HostConfig, Member, Settings};
+pub use config::{Address, Authorities, Cluster, HostConfig, Member, Settings, changes_file};
 pub use disk::Files;
 pub use event_loop::{Superseded, run, run_with};
 pub use examine::Finding;
-pub use links::Tap;
+pub use links::{Credentials, Tap, explain};
 pub use probe::{Probe, unexpected};
 pub use socket_path::SocketPath;
+pub use steward::OLD_KEY;
 pub use telemetry::{LogFormat, Logs};

@@ -2,10 +2,8 @@
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
-use amalgam_daemon::{
-    operator::{Fleet, ServiceView},
-    setup::Layout,
-};
+use amalgam_daemon::setup::Layout;
+use amalgam_fleet::{Fleet, ServiceView};
 use amalgam_wire::HostId;
 use anyhow::{Context, Result};
 use serde::Serialize;

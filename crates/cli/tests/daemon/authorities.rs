@@ -150,7 +150,7 @@ fn a_rotation_retires_no_authority_while_it_does_not_know_the_certificate_of_a_s
 #[test]
 fn any_operator_ends_the_old_key_after_an_interrupted_rotation_while_a_host_is_down() {
     let cluster = Fixture::plain(4);
-    let first = amalgam_daemon::operator::Fleet::open(cluster.layout().clone(), LIMIT, |_| ());
+    let first = amalgam_fleet::Fleet::open(cluster.layout().clone(), LIMIT, |_| ());
     first.unwrap().renew_authority().unwrap();
     let files = ["cluster.toml", "cluster.changes", "authority.pem", "authority.key"];
     let second = copy(cluster.directory(), &files);
@@ -173,7 +173,7 @@ fn replacing_a_silent_host_lets_any_operator_end_the_old_key() {
 #[test]
 fn the_old_key_is_kept_while_only_one_host_knows_the_new_authority() {
     let (cluster, others) = (Fixture::plain(5), [1, 2, 3, 4]);
-    let operator = amalgam_daemon::operator::Fleet::open(cluster.layout().clone(), LIMIT, |_| ());
+    let operator = amalgam_fleet::Fleet::open(cluster.layout().clone(), LIMIT, |_| ());
     operator.unwrap().renew_authority().unwrap();
     // As if they had died just before the decree came.
     let away = cluster.apply(Fault::Kill, &others).unwrap();

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command, sync::mpsc, thread};
 
-use amalgam_daemon::{Cluster, operator::Fleet, setup};
+use amalgam_daemon::{Cluster, setup};
+use amalgam_fleet::Fleet;
 use amalgam_lab::{
     cluster::{Hosts, LocalCluster, Spec},
     faults::Fault,

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use amalgam_daemon::operator::Fleet;
+use amalgam_fleet::Fleet;
 use amalgam_lab::{
     cluster::Spec,
     faults::{Applied, Fault},

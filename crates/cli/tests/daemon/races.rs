@@ -141,7 +141,7 @@ fn a_command_that_waits_while_the_hosts_are_restored_does_not_bring_their_change
     let operator = another_operator(&cluster);
     fleet(operator.path(), "drain 4");
     let layout = amalgam_daemon::setup::Layout(operator.path().into());
-    let mut waiting = amalgam_daemon::operator::Fleet::open(layout, LIMIT, |_| ()).unwrap();
+    let mut waiting = amalgam_fleet::Fleet::open(layout, LIMIT, |_| ()).unwrap();
     cluster.during(Fault::Rollback(copies.unwrap()), &all, || {
         all.map(|host| _ = fs::remove_file(cluster.layout().host(host).join("cluster.changes")))
     });

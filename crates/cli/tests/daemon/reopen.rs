@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use amalgam_daemon::operator::Fleet;
+use amalgam_fleet::Fleet;
 use amalgam_lab::faults::Fault;
 use amalgam_wire::{HostId, Outcome};
 use anyhow::ensure;

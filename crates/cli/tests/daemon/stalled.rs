@@ -146,7 +146,7 @@ fn interrupt_a_rotation(cluster: &Fixture) -> amalgam_lab::faults::Applied {
     let (mut keys, mut bids) = (Vec::new(), Vec::new());
     let rotate = || {
         let layout = cluster.layout().clone();
-        amalgam_daemon::operator::Fleet::open(layout, LIMIT, |_| ())?.renew_authority()
+        amalgam_fleet::Fleet::open(layout, LIMIT, |_| ())?.renew_authority()
     };
     stall_work(directory, rotate, || {
         keys = fs::read(directory.join("authority.key")).unwrap();

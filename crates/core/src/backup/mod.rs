@@ -4,7 +4,6 @@
 
 mod cut;
 mod import;
-mod ledgers;
 mod restore_points;
 
 use std::collections::VecDeque;
@@ -17,8 +16,8 @@ use amalgam_wire::{
     record::Data,
 };
 
-pub use self::ledgers::Ledgers;
 use self::{cut::Cut, import::Import};
+pub use crate::ledger::Ledgers;
 use crate::{SessionId, Time, context::Context};
 
 /// Set in the tokens of a backup's reads, and in no server's.

@@ -111,7 +111,7 @@ impl Archive {
     }
 
     /// Reads and checks a piece.
-    pub(crate) fn read(&self, piece: &Piece) -> Result<Bytes> {
+    pub fn read(&self, piece: &Piece) -> Result<Bytes> {
         let path = self.path(piece);
         let contents = fs::read(&path)
             .with_context(|| format!("the backup is damaged: cannot read {}", path.display()))?;

@@ -13,22 +13,22 @@ use crate::Member;
 #[derive(Deserialize, Serialize)]
 pub struct Manifest {
     /// By id, the removed ones too.
-    pub(crate) hosts: Vec<Host>,
+    pub hosts: Vec<Host>,
     /// A host whose group was dissolved has none.
-    pub(crate) logs: BTreeMap<HostId, Log>,
+    pub logs: BTreeMap<HostId, Log>,
     /// How many each log had.
     pub replicas: u32,
     /// One for each service that keeps state outside the log.
     pub restore_points: Vec<RestorePoint>,
     /// The decrees that name services.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(crate) services: Vec<NameService>,
+    pub services: Vec<NameService>,
     /// In words, for each host whose own config it lacks: why, and what it has instead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub notes: Vec<String>,
     /// One of those hosts was running, so its config should have been there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) lacks_a_config: bool,
+    pub lacks_a_config: bool,
 }
 
 /// Where a service's outside state, such as a database, must be restored to.

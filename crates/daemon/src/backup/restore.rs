@@ -21,7 +21,7 @@ use crate::{
 pub struct Cut<'a> {
     archive: &'a Archive,
     manifest: Manifest,
-    pub(crate) ledgers: Ledgers,
+    pub ledgers: Ledgers,
     narrate: Narrate<'a>,
 }
 
@@ -107,13 +107,13 @@ impl<'a> Cut<'a> {
     }
 
     /// Stands for this cut's data, wherever the backup is kept.
-    pub(crate) fn fingerprint(&self) -> u64 {
+    pub fn fingerprint(&self) -> u64 {
         let ledgers = self.manifest.logs.values().flat_map(|log| log.ledger.sha256);
         certificate::fingerprint(&Vec::from_iter(ledgers))
     }
 
     /// A server's records from `from` on, a run at a time.
-    pub(crate) fn records(
+    pub fn records(
         &self,
         host: HostId,
         server: &str,

@@ -77,7 +77,7 @@ impl Address {
     }
 
     /// Blocks, for up to `patience` for each address that the machine has.
-    pub(crate) fn connect(&self, patience: Duration) -> io::Result<TcpStream> {
+    pub fn connect(&self, patience: Duration) -> io::Result<TcpStream> {
         let none = Err(io::ErrorKind::NotFound.into());
         self.look_up()?.iter().fold(none, |stream: io::Result<_>, address| {
             stream.or_else(|_| TcpStream::connect_timeout(address, patience))

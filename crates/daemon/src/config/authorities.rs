@@ -9,11 +9,11 @@ use super::Cluster;
 use crate::certificate::{Der, Facts, Holder};
 
 /// With their generations, the oldest first.
-pub(crate) type Authorities = Vec<(u32, Der)>;
+pub type Authorities = Vec<(u32, Der)>;
 
 impl Cluster {
     /// Those that some good certificate may have come from. See [`Self::is_retired`].
-    pub(crate) fn authorities(&self, first: &Der) -> Authorities {
+    pub fn authorities(&self, first: &Der) -> Authorities {
         let is_final = |it: &&Retire| it.spared.is_empty();
         let oldest = self.retirements().filter(is_final).map(|it| it.generation).max();
         let later = self.decrees().filter_map(|decree| match decree {
@@ -27,12 +27,12 @@ impl Cluster {
     }
 
     /// The generation of the oldest authority that may still sign.
-    pub(crate) fn oldest_signer(&self) -> u32 {
+    pub fn oldest_signer(&self) -> u32 {
         self.retirements().map(first_kept).max().unwrap_or(0)
     }
 
     /// The certificates of earlier authorities that are still good.
-    pub(crate) fn spared(&self) -> Vec<Spared> {
+    pub fn spared(&self) -> Vec<Spared> {
         let generation = self.oldest_signer();
         let mut lists = self.retirements().filter(|it| first_kept(it) == generation);
         let mut spared = lists.next().map_or(Vec::new(), |it| it.spared.clone());
@@ -41,7 +41,7 @@ impl Cluster {
     }
 
     /// Whether a certificate is void because the authority of this generation has issued it.
-    pub(crate) fn is_retired(&self, facts: &Facts, generation: u32) -> bool {
+    pub fn is_retired(&self, facts: &Facts, generation: u32) -> bool {
         let is_it =
             |it: &Spared| facts.holder == Holder::Host(it.host) && *it.digest == facts.digest;
         generation < self.oldest_signer() && !self.spared().iter().any(is_it)

@@ -110,12 +110,12 @@ impl Cluster {
     }
 
     /// Whether the cluster began with this host.
-    pub(crate) fn is_founder(&self, host: HostId) -> bool {
+    pub fn is_founder(&self, host: HostId) -> bool {
         (host as usize) < self.founders.len()
     }
 
     /// Why the holder of this certificate is shut out, if it is.
-    pub(crate) fn objection(&self, host: HostId, serial: u64) -> Option<&'static str> {
+    pub fn objection(&self, host: HostId, serial: u64) -> Option<&'static str> {
         let member = self.hosts.get(host as usize)?;
         match member.state {
             State::Removed => Some("has been removed from the cluster"),

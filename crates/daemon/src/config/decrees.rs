@@ -50,7 +50,7 @@ impl Entry {
     }
 }
 
-pub(crate) fn changes_file(cluster_file: &Path) -> PathBuf {
+pub fn changes_file(cluster_file: &Path) -> PathBuf {
     cluster_file.with_extension("changes")
 }
 
@@ -64,21 +64,17 @@ impl Cluster {
         self.decrees.len() as u64
     }
 
-    pub(crate) fn decrees(&self) -> impl DoubleEndedIterator<Item = &Decree> {
+    pub fn decrees(&self) -> impl DoubleEndedIterator<Item = &Decree> {
         self.decrees.iter().map(|entry| &entry.decree)
     }
 
     /// Whether this authority has signed such a decree.
-    pub(crate) fn has_signed_by(
-        &self,
-        authority: &Der,
-        is_meant: impl Fn(&Decree) -> bool,
-    ) -> bool {
+    pub fn has_signed_by(&self, authority: &Der, is_meant: impl Fn(&Decree) -> bool) -> bool {
         let mut meant = self.decrees.iter().filter(|it| is_meant(&it.decree)).map(|it| &it.signed);
         meant.any(|it| certificate::has_signed(authority, &it.decree, &it.signature))
     }
 
-    pub(crate) fn reopenings(&self) -> impl Iterator<Item = &Reopen> {
+    pub fn reopenings(&self) -> impl Iterator<Item = &Reopen> {
         self.decrees().filter_map(|decree| match decree {
             Decree::Reopen(reopen) => Some(reopen),
             _ => None,
@@ -93,7 +89,7 @@ impl Cluster {
     }
 
     /// The decrees that name services.
-    pub(crate) fn namings(&self) -> impl Iterator<Item = &NameService> {
+    pub fn namings(&self) -> impl Iterator<Item = &NameService> {
         self.decrees().filter_map(|decree| match decree {
             Decree::NameService(it) => Some(it),
             _ => None,
@@ -140,7 +136,7 @@ impl Cluster {
     }
 
     /// The hosts that were removed or replaced, without a seal that knew of it.
-    pub(crate) fn gone_since_seal(&self) -> FxHashSet<u32> {
+    pub fn gone_since_seal(&self) -> FxHashSet<u32> {
         let (mut gone, mut removed, mut revocations) =
             (FxHashSet::default(), FxHashSet::default(), 0);
         for decree in self.decrees() {
@@ -163,22 +159,22 @@ impl Cluster {
         gone
     }
 
-    pub(crate) fn digest(&self) -> u64 {
+    pub fn digest(&self) -> u64 {
         self.decrees.iter().fold(0, |sum, entry| sum.wrapping_add(entry.name))
     }
 
-    pub(crate) fn held(&self) -> Held {
+    pub fn held(&self) -> Held {
         Held { names: self.decrees.iter().map(|entry| entry.name).collect() }
     }
 
     /// Whether it has all of these.
-    pub(crate) fn has(&self, held: &Held) -> bool {
+    pub fn has(&self, held: &Held) -> bool {
         let own: FxHashSet<_> = self.decrees.iter().map(|entry| entry.name).collect();
         held.names.iter().all(|name| own.contains(name))
     }
 
     /// The first page of those that somebody lacks.
-    pub(crate) fn beyond(&self, held: &Held) -> Decrees {
+    pub fn beyond(&self, held: &Held) -> Decrees {
         let held: FxHashSet<_> = held.names.iter().collect();
         page(self.decrees.iter().filter(|entry| !held.contains(&entry.name)))
     }
@@ -203,14 +199,14 @@ impl Cluster {
     }
 
     /// The map without the decrees of these names. No other may rest on them.
-    pub(crate) fn without(&self, names: &FxHashSet<u64>) -> Result<Self> {
+    pub fn without(&self, names: &FxHashSet<u64>) -> Result<Self> {
         let mut earlier = self.clone();
         earlier.decrees.retain(|entry| !names.contains(&entry.name));
         earlier.fold().map(|()| earlier)
     }
 
     /// The first slot that no decree has.
-    pub(crate) fn next_slot(&self) -> u64 {
+    pub fn next_slot(&self) -> u64 {
         self.decrees
             .iter()
             .filter_map(|entry| entry.slot)
@@ -235,7 +231,7 @@ impl Cluster {
     }
 
     /// The map with these decrees too, if any of them is new. One that is forged spoils them all.
-    pub(crate) fn with(&self, decrees: Decrees, first_authority: &Der) -> Result<Option<Self>> {
+    pub fn with(&self, decrees: Decrees, first_authority: &Der) -> Result<Option<Self>> {
         if decrees.signed.is_empty() {
             return Ok(None);
         }
@@ -270,7 +266,7 @@ impl Cluster {
         Ok((next.changes() > self.changes()).then_some(next))
     }
 
-    pub(crate) fn save(&self, cluster_file: &Path) -> Result<()> {
+    pub fn save(&self, cluster_file: &Path) -> Result<()> {
         let body = Decrees::from(Vec::from_iter(self.decrees.iter().map(|it| it.signed.clone())));
         durably::write(&changes_file(cluster_file), &seal(&body.encode_to_vec()), durably::PUBLIC)
     }

@@ -5,6 +5,7 @@ mod access;
 mod address;
 mod authorities;
 mod cluster;
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
 mod decrees;
 #[cfg(test)]
 mod fuzz;
@@ -24,9 +25,9 @@ pub(crate) use access::{Access, Identity, Rights};
 pub use address::Address;
 use amalgam_wire::{HostId, fleet::ConfigCopy};
 use anyhow::{Context, Error, Result, anyhow};
-pub(crate) use authorities::Authorities;
+pub use authorities::Authorities;
 pub use cluster::{Cluster, Member};
-pub(crate) use decrees::changes_file;
+pub use decrees::changes_file;
 pub(crate) use limits::{Amounts, Limits, Resource};
 use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
@@ -51,7 +52,8 @@ pub struct HostConfig {
     pub(crate) traces: Option<Collector>,
     pub(crate) vmclock: Option<PathBuf>,
     pub(crate) tls: TlsFiles,
-    pub(crate) settings: Settings,
+    /// What an operator may tune.
+    pub settings: Settings,
     pub(crate) access: Access,
     pub(crate) limits: Limits,
     /// Where all this was read.

@@ -14,12 +14,12 @@ pub(super) struct Outdated(u32);
 
 impl Cluster {
     /// The version that every host's release must know.
-    pub(crate) fn required_protocol(&self) -> u32 {
+    pub fn required_protocol(&self) -> u32 {
         self.recorded_protocol(true).max(PEER_VERSION_MIN)
     }
 
     /// The version that hosts write and send.
-    pub(crate) fn active_protocol(&self) -> u32 {
+    pub fn active_protocol(&self) -> u32 {
         self.recorded_protocol(false).max(PEER_VERSION_MIN)
     }
 

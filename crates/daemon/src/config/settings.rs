@@ -41,7 +41,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub(crate) fn core_config(&self, cluster: u64, host: HostId, placement: Placement) -> Config {
+    /// The config of one host's core, with these settings.
+    pub fn core_config(&self, cluster: u64, host: HostId, placement: Placement) -> Config {
         // With one replica, the loss of a birth host's disk would take other hosts' commits along.
         let is_replicated = !placement.guardians(host).is_empty();
         let default = Config::new(host, placement);

@@ -21,6 +21,7 @@ mod queue;
 mod reunion;
 #[cfg(test)]
 mod tests;
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
 mod tls;
 mod versions;
 
@@ -45,7 +46,7 @@ use names::Names;
 use queue::Queue;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
-pub(crate) use tls::{Credentials, explain};
+pub use tls::{Credentials, explain};
 use versions::Versions;
 
 use crate::{

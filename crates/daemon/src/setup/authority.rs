@@ -26,9 +26,9 @@ use crate::{
 pub const VALID_DAYS_DEFAULT: u32 = 3 * 365;
 
 /// How many changes of the authority a host can miss. TLS libraries follow no longer a chain.
-pub(crate) const LINEAGE_MAX: usize = 5;
+pub const LINEAGE_MAX: usize = 5;
 
-pub(crate) struct Authority {
+pub struct Authority {
     pub generation: u32,
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate and those of its predecessors, without the first, as PEM.

@@ -25,12 +25,12 @@ impl Layout {
     }
 
     /// The certificate of its first authority.
-    pub(crate) fn authority(&self) -> PathBuf {
+    pub fn authority(&self) -> PathBuf {
         self.0.join("authority.pem")
     }
 
     /// The key of its present authority.
-    pub(crate) fn authority_key(&self) -> PathBuf {
+    pub fn authority_key(&self) -> PathBuf {
         self.0.join("authority.key")
     }
 
@@ -45,12 +45,12 @@ impl Layout {
     }
 
     /// The operator's copy of a host's config.
-    pub(crate) fn config_copy(&self, host: HostId) -> PathBuf {
+    pub fn config_copy(&self, host: HostId) -> PathBuf {
         self.0.join("configs").join(host_name(host)).with_extension("toml")
     }
 
     /// The serial number and the digest of the certificate that a host was last seen with.
-    pub(crate) fn certificate_note(&self, host: HostId) -> PathBuf {
+    pub fn certificate_note(&self, host: HostId) -> PathBuf {
         self.0.join("certificates").join(host_name(host))
     }
 

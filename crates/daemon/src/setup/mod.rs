@@ -1,10 +1,12 @@
 //! Makes a new cluster: its authority, the choice of guardians, and a directory for each host.
 
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
 mod authority;
 mod disks;
 mod draft;
 mod layout;
-pub(crate) mod options;
+#[allow(missing_docs, reason = "public only for amalgam-fleet")]
+pub mod options;
 mod rescue;
 
 use std::{
@@ -17,8 +19,8 @@ use std::{
 use amalgam_core::{Host, Placement, copysets};
 use amalgam_wire::{HostId, fleet::Renew};
 use anyhow::{Context, Result, ensure};
-pub(crate) use authority::Authority;
-pub(crate) use authority::LINEAGE_MAX;
+pub use authority::Authority;
+pub use authority::LINEAGE_MAX;
 pub use authority::VALID_DAYS_DEFAULT;
 pub use layout::Layout;
 pub(crate) use layout::host_name;
@@ -220,7 +222,7 @@ fn init_host(
 }
 
 /// Makes a host's directory, with an empty log.
-pub(crate) fn equip(layout: &Layout, host: HostId, pass: Renew, options: &Options) -> Result<()> {
+pub fn equip(layout: &Layout, host: HostId, pass: Renew, options: &Options) -> Result<()> {
     let directory = layout.host(host);
     fs::create_dir(&directory)?;
     for shared in ["cluster.toml", "authority.pem"] {

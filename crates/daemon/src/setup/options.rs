@@ -22,7 +22,7 @@ pub struct Options {
 
 impl Options {
     /// From the text of a whole config, which must be one that a daemon would accept.
-    pub(crate) fn parse(text: &str) -> Result<Self> {
+    pub fn parse(text: &str) -> Result<Self> {
         HostConfig::check_text(text)?;
         let mut table: Table = text.parse()?;
         table.retain(|key, _| !matches!(key, "host" | "cluster" | "tls"));
@@ -35,7 +35,7 @@ impl Options {
     }
 
     /// Those of a config file, and in words what they are.
-    pub(crate) fn read(path: &Path) -> Result<(Self, String)> {
+    pub fn read(path: &Path) -> Result<(Self, String)> {
         Self::read_with(path, Self::parse)
     }
 
@@ -76,7 +76,7 @@ impl Options {
     }
 
     /// Each value under its dotted key, such as `access.services.billing`.
-    pub(crate) fn by_key(&self) -> BTreeMap<String, Value> {
+    pub fn by_key(&self) -> BTreeMap<String, Value> {
         let (mut keys, mut tables) = (BTreeMap::new(), vec![(String::new(), &self.table)]);
         while let Some((prefix, table)) = tables.pop() {
             for (key, value) in table {
@@ -105,18 +105,18 @@ impl Options {
     }
 
     /// Whether this key's value is an address of the host's own machine.
-    pub(crate) fn is_address(key: &str) -> bool {
+    pub fn is_address(key: &str) -> bool {
         matches!(key, "listen" | "metrics")
     }
 
     /// Whether this key grants a right over other hosts' data, or weakens a safeguard of their logs.
-    pub(crate) fn is_fleet_wide(key: &str) -> bool {
+    pub fn is_fleet_wide(key: &str) -> bool {
         key.starts_with("access.") && !key.starts_with("access.services.")
             || key == "settings.disks_are_never_restored"
     }
 
     /// With what `others` has for these keys, in the place of its own.
-    pub(crate) fn updated(&self, keys: &BTreeSet<String>, others: &Self) -> Self {
+    pub fn updated(&self, keys: &BTreeSet<String>, others: &Self) -> Self {
         let own = self.by_key().into_iter().filter(|(key, _)| !keys.contains(key));
         let taken = others.by_key().into_iter().filter(|(key, _)| keys.contains(key));
         Self::from_keys(own.chain(taken).collect())
@@ -132,7 +132,7 @@ impl Options {
     }
 
     /// For a host whose peers reach it at `new`. What named any address that `member` has had names the new one.
-    pub(crate) fn moved(self, member: &Member, new: &Address) -> Self {
+    pub fn moved(self, member: &Member, new: &Address) -> Self {
         let addresses = member.former_addresses.iter().chain([&member.address]);
         addresses.fold(self, |options, old| options.replace_address(old, new))
     }
@@ -160,7 +160,7 @@ impl Options {
     }
 
     /// The config of a new directory. `[settings]` comes last, so that a script can append to it.
-    pub(crate) fn config_text(&self, host: &str) -> Result<String> {
+    pub fn config_text(&self, host: &str) -> Result<String> {
         let (mut tables, values): (Table, Table) =
             self.table.clone().into_iter().partition(|(_, value)| value.is_table());
         let settings = tables.remove("settings").unwrap_or_else(|| Table::new().into());
@@ -185,7 +185,7 @@ key = "host.key"
 }
 
 /// What the configs of other hosts suggest for one whose own is not known.
-pub(crate) struct Consensus {
+pub struct Consensus {
     pub agreed: Options,
     /// The keys that some host has, and that do not suit every host alike.
     pub disputed: BTreeSet<String>,

@@ -17,7 +17,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use amalgam_daemon::{Cluster, Probe, SocketPath, machine, operator::Fleet, setup, setup::Layout};
+use amalgam_daemon::{Cluster, Probe, SocketPath, machine, setup, setup::Layout};
+use amalgam_fleet::Fleet;
 use amalgam_wire::{HostId, local::Status};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};

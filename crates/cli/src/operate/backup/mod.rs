@@ -13,9 +13,9 @@ use std::{
 
 use amalgam_daemon::{
     backup::{Archive, Cut},
-    operator::{Backup, Fleet},
     setup::Layout,
 };
+use amalgam_fleet::{Backup, Fleet};
 use anyhow::{Context, Error, Result, ensure};
 use serde_json::json;
 

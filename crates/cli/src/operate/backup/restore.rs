@@ -4,9 +4,9 @@ use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use amalgam_daemon::{
     backup::{Archive, Cut},
-    operator::Fleet,
     setup::{self, Layout},
 };
+use amalgam_fleet::Fleet;
 use amalgam_wire::HostId;
 use anyhow::{Result, bail};
 use serde_json::{Value, json};

@@ -1,6 +1,7 @@
 //! `amalgam fleet readdress`
 
-use amalgam_daemon::{Address, operator::Fleet};
+use amalgam_daemon::Address;
+use amalgam_fleet::Fleet;
 use anyhow::{Context, Result, ensure};
 
 use super::{Effect, done};

@@ -1,6 +1,6 @@
 //! `amalgam fleet accept-loss`
 
-use amalgam_daemon::operator::Fleet;
+use amalgam_fleet::Fleet;
 use anyhow::Result;
 
 use super::{Effect, done, not_done};

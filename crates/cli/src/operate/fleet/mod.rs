@@ -11,9 +11,9 @@ use std::{net::IpAddr, process::ExitCode, time::Duration};
 use amalgam_core::replica::reopening::Refusal;
 use amalgam_daemon::{
     Address,
-    operator::{Fleet, NewDirectory, Refounding, Removal, Survey},
     setup::{Layout, Site},
 };
+use amalgam_fleet::{Fleet, NewDirectory, Refounding, Removal, Survey};
 use amalgam_wire::{HostId, fleet::Assurance};
 use anyhow::Result;
 use serde::Serialize;

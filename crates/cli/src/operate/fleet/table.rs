@@ -2,7 +2,7 @@
 
 use std::io;
 
-use amalgam_daemon::operator::{Difference, HostView, Survey};
+use amalgam_fleet::{Difference, HostView, Survey};
 
 use crate::text::{self, list};
 

@@ -1,6 +1,6 @@
 //! `amalgam fleet upgrade`
 
-use amalgam_daemon::operator::Fleet;
+use amalgam_fleet::Fleet;
 use amalgam_wire::HostId;
 use anyhow::Result;
 

@@ -9,7 +9,7 @@ use amalgam_wire::{
 use rustls::{pki_types::UnixTime, time_provider::TimeProvider};
 
 use super::*;
-use crate::{certificate, links::admission::STRANGERS_MAX, operator::Fleet};
+use crate::{certificate, links::admission::STRANGERS_MAX};
 
 fn decreed(
     directory: &Path,
@@ -152,7 +152,9 @@ fn an_expired_certificate_keeps_peers_away_but_not_the_operator_who_could_renew_
     run_until(&mut ends, |ends| ends[1].losses == 1);
     assert_eq!((ends[0].heard.len(), ends[1].links.credentials.facts.days_left()), (0, -1));
 
-    let operator = std::thread::spawn(|| Fleet::open(layout, Duration::ZERO, |_| ()).is_ok());
+    let layout = amalgam_fleet::Layout(layout.0);
+    let operator =
+        std::thread::spawn(|| amalgam_fleet::Fleet::open(layout, Duration::ZERO, |_| ()).is_ok());
     run_until(&mut ends, |ends| matches!(ends[1].links.mail[..], [Mail::Order(..)]));
     drop(ends);
     assert!(operator.join().unwrap());

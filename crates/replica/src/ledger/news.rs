@@ -1,0 +1,129 @@
+//! A table of news: for each host its latest term, and the dead transactions of that term.
+
+use std::collections::BTreeMap;
+
+use amalgam_wire::{HostId, TxnId, record::NewsRow};
+use rangemap::RangeSet;
+use siphasher::sip::SipHasher13;
+
+/// Facts only accumulate, so tables can be merged in any order.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct News {
+    rows: BTreeMap<HostId, Row>,
+    /// The sum of the rows' digests.
+    digest: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Row {
+    term: u64,
+    dead: RangeSet<u64>,
+    digest: u64,
+}
+
+impl News {
+    /// The host's latest term, or 0 if it is not known to have had one.
+    pub fn term(&self, host: HostId) -> u64 {
+        self.rows.get(&host).map_or(0, |row| row.term)
+    }
+
+    /// Whether the transaction may run no more handlers. It may have committed before that.
+    pub fn is_dead(&self, txn: TxnId) -> bool {
+        self.rows.get(&txn.birth).is_some_and(|row| {
+            txn.term < row.term || txn.term == row.term && row.dead.contains(&txn.sequence)
+        })
+    }
+
+    /// The hosts that have had a term.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.rows.keys().copied()
+    }
+
+    /// All that is known of one host.
+    pub fn row(&self, host: HostId) -> Option<NewsRow> {
+        let Row { term, dead, .. } = self.rows.get(&host)?;
+        Some(NewsRow {
+            host,
+            term: *term,
+            dead: dead.iter().flat_map(|it| [it.start, it.end]).collect(),
+        })
+    }
+
+    /// All that is known.
+    pub fn rows(&self) -> impl Iterator<Item = NewsRow> {
+        self.hosts().filter_map(|host| self.row(host))
+    }
+
+    /// Equal for equal tables, and 0 for an empty one.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// Whether the table has all that a row says.
+    pub fn has(&self, told: &NewsRow) -> bool {
+        self.rows.get(&told.host).is_some_and(|row| {
+            let is_known =
+                |ends: &[u64]| row.dead.get(&ends[0]).is_some_and(|it| ends[1] <= it.end);
+            told.term < row.term || told.term == row.term && told.dead.chunks_exact(2).all(is_known)
+        })
+    }
+
+    /// Adds what a row says. False if that was known.
+    pub fn merge(&mut self, told: &NewsRow) -> bool {
+        if told.term < self.term(told.host).max(1) {
+            return false;
+        }
+        let row = self.rows.entry(told.host).or_default();
+        if row.term < told.term {
+            (row.term, row.dead) = (told.term, RangeSet::new());
+        }
+        let ranges = told.dead.chunks_exact(2).map(|ends| ends[0]..ends[1]);
+        row.dead.extend(ranges.filter(|range| !range.is_empty()));
+        let ends = row.dead.iter().flat_map(|it| [it.start, it.end]);
+        let numbers = [told.host.into(), row.term].into_iter().chain(ends);
+        let digest = SipHasher13::new().hash(&Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
+        let old = std::mem::replace(&mut row.digest, digest);
+        self.digest = self.digest.wrapping_sub(old).wrapping_add(digest);
+        old != digest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row(host: HostId, term: u64, dead: &[u64]) -> NewsRow {
+        NewsRow { host, term, dead: dead.into() }
+    }
+
+    fn merged<'a>(rows: impl Iterator<Item = &'a NewsRow>) -> News {
+        let mut news = News::default();
+        rows.for_each(|row| _ = news.merge(row));
+        news
+    }
+
+    #[test]
+    fn the_order_of_merging_does_not_matter() {
+        let rows = [row(1, 2, &[5, 6]), row(1, 3, &[7, 8]), row(2, 1, &[]), row(1, 3, &[8, 9])];
+        let news = merged(rows.iter());
+        assert_eq!(news, merged(rows.iter().rev()));
+        assert_eq!(Vec::from_iter(news.rows()), [row(1, 3, &[7, 9]), row(2, 1, &[])]);
+    }
+
+    #[test]
+    fn a_transaction_is_dead_if_it_is_listed_or_its_term_is_closed() {
+        let news = merged([row(1, 3, &[7, 9])].iter());
+        let is_dead = |term, sequence| news.is_dead(TxnId { birth: 1, term, sequence });
+        assert!(is_dead(2, 100) && is_dead(3, 7) && is_dead(3, 8));
+        assert!(!is_dead(3, 6) && !is_dead(3, 9) && !is_dead(4, 7));
+    }
+
+    #[test]
+    fn old_or_malformed_rows_change_nothing() {
+        let mut news = merged([row(1, 3, &[7, 9])].iter());
+        for old in [row(1, 2, &[1, 99]), row(1, 3, &[8, 9]), row(1, 3, &[9, 2, 4]), row(2, 0, &[])]
+        {
+            assert!(!news.merge(&old), "{old:?}");
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! When the memory of a ward's replicas may prove its entries, and whether they have kept that memory.
+//!
+//! An entry is *proved* once a quorum holds it in its own term, on disk or only in memory. No other entry can then
+//! be proved in its place in that term, even if the ward's machine is rolled back. Memory can be lost, so:
+//!
+//! 1. Before the first such proof of a term, the ward forces a record that names its *witnesses*: the incarnation
+//!    of each replica. Until then every proof is a force.
+//! 2. A guardian that restarts is masked until the others have forced an entry without it. That shows that the ward
+//!    has all that the guardian may have forgotten. If they cannot, the ward begins a new term.
+//! 3. A ward that is idle or about to stop forces an entry, and then records that it has no witnesses. The second
+//!    record alone would not do, since it could be all that is left of a history that a rollback has erased.
+//! 4. A new term that finds witnesses in the ledger has a gap, unless enough of them
+//!    [remember](Memory).
+
+use std::time::Duration;
+
+use amalgam_wire::record::{Pledge, Witnesses};
+
+use super::{OWN, Quorums, Replicas, Ticket, Turn, group::Group, writer::Writer};
+use crate::{Config, Time};
+
+/// The force that lets a guardian back in needs the ward's own disk, which may hang. It is given up when
+/// nothing has been forced for this long.
+const MASKING_TIME_MAX: Duration = Duration::from_millis(500);
+
+/// Whether the witnesses of an earlier term can show that the log has all that they witnessed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Memory {
+    /// Enough of them have said so.
+    Whole,
+    /// Enough of them have run ever since, and some have yet to say so.
+    Unknown,
+    /// Too many have restarted.
+    Lost,
+}
+
+pub(super) struct Witnessing {
+    /// The term to which `state` belongs.
+    term: Option<u64>,
+    state: State,
+    /// When a proof was last asked for.
+    used_at: Option<Time>,
+    idle_time: Duration,
+    with_votes: bool,
+    pub is_stopping: bool,
+    readmission: Option<Readmission>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// Every proof is a force.
+    Off,
+    /// The same, until the record of the witnesses is forced.
+    Starting(Ticket),
+    On,
+    /// The same, and the record that there are none follows this force.
+    Ending(Ticket),
+}
+
+/// A force that lets the masked guardians back in.
+struct Readmission {
+    force: Ticket,
+    incarnations: Vec<u64>,
+    /// The last force that was done, and when the next is overdue.
+    forced: Ticket,
+    give_up_at: Time,
+}
+
+impl Witnessing {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            term: None,
+            state: State::Off,
+            used_at: None,
+            idle_time: config.trust_idle,
+            with_votes: config.coordinator_log,
+            is_stopping: false,
+            readmission: None,
+        }
+    }
+
+    /// Notes that a proof is wanted, and says whether memory may give it.
+    pub fn takes_proof(&mut self, now: Time, term: Option<u64>) -> bool {
+        self.used_at = Some(now);
+        self.state == State::On && self.term == term && !planted!("proofs-are-forces")
+    }
+
+    pub fn is_off(&self) -> bool {
+        self.state == State::Off
+    }
+
+    pub fn flush(
+        &mut self,
+        forced: Ticket,
+        writer: &mut Writer,
+        group: &mut Group,
+        turn: &mut Turn,
+    ) {
+        if self.term != writer.open_term() {
+            (self.term, self.state, self.readmission) = (writer.open_term(), State::Off, None);
+        }
+        let Some(term) = self.term else { return };
+        self.used_at.take_if(|at| turn.now.since(*at) >= self.idle_time);
+        let is_wanted = self.used_at.is_some() && !self.is_stopping && group.has_guardians();
+        self.state = match self.state {
+            _ if group.masks_any() => return self.readmit(forced, writer, group, turn),
+            State::Off if is_wanted && !group.store.ledger.has_gap() => {
+                State::Starting(self.name_witnesses(term, writer, group))
+            }
+            State::Starting(force) if force <= forced || planted!("witnesses-unforced") => {
+                State::On
+            }
+            State::On if !is_wanted => State::Ending(force_pledge(b"no more witnesses", writer)),
+            State::Ending(force) if force <= forced || planted!("witnesses-end-at-once") => {
+                writer.write(Witnesses { term, ..Witnesses::default() }.into());
+                writer.force();
+                State::Off
+            }
+            state => state,
+        };
+        group.set_masking(self.state != State::Off);
+    }
+
+    /// When an idle ward does without its witnesses.
+    pub fn look_at(&self) -> Option<Time> {
+        self.used_at.filter(|_| self.state == State::On).map(|at| at + self.idle_time)
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.readmission.as_ref().map(|it| it.give_up_at)
+    }
+
+    fn name_witnesses(&self, term: u64, writer: &mut Writer, group: &Group) -> Ticket {
+        let incarnations = group.store.promises.incarnations.clone();
+        let (epoch, with_votes) = (Some(group.roster().epoch), Some(self.with_votes));
+        writer.write(Witnesses { term, incarnations, epoch, with_votes }.into());
+        writer.force()
+    }
+
+    fn readmit(&mut self, forced: Ticket, writer: &mut Writer, group: &mut Group, turn: &mut Turn) {
+        let incarnations = &group.store.promises.incarnations;
+        self.readmission.take_if(|it| it.incarnations != *incarnations);
+        let give_up_at = turn.now + MASKING_TIME_MAX + 4 * turn.answer_time;
+        let readmission = self.readmission.get_or_insert_with(|| Readmission {
+            force: force_pledge(
+                &Vec::from_iter(incarnations.iter().flat_map(|it| it.to_le_bytes())),
+                writer,
+            ),
+            incarnations: incarnations.clone(),
+            forced,
+            give_up_at,
+        });
+        if readmission.forced < forced {
+            (readmission.forced, readmission.give_up_at) = (forced, give_up_at);
+        }
+        if readmission.force <= forced {
+            turn.out.count("guardians_readmitted");
+            group.unmask(turn);
+            if let Some(term) =
+                self.term.filter(|_| matches!(self.state, State::Starting(_) | State::On))
+            {
+                self.name_witnesses(term, writer, group);
+            }
+        } else if !group.has_quorum_unmasked() || readmission.give_up_at <= turn.now {
+            turn.out.count("terms_ended_for_a_restart");
+            group.resign(turn);
+        } else {
+            return group.hedge(turn);
+        }
+        self.readmission = None;
+    }
+}
+
+fn force_pledge(what: &[u8], writer: &mut Writer) -> Ticket {
+    writer.write(Pledge { checksum: crc32c::crc32c(what) }.into());
+    writer.force()
+}
+
+impl Replicas {
+    /// What the witnesses in this host's ledger say of their term.
+    ///
+    /// A proof was in a quorum. Those who remember must share two replicas with it, since one may have been rolled
+    /// back. Three replicas cannot bear that in any case, and need share only one.
+    pub fn memory(&self) -> Memory {
+        let group = &self.groups[OWN];
+        let Some(witnesses) = group.store.ledger.witnesses() else { return Memory::Whole };
+        if group.has_handed_over(witnesses.term) {
+            return Memory::Whole;
+        }
+        let Quorums { replicas: seats, memory: needed, .. } = group.quorums;
+        let has_run_on = |&seat: &usize| {
+            witnesses.epoch() == group.roster().epoch
+                && (witnesses.incarnations.get(seat) == group.store.promises.incarnations.get(seat)
+                    || planted!("restarted-witness-counts"))
+        };
+        let running = || (0..seats).filter(has_run_on);
+        if running().filter(|&seat| group.remembers(seat, witnesses.term)).count() >= needed {
+            Memory::Whole
+        } else if running().count() >= needed {
+            Memory::Unknown
+        } else {
+            Memory::Lost
+        }
+    }
+}
