@@ -33,7 +33,7 @@ use crate::{
     supervisor,
 };
 
-// Labels must not keep the previous release out before an upgrade is finalized. The map does so afterwards.
+// A converted log must keep out every release that cannot share a fleet with this one.
 const _: () = assert!(FORMAT == amalgam_wire::PEER_VERSION_MIN);
 
 const ASK_INTERVAL: Duration = Duration::from_millis(200);
@@ -77,7 +77,8 @@ impl Upgrade {
         };
         format!(
             "waiting to {work}, until these hosts run this version too: {}. The earlier version can \
-             still start here. For hosts that stay down, see `amalgam fleet upgrade`",
+             still start here. To go host by host, go to 0.3.0 first, and run its `amalgam fleet upgrade \
+             --finalize`. For hosts that stay down, see `amalgam fleet upgrade`",
             hosts.join(", ")
         )
     }

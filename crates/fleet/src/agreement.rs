@@ -29,8 +29,6 @@ use amalgam_daemon::{certificate::fingerprint, clock};
 const BIDDING_TIME: Duration = Duration::from_secs(30);
 /// So long others leave a command alone that has made a proposal.
 const DELIVERY_TIME: Duration = Duration::from_secs(10);
-/// The version of the protocol that has `Order.is_conditional` and `DecreeFrame.overrules`.
-const ARBITERS_SINCE: u32 = 11;
 
 /// One command's bids for one change.
 #[derive(Default)]
@@ -157,7 +155,7 @@ impl Fleet {
         let proposal = Some(self.choose(slot, wanted, attempt)?.into());
         let drawbacks = |&host: &HostId| {
             let is_leaving = attempt.removal.is_some_and(|it| it.host == host);
-            (is_leaving, !self.can_arbitrate(host), self.cluster.hosts[host as usize].edge)
+            (is_leaving, self.cluster.hosts[host as usize].edge)
         };
         let bid = Bid { proposal, arbiter: self.answering().min_by_key(drawbacks), ..bid };
         attempt.proposals.push((slot, bid.ballot, false));
@@ -191,7 +189,7 @@ impl Fleet {
             (self.narrate)("an unfinished change is dropped: its command has not gone on");
         }
         // Without a quorum, the other hosts may have chosen one of them since.
-        if self.protocol() < ARBITERS_SINCE || self.ensure_quorum(attempt.dead_host()).is_err() {
+        if self.ensure_quorum(attempt.dead_host()).is_err() {
             overrules.clear();
         }
         let frame = DecreeFrame { decree: Some(wanted), slot: Some(slot), overrules };
@@ -207,11 +205,6 @@ impl Fleet {
         // Such a host gets the decree only after all others.
         let is_removed = |host| matches!(proposed(bid), Ok(Decree::Restate(it)) if it.host == host && it.state() == State::Removed);
         let witnesses = match bid.arbiter.filter(|&it| !is_gone(it)) {
-            Some(arbiter) if self.reply(arbiter).is_some() && !self.can_arbitrate(arbiter) => {
-                return Some(format!(
-                    "host {arbiter} must be upgraded before it can rule that out"
-                ));
-            }
             Some(arbiter) => vec![arbiter],
             None if attempt.needs_no_quorum() => Vec::new(),
             // The arbiter may have passed the decree on to anybody.
@@ -227,10 +220,6 @@ impl Fleet {
                 list(&silent)
             )
         })
-    }
-
-    pub(super) fn can_arbitrate(&self, host: HostId) -> bool {
-        self.reply(host).is_some_and(|it| it.answer.protocol() >= ARBITERS_SINCE)
     }
 
     /// Offers the decree to its arbiter, and then gives it to all. False unless the arbiter says that it has taken it.

@@ -25,8 +25,6 @@ use amalgam_daemon::{
 /// A link that is cut, or whose other end has stolen the old key, never shows the new one. It must not
 /// keep that key good for long.
 const PROVING_TIME: Duration = Duration::from_secs(5);
-/// The version of the protocol that has `Retire.spared`.
-const SPARING_SINCE: u32 = 11;
 
 impl Fleet {
     /// Makes a new authority, and replaces the key in the directory. The old one can sign until
@@ -35,7 +33,7 @@ impl Fleet {
         self.ensure_certificates_are_known(self.cluster.present())?;
         // An earlier run's proposal may be past dropping. Its key is old by now, so another follows it.
         if let Some((bid, trust, _)) = self.proposed_authority()
-            && !bid.arbiter.is_some_and(|it| self.can_arbitrate(it))
+            && !bid.arbiter.is_some_and(|it| self.reply(it).is_some())
         {
             self.change(|fleet| {
                 Ok((fleet.authority.generation < trust.generation).then(|| trust.clone().into()))
@@ -111,12 +109,9 @@ impl Fleet {
         Ok(())
     }
 
-    /// Whether the key of an earlier authority can still sign. The previous release takes it while any certificate is spared.
+    /// Whether the key of an earlier authority can still sign.
     pub fn is_old_key_good(&self) -> bool {
-        let runs_previous_release =
-            self.hosts_beyond(SPARING_SINCE - 1).len() < self.answering().count();
         self.cluster.oldest_signer() < self.authority.generation
-            || runs_previous_release && !self.cluster.spared().is_empty()
     }
 
     /// Notes a certificate that a host has or is about to get, so that a new authority can spare it while the host is down.
@@ -187,7 +182,7 @@ impl Fleet {
     }
 
     /// Ends the earlier authorities, except for the certificates of the hosts that have missed the rotation.
-    fn retire_authorities(&mut self) -> Result<()> {
+    pub(super) fn retire_authorities(&mut self) -> Result<()> {
         let (oldest, generation) = self.credentials.generations();
         let is_behind = |&host: &HostId| self.may_have_old_certificate(host);
         let behind = || self.cluster.present().filter(is_behind);
@@ -203,11 +198,7 @@ impl Fleet {
             (self.narrate)(&format!("the old authority is not retired: {why}"));
             return Ok(());
         }
-        self.decree(if spared.is_empty() || self.protocol() >= SPARING_SINCE {
-            Retire { generation, spared, sparing_generation: None }
-        } else {
-            Retire { generation: 0, spared, sparing_generation: Some(generation) }
-        })
+        self.decree(Retire { generation, spared, sparing_generation: None })
     }
 
     /// Gives these hosts, or else all, new keys and certificates, and voids the old. Returns those

@@ -101,7 +101,6 @@ pub fn offer(
     let (mut line, ..) = connect(cluster, credentials, host)?;
     let address = &cluster.hosts[host as usize].address;
     let plain = Order { held: cluster.held(), ..Order::default() };
-    // It may have gone back to a release that skips the condition.
     let answer = granted(exchange(&mut line, plain.clone()), address)?;
     if !answer.decrees.signed.is_empty() || answer.held.names.len() < plain.held.names.len() {
         return Ok(answer.held);

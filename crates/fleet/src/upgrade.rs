@@ -51,7 +51,8 @@ impl Fleet {
             self.wait(Self::obstacle_to_finalizing)?;
             self.decree(Upgrade { protocol: PEER_VERSION, is_active: true })?;
         }
-        Ok(())
+        // An earlier release may have left a rotation unfinished, and noted no certificates. Each host has just shown its own.
+        self.retire_authorities()
     }
 
     fn obstacle_to_finalizing(&self) -> Option<String> {

@@ -8,11 +8,13 @@ use super::{Location, Storage, disk::read_what_is_left};
 use crate::{Config, Error};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"amalgam\n");
-/// The format that this build writes.
+/// The format that this build writes, unless [`Config::format`] names the one before.
 ///
-/// Version 7 had no watermarks, version 6 no mirrors, version 5 no frames that say where the replicas' logs end, version 4 plain headers and short
+/// Version 10 differs only in which releases may open it. Version 7 had no watermarks, version 6 no mirrors, version 5 no frames that say where the replicas' logs end, version 4 plain headers and short
 /// labels, version 3 no plain bitmaps in its ledgers, version 2 no restart points, and version 1 no padding.
-pub const FORMAT: u32 = 10;
+pub const FORMAT: u32 = 11;
+/// The latest that it reads. The next release writes that, and a host must be able to go back from it.
+pub(crate) const FORMAT_MAX: u32 = amalgam_wire::PEER_VERSION;
 const LAST_PLAIN_VERSION: u32 = 4;
 /// A label's size, which is also where a segment's first frame starts.
 pub const LABEL_BYTES: u32 = 88;
@@ -100,6 +102,8 @@ impl Identity {
 /// Says which segment a file holds. It is durable before anything else of that segment is written.
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
+    /// Unless the segment is plain.
+    pub format: u32,
     pub identity: Identity,
     pub segment: u64,
     pub segment_bytes: u32,
@@ -132,10 +136,10 @@ impl Marks {
 
 impl Label {
     pub fn encode(self) -> Vec<u8> {
-        let Self { identity, segment, segment_bytes, marks } = self;
+        let Self { format, identity, segment, segment_bytes, marks } = self;
         let mut bytes = Vec::new();
         bytes.put_u64_le(MAGIC);
-        bytes.put_u32_le(if identity.is_keyed(segment) { FORMAT } else { LAST_PLAIN_VERSION });
+        bytes.put_u32_le(if identity.is_keyed(segment) { format } else { LAST_PLAIN_VERSION });
         bytes.put_u32_le(segment_bytes);
         bytes.put_u64_le(segment);
         for mark in [marks.floor, marks.restart_point] {
@@ -178,8 +182,8 @@ impl Label {
     pub fn decode(bytes: &[u8; LABEL_BYTES as usize]) -> Result<Option<Self>, Error> {
         let Some((version, mut fields)) = version_and_fields(bytes) else { return Ok(None) };
         let rest = &bytes[SHORT_LABEL_BYTES as usize..];
-        if !(1..=FORMAT).contains(&version) {
-            let why = format!("its log has format {version}, and this build reads up to {FORMAT}");
+        if !(1..=FORMAT_MAX).contains(&version) {
+            let why = format!("its log has format {version}, and this build reads up to {FORMAT_MAX}");
             return Err(Error::Unusable(why));
         }
         let segment_bytes = fields.get_u32_le();
@@ -203,7 +207,7 @@ impl Label {
             && identity.is_keyed(segment) == (version > LAST_PLAIN_VERSION)
             && is_inside(marks.last_save)
             && is_inside(marks.durable);
-        Ok(sensible.then_some(Self { identity, segment, segment_bytes, marks }))
+        Ok(sensible.then_some(Self { format: version, identity, segment, segment_bytes, marks }))
     }
 }
 

@@ -164,6 +164,7 @@ impl SharedLog {
             Err(error) => return Err(error),
         };
         let segments = Segments::new(
+            config.format,
             Identity::default(),
             config.segment_bytes,
             Marks::default(),
@@ -183,7 +184,7 @@ impl SharedLog {
     ) -> Result<(Self, Vec<Location>), Error> {
         let config = &config.into();
         let identity = Identity::new(config, 0);
-        let (found, locations) = recovery::erase(storage, identity, config.segment_bytes, frames)?;
+        let (found, locations) = recovery::erase(storage, config.format, identity, config.segment_bytes, frames)?;
         Ok((Self::new(config, found), locations))
     }
 

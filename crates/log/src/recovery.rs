@@ -184,8 +184,8 @@ pub fn recover(
     if is_mirrored && !has_spare && survey.identity.is_keyed(end.segment) {
         kept.push_back(survey.make_mirror(storage, end, &buffer)?);
     }
-    let Survey { identity, segment_bytes, marks, unfit, .. } = survey;
-    let mut segments = Segments::new(identity, segment_bytes, marks, kept, storage.free_bytes());
+    let Survey { format, identity, segment_bytes, marks, unfit, .. } = survey;
+    let mut segments = Segments::new(format, identity, segment_bytes, marks, kept, storage.free_bytes());
     segments.unfit = unfit;
     Ok(Some(Found { segments, marks, end, last_frame, has_skipped }))
 }
@@ -269,6 +269,8 @@ fn mend_labels(
 
 /// What the labels say.
 struct Survey {
+    /// See [`Config::format`].
+    format: u32,
     identity: Identity,
     /// By segment.
     files: BTreeMap<u64, u64>,
@@ -315,6 +317,7 @@ impl Survey {
             marks = marks.max(label.marks);
         }
         Ok(Self {
+            format: config.format,
             identity,
             files,
             unfit: BTreeSet::new(),
@@ -378,8 +381,8 @@ impl Survey {
         if self.files.range(segment..).next().is_some() || files.iter().any(|it| it.0 == segment) {
             return Ok(());
         }
-        let Self { identity, segment_bytes, marks, .. } = *self;
-        disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }, false)?;
+        let Self { format, identity, segment_bytes, marks, .. } = *self;
+        disk::create(storage, segment, Label { format, identity, segment, segment_bytes, marks }, false)?;
         self.files.insert(segment, segment);
         Ok(())
     }
@@ -392,7 +395,7 @@ impl Survey {
         segment: u64,
         bytes: &mut Vec<u8>,
     ) -> Result<bool, Error> {
-        let Self { identity, segment_bytes, marks: Marks { floor, .. }, .. } = *self;
+        let Self { format, identity, segment_bytes, marks: Marks { floor, .. }, .. } = *self;
         if !identity.is_keyed(segment) || !self.files.contains_key(&(segment + 1)) {
             return Ok(false);
         }
@@ -424,7 +427,7 @@ impl Survey {
         write_durably(storage, file, 0, &merged)?;
         if Label::decode(merged.first_chunk().expect("it is longer than a label"))?.is_none() {
             let marks = Marks { floor, restart_point: floor, ..Marks::default() };
-            let label = Label { identity, segment, segment_bytes, marks }.encode();
+            let label = Label { format, identity, segment, segment_bytes, marks }.encode();
             write_durably(storage, file, 0, &label)?;
             merged[..label.len()].copy_from_slice(&label);
         }
@@ -458,7 +461,7 @@ impl Survey {
         let Some((&last, &file)) = self.files.range(segment + 1..).next_back() else {
             return Ok(false);
         };
-        let Self { identity, segment_bytes, marks, .. } = *self;
+        let Self { format, identity, segment_bytes, marks, .. } = *self;
         let mut bytes = Vec::new();
         let lost_pages = self.read(storage, last, &mut bytes)?;
         let has_frames = |it| self.headers(identity.start_of(it), &bytes).next().is_some();
@@ -467,7 +470,7 @@ impl Survey {
             return Ok(false);
         }
         // Its label may be the only one with the latest marks.
-        let label = Label { identity, segment, segment_bytes, marks };
+        let label = Label { format, identity, segment, segment_bytes, marks };
         write_durably(storage, self.file(segment)?, 0, &label.encode())?;
         storage.remove(file)?;
         self.files.remove(&last);
@@ -627,11 +630,11 @@ impl Survey {
         let kept: Vec<_> = (self.marks.floor..=end.segment + SPARES_MAX)
             .map_while(|segment| Some((segment, *self.files.get(&segment)?)))
             .collect();
-        let Self { identity, segment_bytes, marks, .. } = *self;
+        let Self { format, identity, segment_bytes, marks, .. } = *self;
         let label = |segment: u64| {
             let is_vacant =
                 is_mirrored && segment > end.segment && end <= identity.start_of(segment - 1);
-            Label { identity, segment, segment_bytes, marks }.encode_for_spare(is_vacant)
+            Label { format, identity, segment, segment_bytes, marks }.encode_for_spare(is_vacant)
         };
         let follows_seal =
             end.segment > self.marks.floor && !self.unfit.contains(&(end.segment - 1));
@@ -680,13 +683,13 @@ impl Survey {
         end: Position,
         last: &[u8],
     ) -> Result<u64, Error> {
-        let Self { identity, segment_bytes, marks, .. } = *self;
+        let Self { format, identity, segment_bytes, marks, .. } = *self;
         let segment = end.segment + 1;
         disk::create_blank(storage, segment, segment_bytes)?;
         // The label comes last, so that a part of the frames never passes for all.
         let frames = &last[LABEL_BYTES as usize..end.offset as usize];
         write_durably(storage, segment, LABEL_BYTES, frames)?;
-        let label = Label { identity, segment, segment_bytes, marks };
+        let label = Label { format, identity, segment, segment_bytes, marks };
         write_durably(storage, segment, 0, &label.encode_for_spare(frames.is_empty()))?;
         Ok(segment)
     }
@@ -712,6 +715,7 @@ fn write_around(
 /// Replaces whatever the disk holds with a log of these frames.
 pub fn erase(
     storage: &mut impl Storage,
+    format: u32,
     identity: Identity,
     segment_bytes: u32,
     frames: impl IntoIterator<Item: AsRef<[u8]>>,
@@ -725,7 +729,7 @@ pub fn erase(
     }
     let marks = Marks { floor: FIRST_SEGMENT, restart_point: FIRST_SEGMENT, ..Marks::default() };
     let mut write = |Batch { start: Position { segment, offset }, bytes, .. }| {
-        disk::create(storage, segment, Label { identity, segment, segment_bytes, marks }, false)?;
+        disk::create(storage, segment, Label { format, identity, segment, segment_bytes, marks }, false)?;
         write_durably(storage, segment, offset, &bytes)
     };
     let mut open = Batch::new(identity, identity.start_of(FIRST_SEGMENT));
@@ -745,7 +749,7 @@ pub fn erase(
     storage.remove(ERASE_MARKER)?;
 
     let files = (FIRST_SEGMENT..=end.segment).collect();
-    let segments = Segments::new(identity, segment_bytes, marks, files, None);
+    let segments = Segments::new(format, identity, segment_bytes, marks, files, None);
     let last_frame = locations.last().copied().unwrap_or_default();
     Ok((Found { segments, marks, end, last_frame, has_skipped: false }, locations))
 }

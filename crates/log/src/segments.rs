@@ -23,6 +23,7 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
 /// The labelled files: released ones, those in use, and spares.
 #[derive(Debug, Default)]
 pub struct Segments {
+    format: u32,
     identity: Identity,
     segment_bytes: u32,
     /// The segment in `files[0]`; the others follow without gaps.
@@ -49,6 +50,7 @@ pub struct Segments {
 
 impl Segments {
     pub fn new(
+        format: u32,
         identity: Identity,
         segment_bytes: u32,
         recorded: Marks,
@@ -56,7 +58,7 @@ impl Segments {
         free_bytes: Option<u64>,
     ) -> Self {
         let first = recorded.floor;
-        Self { identity, segment_bytes, first, files, recorded, free_bytes, ..Self::default() }
+        Self { format, identity, segment_bytes, first, files, recorded, free_bytes, ..Self::default() }
     }
 
     pub fn identity(&self) -> Identity {
@@ -193,8 +195,8 @@ impl Segments {
     }
 
     fn next_label(&self, marks: Marks) -> Label {
-        let Self { identity, segment_bytes, .. } = *self;
-        Label { identity, segment: self.end(), segment_bytes, marks }
+        let Self { format, identity, segment_bytes, .. } = *self;
+        Label { format, identity, segment: self.end(), segment_bytes, marks }
     }
 
     pub fn handle_labelled(&mut self, file: u64, label: Label) {

@@ -7,6 +7,8 @@ use crate::DiskRequest;
 /// A log's settings.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
+    /// The version that new labels name. A release that does not read it refuses the log.
+    pub format: u32,
     /// Names the cluster in every label. A log of another cluster is refused.
     pub cluster: u64,
     /// Keys the headers of a new log, so that no stored value passes for one.

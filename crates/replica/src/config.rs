@@ -15,6 +15,7 @@ pub struct Placement {
     is_unsettled: bool,
     changes: u64,
     protocol: u32,
+    log_format: u32,
     services: Arc<[Service]>,
     proposed_standbys: Arc<[(HostId, String)]>,
     descent: Option<Descent>,
@@ -103,6 +104,7 @@ impl Placement {
             is_unsettled: false,
             changes: 0,
             protocol: amalgam_wire::PEER_VERSION,
+            log_format: amalgam_log::FORMAT,
             services: Arc::default(),
             proposed_standbys: Arc::default(),
             descent: None,
@@ -155,6 +157,16 @@ impl Placement {
     /// the previous release may have to read them.
     pub fn protocol(&self) -> u32 {
         self.protocol
+    }
+
+    /// The same, in a fleet whose logs name this format.
+    pub fn with_log_format(self, log_format: u32) -> Self {
+        Self { log_format, ..self }
+    }
+
+    /// That format. A host reads it when it starts.
+    pub fn log_format(&self) -> u32 {
+        self.log_format
     }
 
     /// The same, with or without a removed host whose servers may have left transactions prepared elsewhere.

@@ -11,7 +11,8 @@ impl From<&crate::Config> for Config {
         let crate::Config { cluster, salt, segment_bytes, force_pace, .. } = *config;
         // A host without guardians does not outlive damage elsewhere in its log either.
         let is_mirrored = !config.placement.guardians(config.host).is_empty();
-        Self { cluster, salt, segment_bytes, force_pace, is_mirrored }
+        let format = config.placement.log_format();
+        Self { format, cluster, salt, segment_bytes, force_pace, is_mirrored }
     }
 }
 

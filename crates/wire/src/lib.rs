@@ -48,10 +48,10 @@ pub const VERSION: u32 = 1;
 
 /// The latest version of what daemons send each other and write to their logs, which no client sees.
 /// `CONTRIBUTING.md` says how a release raises it.
-pub const PEER_VERSION: u32 = 11;
+pub const PEER_VERSION: u32 = 12;
 
 /// The earliest version that this build can send and write.
-pub const PEER_VERSION_MIN: u32 = 10;
+pub const PEER_VERSION_MIN: u32 = 11;
 
 /// The age that a retry passes if none of its earlier tries got as far as having one.
 pub const NEVER_BEGUN: u64 = 0;

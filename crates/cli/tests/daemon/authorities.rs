@@ -53,27 +53,25 @@ fn the_old_key_makes_no_good_certificate_before_an_upgrade_is_finalized() {
     let cluster = Fixture::plain(4);
     cluster.during(Fault::Kill, &cluster.hosts(), || crate::upgrade::forget_protocol(&cluster));
     let cluster = rotate_and_forge(cluster);
-    // The previous release knows only this field, and would lock host 0 out.
-    let file = fs::read(cluster.directory().join("cluster.changes")).unwrap();
-    let decrees = Decrees::decode(&file[b"amalgam changes 1\n".len() + 4..]).unwrap();
-    for signed in decrees.signed {
-        let decree = DecreeFrame::decode(signed.decree).unwrap().decree;
-        assert!(!matches!(decree, Some(Decree::Retire(it)) if it.generation > 0));
-    }
     assert_eq!(fleet(cluster.directory(), "rotate 0")["authorities"].to_string(), "[1]");
 }
 
-/// Host 0 misses a new authority, and a thief makes a certificate for it with the old key.
-fn rotate_and_forge(cluster: Fixture) -> Fixture {
+/// A thief makes a certificate for host 0 with the first authority's key.
+fn forge(cluster: &Fixture) -> tempfile::TempDir {
     let forged = copy(&cluster.layout().host(0), &["host.pem", "host.key"]);
-    let issuer = first_authority(&cluster);
+    let issuer = first_authority(cluster);
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
     let mut params = rcgen::CertificateParams::new(["host-0.amalgam".into()]).unwrap();
     params.serial_number = Some(1000.into());
     fs::write(forged.path().join("host.pem"), params.signed_by(&key, &issuer).unwrap().pem())
         .unwrap();
     fs::write(forged.path().join("host.key"), key.serialize_pem()).unwrap();
+    forged
+}
 
+/// Host 0 misses a new authority, and a thief has the old key.
+fn rotate_and_forge(cluster: Fixture) -> Fixture {
+    let forged = forge(&cluster);
     cluster.during(Fault::Kill, &[0], || {
         refused(another_operator(&cluster).path(), "rotate --authority", "does not know their");
         refused(cluster.directory(), "rotate --authority", "Missed: 0");
@@ -127,15 +125,18 @@ fn begin_a_rotation(cluster: &Fixture) -> tempfile::TempDir {
     operator
 }
 
-// Known issue: journal/bugs/old-authority-outlasts-an-upgrade.md
 #[test]
-#[should_panic(expected = "the old key is still good")]
-fn a_rotation_ends_the_old_key_whatever_it_knows_of_a_silent_host() {
+fn finalizing_an_upgrade_ends_the_key_that_an_earlier_release_has_left_good() {
     let cluster = Fixture::plain(4);
+    let forged = forge(&cluster);
+    cluster.during(Fault::Kill, &cluster.hosts(), || crate::upgrade::forget_protocol(&cluster));
     let operator = begin_a_rotation(&cluster);
-    let _dead = cluster.apply(Fault::Kill, &[3]).unwrap();
-    let said = try_fleet(operator.path(), "rotate").1;
-    assert!(!said.contains("STILL GOOD"), "the old key is still good");
+    fleet(operator.path(), "upgrade --finalize");
+    cluster.during(Fault::Kill, &[0], || {
+        assert!(is_turned_away(&cluster, forged.path()));
+        refused(operator.path(), "rotate", "key is void");
+    });
+    cluster.deposit(0, &[0, 1]);
 }
 
 #[test]

@@ -26,8 +26,12 @@ pub fn forget_protocol(cluster: &Fixture) {
     }
 }
 
-/// Each host has one dollar, is down, and has a log of format 9.
 fn old_cluster() -> (Fixture, [Option<Applied>; 4]) {
+    cluster_of_format(9)
+}
+
+/// Each host has one dollar and is down, and its map names no protocol.
+fn cluster_of_format(format: u8) -> (Fixture, [Option<Applied>; 4]) {
     let cluster = Fixture::plain(4);
     cluster.deposit(0, &[0, 1, 2, 3]);
     fleet(cluster.directory(), "show --wait");
@@ -35,7 +39,7 @@ fn old_cluster() -> (Fixture, [Option<Applied>; 4]) {
     forget_protocol(&cluster);
     for (path, mut bytes) in (0..4).flat_map(|host| files(&cluster, host)) {
         if bytes.starts_with(b"amalgam\n") {
-            bytes[8] = 9;
+            bytes[8] = format;
             let checksum = crc32c::crc32c(&bytes[..32]);
             bytes[32..36].copy_from_slice(&checksum.to_le_bytes());
             let file = fs::File::options().write(true).open(path).unwrap();
@@ -50,8 +54,12 @@ fn start(cluster: &Fixture, down: &mut [Option<Applied>]) {
 }
 
 fn wait_until_it_misses(cluster: &Fixture, host: HostId, missing: &str) {
+    wait_until_format_misses(cluster, 9, host, missing);
+}
+
+fn wait_until_format_misses(cluster: &Fixture, format: u8, host: HostId, missing: &str) {
     let words = format!(
-        "host {host}: it refuses: waiting to upgrade its log from format 9 to 10, until these hosts run this version too: {missing}."
+        "host {host}: it refuses: waiting to upgrade its log from format {format} to 11, until these hosts run this version too: {missing}."
     );
     eventually(|| {
         let (_, said) = amalgam(cluster.directory(), &["fleet", "show", "--dir", "."]);
@@ -76,6 +84,40 @@ fn no_log_is_converted_until_every_host_runs_the_new_version() {
     start(&cluster, &mut down[3..]);
     cluster.wait_ready(LIMIT).unwrap();
     assert_eq!([0, 1, 2, 3].map(|host| cluster.balance(host)), [1; 4]);
+}
+
+/// The latest format that any label of the host names.
+fn format_of(cluster: &Fixture, host: HostId) -> Option<u8> {
+    files(cluster, host).values().filter(|it| it.starts_with(b"amalgam\n")).map(|it| it[8]).max()
+}
+
+#[test]
+fn a_fleet_that_was_never_finalized_stays_untouched_until_all_hosts_run_this_release() {
+    let (cluster, mut down) = cluster_of_format(10);
+    let before = files(&cluster, 0);
+    start(&cluster, &mut down[..1]);
+    wait_until_format_misses(&cluster, 10, 0, "1, 2, 3");
+    refused(cluster.directory(), "show", "go to 0.3.0 first");
+    assert!(files(&cluster, 0) == before);
+    start(&cluster, &mut down[1..]);
+    cluster.wait_ready(LIMIT).unwrap();
+    assert_eq!([0, 1, 2, 3].map(|host| cluster.balance(host)), [1; 4]);
+    assert_eq!(cluster.during(Fault::Kill, &[0], || format_of(&cluster, 0)), Some(11));
+}
+
+#[test]
+fn labels_name_a_format_that_the_previous_release_reads_until_the_upgrade_is_finalized() {
+    let (cluster, mut down) = cluster_of_format(10);
+    let hosts = cluster.hosts().into_iter().map(|host| cluster.layout().host(host));
+    for map in hosts.chain([cluster.directory().into()]).map(|it| it.join("cluster.toml")) {
+        fs::write(&map, format!("protocol = 11\n{}", fs::read_to_string(&map).unwrap())).unwrap();
+    }
+    start(&cluster, &mut down);
+    cluster.deposit(0, &[0, 1]);
+    assert_eq!(cluster.during(Fault::Kill, &[0], || format_of(&cluster, 0)), Some(10));
+    fleet(cluster.directory(), "upgrade --finalize");
+    cluster.during(Fault::Kill, &[0], || ());
+    assert_eq!(cluster.during(Fault::Kill, &[0], || format_of(&cluster, 0)), Some(11));
 }
 
 #[test]

@@ -43,8 +43,6 @@ const MILESTONES: u32 = 8;
 /// Hosts are asked a few at a time, since each may need a new link.
 const CANVASS_HOSTS: u32 = 8;
 const CANVASS_INTERVAL: Duration = Duration::from_millis(100);
-/// Before this protocol, nothing is forgotten while a host is unsettled.
-const EXCEPTIONS_SINCE: u32 = 11;
 
 #[derive(Default)]
 pub(super) struct Forgetter {
@@ -225,8 +223,7 @@ impl Forgetter {
         let Some(canvass) = self.canvasses.get_mut(&estate) else { return };
         canvass.follow(&cx.config.placement);
         let is_unsettled = cx.config.placement.is_unsettled();
-        let can_except = estate.is_none() && cx.config.placement.protocol() >= EXCEPTIONS_SINCE;
-        if !canvass.awaited.is_empty() || is_unsettled && !can_except {
+        if !canvass.awaited.is_empty() || is_unsettled && estate.is_some() {
             return;
         }
         if let Some(estate) = estate {

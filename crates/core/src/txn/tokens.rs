@@ -33,8 +33,6 @@ use crate::{
     servers::ServerId,
 };
 
-/// The peer protocol that has [`Recalled`].
-const RECALLS_SINCE: u32 = 11;
 const BEARERS_MAX: usize = 1 << 14;
 /// An issuer that answers pings but not this has lost the question.
 const ISSUER_PATIENCE: Duration = Duration::from_secs(1);
@@ -75,7 +73,7 @@ impl Bearers {
         let secret = Bytes::copy_from_slice(&token.secret);
         let server = cx.servers.of(session).map(|it| &cx.servers[it]);
         let listener = server
-            .filter(|it| it.takes_recalls && cx.config.placement.protocol() >= RECALLS_SINCE)
+            .filter(|it| it.takes_recalls)
             .map(|it| it.name.clone());
         cx.send(token.issuer, Redeem { id, txn: token.txn, secret, listener });
     }

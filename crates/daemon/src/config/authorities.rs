@@ -55,6 +55,7 @@ impl Cluster {
     }
 }
 
+/// Release 0.3.0 put it into a field of its own while hosts could still go back.
 fn first_kept(retirement: &Retire) -> u32 {
     retirement.sparing_generation.unwrap_or(retirement.generation)
 }

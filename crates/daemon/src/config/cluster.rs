@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use amalgam_core::{Descent, Placement, Seal, Site};
-use amalgam_wire::{HostId, PEER_VERSION, PEER_VERSION_MIN, fleet::State};
+use amalgam_wire::{HostId, PEER_VERSION, fleet::State};
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ struct ClusterFile<H> {
 
 impl Cluster {
     pub(crate) fn found(hosts: Vec<Member>) -> Self {
-        let first_protocol = (PEER_VERSION != PEER_VERSION_MIN).then_some(PEER_VERSION);
+        let first_protocol = Some(PEER_VERSION);
         Self { founders: hosts.clone(), first_protocol, hosts, descent: None, decrees: Vec::new() }
     }
 
@@ -159,6 +159,7 @@ impl Cluster {
             .with_unsettled(self.hosts.iter().any(|member| member.is_unsettled))
             .with_seals(self.shut_outs(), seals.collect())
             .with_protocol(self.active_protocol())
+            .with_log_format(self.log_format())
             .with_descent(self.descent)
             .with_changes(self.changes())
             .with_services(self.services())

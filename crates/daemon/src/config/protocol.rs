@@ -1,5 +1,6 @@
 //! Which version of the protocol a fleet has reached. An [upgrade](crate::operator) raises it with two decrees.
 
+use amalgam_core::log::FORMAT;
 use amalgam_wire::{PEER_VERSION, PEER_VERSION_MIN, fleet::Decree};
 
 use super::Cluster;
@@ -26,6 +27,12 @@ impl Cluster {
     /// Whether the fleet is known to use a version that this build can speak.
     pub(crate) fn can_roll(&self) -> bool {
         self.recorded_protocol(false) >= PEER_VERSION_MIN
+    }
+
+    /// The format that labels name. Release 0.3.0 knows protocol 11 but reads no label above 10, so they name that
+    /// while a host may go back to it.
+    pub(crate) fn log_format(&self) -> u32 {
+        if self.can_roll() && self.required_protocol() == 11 { 10 } else { FORMAT }
     }
 
     /// Whether it is known to have been founded after labels began to name their cluster.

@@ -361,11 +361,11 @@ fn an_unknown_format_is_refused() {
     let mut rig = Rig::new(0);
     let mut label = [0; LABEL_BYTES as usize];
     rig.disk.read(1, 0, &mut label).unwrap();
-    label[8] = FORMAT as u8 + 1;
+    label[8] = crate::format::FORMAT_MAX as u8 + 1;
     let checksum = crc32c::crc32c(&label[..32]);
     label[32..36].copy_from_slice(&checksum.to_le_bytes());
     rig.disk.write(1, 0, &label).unwrap();
-    let words = format!("has format {}", FORMAT + 1);
+    let words = format!("has format {}", crate::format::FORMAT_MAX + 1);
     assert!(matches!(rig.restart(), Err(Error::Unusable(why)) if why.contains(&words)));
 }
 

@@ -16,6 +16,7 @@ pub fn config() -> Config {
     Config {
         segment_bytes: SEGMENT_BYTES,
         force_pace: Duration::ZERO,
+        format: crate::FORMAT,
         salt: 0x5a17,
         cluster: 0,
         is_mirrored: false,
@@ -127,7 +128,7 @@ impl Rig {
     pub fn plain(seed: u64) -> Self {
         let mut disk = MemoryStorage::new();
         let (found, _) =
-            recovery::erase(&mut disk, Identity::PLAIN, SEGMENT_BYTES, None::<&[u8]>).unwrap();
+            recovery::erase(&mut disk, crate::FORMAT, Identity::PLAIN, SEGMENT_BYTES, None::<&[u8]>).unwrap();
         Self { log: SharedLog::new(&config(), found), disk, ..Self::new(seed) }
     }
 

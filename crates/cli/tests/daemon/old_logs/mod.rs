@@ -3,6 +3,9 @@
 //! Formats 1 to 9 are from 15b23f77, ad7c76d, 1cd2b922, 7223469, 2c3ab8c7, ac921191, a3d0c0d2, 867efd1f and 89db7f92. Format 7 ran with
 //! `machines_are_never_set_back`. In formats 3 to 7, some commits are only in the logs of the birth hosts. From
 //! format 8 on that takes more than four hosts, since a guardian's fsync covers the entries of all its groups.
+//!
+//! Release 0.3.0 made the other two, and the labels of both name format 10. The fleet of 10 was never finalized, and that
+//! of 11 used protocol 11.
 
 use std::{fs, ops::RangeInclusive, path::Path, process::Command};
 
@@ -19,7 +22,7 @@ use tempfile::TempDir;
 
 use crate::{fixture::*, fleet::fleet};
 
-const FORMATS: RangeInclusive<u32> = 1..=9;
+const FORMATS: RangeInclusive<u32> = 1..=11;
 const ALL: [HostId; 4] = [0, 1, 2, 3];
 
 /// Gives the hosts free addresses too.

@@ -81,7 +81,7 @@ fn upgrade_with(setting: &str) {
         cluster.wait_ready(LIMIT).unwrap();
         load.wait_for_commits();
         fleet(directory, "show --wait");
-        old.expect(directory, "log verify --dir host-0", false, "format 10");
+        old.expect(directory, "log verify --dir host-0", false, "format 11");
 
         // The services start again too, on the new release, from what the old one has logged.
         cluster.during(Fault::Kill, &ALL, || ());
