@@ -33,7 +33,7 @@ impl Fleet {
         self.ensure_certificates_are_known(self.cluster.present())?;
         // An earlier run's proposal may be past dropping. Its key is old by now, so another follows it.
         if let Some((bid, trust, _)) = self.proposed_authority()
-            && !bid.arbiter.is_some_and(|it| self.reply(it).is_some())
+            && bid.arbiter.is_none_or(|it| self.reply(it).is_none())
         {
             self.change(|fleet| {
                 Ok((fleet.authority.generation < trust.generation).then(|| trust.clone().into()))

@@ -183,7 +183,8 @@ impl Label {
         let Some((version, mut fields)) = version_and_fields(bytes) else { return Ok(None) };
         let rest = &bytes[SHORT_LABEL_BYTES as usize..];
         if !(1..=FORMAT_MAX).contains(&version) {
-            let why = format!("its log has format {version}, and this build reads up to {FORMAT_MAX}");
+            let why =
+                format!("its log has format {version}, and this build reads up to {FORMAT_MAX}");
             return Err(Error::Unusable(why));
         }
         let segment_bytes = fields.get_u32_le();

@@ -184,7 +184,8 @@ impl SharedLog {
     ) -> Result<(Self, Vec<Location>), Error> {
         let config = &config.into();
         let identity = Identity::new(config, 0);
-        let (found, locations) = recovery::erase(storage, config.format, identity, config.segment_bytes, frames)?;
+        let (found, locations) =
+            recovery::erase(storage, config.format, identity, config.segment_bytes, frames)?;
         Ok((Self::new(config, found), locations))
     }
 

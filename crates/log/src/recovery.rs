@@ -185,7 +185,8 @@ pub fn recover(
         kept.push_back(survey.make_mirror(storage, end, &buffer)?);
     }
     let Survey { format, identity, segment_bytes, marks, unfit, .. } = survey;
-    let mut segments = Segments::new(format, identity, segment_bytes, marks, kept, storage.free_bytes());
+    let mut segments =
+        Segments::new(format, identity, segment_bytes, marks, kept, storage.free_bytes());
     segments.unfit = unfit;
     Ok(Some(Found { segments, marks, end, last_frame, has_skipped }))
 }
@@ -382,7 +383,12 @@ impl Survey {
             return Ok(());
         }
         let Self { format, identity, segment_bytes, marks, .. } = *self;
-        disk::create(storage, segment, Label { format, identity, segment, segment_bytes, marks }, false)?;
+        disk::create(
+            storage,
+            segment,
+            Label { format, identity, segment, segment_bytes, marks },
+            false,
+        )?;
         self.files.insert(segment, segment);
         Ok(())
     }
@@ -729,7 +735,12 @@ pub fn erase(
     }
     let marks = Marks { floor: FIRST_SEGMENT, restart_point: FIRST_SEGMENT, ..Marks::default() };
     let mut write = |Batch { start: Position { segment, offset }, bytes, .. }| {
-        disk::create(storage, segment, Label { format, identity, segment, segment_bytes, marks }, false)?;
+        disk::create(
+            storage,
+            segment,
+            Label { format, identity, segment, segment_bytes, marks },
+            false,
+        )?;
         write_durably(storage, segment, offset, &bytes)
     };
     let mut open = Batch::new(identity, identity.start_of(FIRST_SEGMENT));

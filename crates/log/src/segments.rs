@@ -58,7 +58,16 @@ impl Segments {
         free_bytes: Option<u64>,
     ) -> Self {
         let first = recorded.floor;
-        Self { format, identity, segment_bytes, first, files, recorded, free_bytes, ..Self::default() }
+        Self {
+            format,
+            identity,
+            segment_bytes,
+            first,
+            files,
+            recorded,
+            free_bytes,
+            ..Self::default()
+        }
     }
 
     pub fn identity(&self) -> Identity {

@@ -113,6 +113,7 @@ fn labels_name_a_format_that_the_previous_release_reads_until_the_upgrade_is_fin
         fs::write(&map, format!("protocol = 11\n{}", fs::read_to_string(&map).unwrap())).unwrap();
     }
     start(&cluster, &mut down);
+    cluster.wait_ready(LIMIT).unwrap();
     cluster.deposit(0, &[0, 1]);
     assert_eq!(cluster.during(Fault::Kill, &[0], || format_of(&cluster, 0)), Some(10));
     fleet(cluster.directory(), "upgrade --finalize");

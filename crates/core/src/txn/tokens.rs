@@ -72,9 +72,7 @@ impl Bearers {
         self.0.insert(id, Bearer { session, tag, token, since: cx.now });
         let secret = Bytes::copy_from_slice(&token.secret);
         let server = cx.servers.of(session).map(|it| &cx.servers[it]);
-        let listener = server
-            .filter(|it| it.takes_recalls)
-            .map(|it| it.name.clone());
+        let listener = server.filter(|it| it.takes_recalls).map(|it| it.name.clone());
         cx.send(token.issuer, Redeem { id, txn: token.txn, secret, listener });
     }
 

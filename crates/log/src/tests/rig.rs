@@ -127,8 +127,14 @@ impl Rig {
     /// With a log that is written as version 4 did, until it is restarted.
     pub fn plain(seed: u64) -> Self {
         let mut disk = MemoryStorage::new();
-        let (found, _) =
-            recovery::erase(&mut disk, crate::FORMAT, Identity::PLAIN, SEGMENT_BYTES, None::<&[u8]>).unwrap();
+        let (found, _) = recovery::erase(
+            &mut disk,
+            crate::FORMAT,
+            Identity::PLAIN,
+            SEGMENT_BYTES,
+            None::<&[u8]>,
+        )
+        .unwrap();
         Self { log: SharedLog::new(&config(), found), disk, ..Self::new(seed) }
     }
 
