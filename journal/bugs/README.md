@@ -57,7 +57,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
-|  | [While a host is down and not replaced, an old authority's key stays good on daemons of 0.2.0, and after a rotation that 0.2.0 began](old-authority-outlasts-an-upgrade.md) | open |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | open |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | open |
 |  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | open |
@@ -532,6 +531,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The example clients take a proxy's error for the gateway's](node-client-misses-a-lost-response.md) | fixed |
 |  | [The Node client's `transact` runs its work again after that work has committed](node-transact-repeats-a-commit.md) | fixed |
 |  | [A backup was silent about a PostgreSQL adapter that makes no restore points](old-adapter-gets-no-restore-point.md) | fixed |
+|  | [While a host is down and not replaced, an old authority's key stays good on daemons of 0.2.0, and after a rotation that 0.2.0 began](old-authority-outlasts-an-upgrade.md) | fixed |
 | G4 | [An old copy of a host vouched for an empty disk, and a confirmed commit was lost](old-copy-beside-a-bad-disk.md) | fixed |
 | G5 | [Three restored disks lost a commit unnoticed although the fourth replica had met later runs of their hosts](old-disks-that-lack-a-run.md) | fixed |
 |  | [After an upgrade, a Java transaction on PostgreSQL reads past a branch that the earlier jar left prepared, and sees half of a commit](old-jars-branch-is-missed-by-a-read.md) | fixed |
