@@ -54,7 +54,8 @@ A history has no word on when a host had recovered, and the format none on who g
 - A dead host is no excuse for its own transactions, since that is the case the promise exists for. Nor is one that is paused, cut
   off or on a stalled disk: its owner must hear `unknown`, and the other hosts the outcome. We first excused those, and so
   passed a history that was doctored to 14.5 s.
-- A cut takes only its smaller side out of a group, and a cut link one of its ends.
+- A cut takes only its smaller side out of a group. Cut links are an excuse only if no replica still reaches a majority. We first took one end of each
+  out of the group, and so [passed a decision of 14.8 s](bugs/checker-excuses-cut-links.md). That rule remains for groups that the history does not name.
 - A recorder on one of several machines can ask only that machine's hosts. It lists them as `informants`, and a fault that parts all of them from the
   majority is an excuse.
 - A cycle is excused only while a fault hits a host, a server or a link that its own calls use, or one of its hosts has no majority. It is

@@ -64,6 +64,14 @@ def sidelined(fault, group):
     return hit if fault["fault"] in STOPS else set()
 
 
+def out_of_reach(faults, group):
+    """The members that the best placed leader lacks. Both ends of a cut link still serve other leaders."""
+    links = [f for f in faults if f["fault"] == "cut_link"]
+    down = {host for f in faults if f not in links for host in sidelined(f, group)}
+    lacks = (down | {it for it in group if any(parts(f, leader, it) for f in links)} for leader in group - down)
+    return min(lacks, key=len, default=down)
+
+
 def gaps(start, end, excused):
     """The stretches from start to end that are outside all the excused spans."""
     for low, high in [*sorted(excused), (end, end)]:
@@ -230,7 +238,10 @@ class Record:
         faults = [f for f in self.faults if sidelined(f, group)]
         edges = sorted({f["at_us"] for f in faults} | {ends(f) for f in faults})
         for start, end in zip(edges, edges[1:]):
-            down = {host for f in faults if f["at_us"] <= start < ends(f) for host in sidelined(f, group)}
+            now = [f for f in faults if f["at_us"] <= start < ends(f)]
+            down = {host for f in now for host in sidelined(f, group)}
+            if len(self.groups_between(host, since, until) or ()) == 1:
+                down = out_of_reach(now, group)
             # With three, a replica that has restarted may still need the word of both others.
             restarted = (sidelined(f, group) for f in faults if f["fault"] in KILLS and ends(f) <= start)
             if len(down.union(*restarted) if down and len(group) == 3 else down) > spare:

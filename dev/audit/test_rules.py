@@ -141,6 +141,13 @@ def beside(story, kind, hosts, at_s=0, **fields):
     story.history.append({"fault": kind, "at_us": int(at_s * SECOND), "hosts": hosts, "for_us": 20 * SECOND, **fields})
 
 
+def beside_two_cut_links(story):
+    """Host 1 still reaches all."""
+    story.history[0]["replica_groups"] = [[0, 1, 2, 3]] * 4
+    for link in ([0, 2], [0, 3]):
+        beside(story, "cut_link", link, at_s=3)
+
+
 def heard_late(story, **fields):
     """The other hosts know the outcome 14.5 s after the request to commit."""
     story.history[10].update(outcome="unknown", resolved="committed", resolved_us=17_509 * MS, **fields)
@@ -273,6 +280,7 @@ DOCTORINGS = [
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut", [0], at_s=3))),
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut", [1, 2, 3], at_s=3))),
     ("decided_in_5_s", lambda story: (heard_late(story), beside(story, "cut_link", [0, 1], at_s=3))),
+    ("decided_in_5_s", lambda story: (heard_late(story), beside_two_cut_links(story))),
     ("decided_in_5_s", lambda story: (heard_late(story, informants=[1]), beside(story, "cut", [0], at_s=3))),
     ("unasked_outcomes_come_in_5_s", lambda story: waits_for_a_resident(story, 10_001)),
     ("locks_are_freed_in_5_s", lambda story: story.history[9].update(commit_us=6101 * MS, end_us=6102 * MS)),

@@ -173,11 +173,13 @@ impl<'a> Outages<'a> {
         let is_known = self.history.header.replica_groups.is_some();
         let replicas = if is_known { group.len() } else { group.len().min(3) };
         let faults = &self.history.faults;
-        let members_hit = |span: &Span, by: fn(FaultKind) -> bool| {
-            let covers =
-                |fault: &&Fault| by(fault.kind) && overlap(&self.felt(fault), span) == *span;
-            let hit = faults.iter().filter(covers).flat_map(|fault| sidelined(fault, &group));
+        let members_hit = |faults: &[&Fault], by: fn(FaultKind) -> bool| {
+            let hit = faults.iter().filter(|it| by(it.kind)).flat_map(|it| sidelined(it, &group));
             hit.collect::<BTreeSet<_>>().len()
+        };
+        let has_majority = |faults: &[&Fault]| match is_known {
+            true => some_member_reaches_a_majority(&group, faults),
+            false => 2 * members_hit(faults, |_| true) < replicas,
         };
 
         let bounds = faults.iter().flat_map(|it| <[u64; 2]>::from(self.felt(it).into_inner()));
@@ -185,10 +187,12 @@ impl<'a> Outages<'a> {
         let mut spans = Vec::new();
         for (&from_us, &to_us) in bounds.iter().zip(bounds.iter().skip(1)) {
             let span = from_us..=to_us;
-            if members_hit(&span, forgets) >= replicas.min(2) {
+            let covers = |fault: &&Fault| overlap(&self.felt(fault), &span) == span;
+            let faults = Vec::from_iter(faults.iter().filter(covers));
+            if members_hit(&faults, forgets) >= replicas.min(2) {
                 // Too many copies were lost at once, so the group may stall for good.
                 spans.push(from_us..=u64::MAX);
-            } else if 2 * members_hit(&span, |_| true) >= replicas {
+            } else if !has_majority(&faults) {
                 spans.push(span);
             }
         }
@@ -245,6 +249,18 @@ fn parts(fault: &Fault, one: u16, other: u16) -> bool {
         FaultKind::CutLink => hits_one && hits_other && one != other,
         kind => (hits_one || hits_other) && (kind == FaultKind::Pause || kind.kills_manager()),
     }
+}
+
+/// Whether a member could lead beside all these faults. Both ends of a cut link still serve other leaders.
+fn some_member_reaches_a_majority(group: &[u16], faults: &[&Fault]) -> bool {
+    let (links, others): (Vec<&Fault>, Vec<_>) =
+        faults.iter().partition(|fault| fault.kind == FaultKind::CutLink);
+    let down = BTreeSet::from_iter(others.iter().flat_map(|fault| sidelined(fault, group)));
+    let up = || group.iter().copied().filter(|member| !down.contains(member));
+    up().any(|leader| {
+        let reached = up().filter(|&member| !links.iter().any(|link| parts(link, leader, member)));
+        2 * reached.count() > group.len()
+    })
 }
 
 /// The fewest members of a group without whom the rest can work together.

@@ -66,6 +66,18 @@ fn the_side_of_a_cut_that_has_the_majority_must_decide() {
 }
 
 #[test]
+fn cut_links_are_an_excuse_only_if_no_replica_reaches_a_majority() {
+    let beside = |hung: &[u16], links: &[[u16; 2]]| {
+        let disk = FaultKind::SlowDisk { fsync_us: 20_000_000 };
+        let late = decided_after(14_800).six().fault(disk, hung, 900, 15_000);
+        links.iter().fold(late, |script, link| script.fault(FaultKind::CutLink, link, 900, 15_000))
+    };
+    beside(&[1], &[[0, 4], [0, 5]]).breaks(Rule::LateDecision);
+    beside(&[1, 2], &[[0, 4]]).breaks(Rule::LateDecision);
+    beside(&[1, 2], &[[0, 4], [3, 5]]).passes();
+}
+
+#[test]
 fn a_recorder_that_can_ask_only_the_minority_cannot_judge_the_majority() {
     let from = |informants: &[u16]| {
         let late = asking().resolve(Outcome::Aborted, 15_500);

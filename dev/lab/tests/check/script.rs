@@ -144,6 +144,13 @@ impl Script {
         self
     }
 
+    /// Six hosts, which all guard each other.
+    pub fn six(mut self) -> Self {
+        self.0.header.hosts = 6;
+        self.0.header.replica_groups = Some(vec![(0..6).collect(); 6]);
+        self
+    }
+
     #[track_caller]
     pub fn passes(self) -> Verdict {
         let verdict = check(&self.0);
