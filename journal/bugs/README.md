@@ -148,6 +148,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Former members that were restored to just after a reopening revived that epoch](backups-revive-a-reopened-epoch.md) | fixed |
 |  | [A streamed request could show a mix to a bearer on an old copy of its host](bearer-on-an-old-copy.md) | fixed |
 |  | [A peer was given up to 75 ms less than the patience when answers had just become slow](beat-counted-for-more-than-it-took.md) | fixed |
+|  | [`bench` reported cycles "without a victim" that had never closed](bench-counts-cycles-that-never-closed.md) | fixed |
 |  | [A blocking Python owner loses the update of a pool's job that runs beside it](blocking-owner-loses-its-jobs-update.md) | fixed |
 |  | [A blocking `tx.request` outlasts its deadline](blocking-request-outlasts-its-deadline.md) | fixed |
 |  | [With three replicas, a branch that gave way to a snapshot was dropped in silence, or mixed into the other](branch-dropped-for-a-snapshot.md) | fixed |
@@ -163,6 +164,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [The loss of one failure domain could block a census](census-panel-in-one-domain.md) | fixed |
 |  | [A change to the fleet that had reached only silent hosts could take effect after a later one that conflicted with it](change-on-a-silent-host-returns.md) | fixed |
 |  | [A map that kept changing kept a removed host in its group](changing-map-put-off-moves.md) | fixed |
+|  | [`amalgam check` passed a decision that took 14.8 s beside two cut links and a hung disk](checker-excuses-cut-links.md) | fixed |
 |  | [A Python checkpoint commits without a call that lacks its `await`](checkpoint-commits-without-an-unawaited-call.md) | fixed |
 |  | [A nearly full store whose checkpoint was cut short took no writes until its limit was raised](checkpoint-cut-short.md) | fixed |
 | H3 | [One host's checkpoints could fill the disks, and then stalled everybody on them](checkpoint-stalled-its-hosts.md) | fixed |

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::Latency;
 use crate::{
-    history::{Attempt, History, Reason},
+    history::{Attempt, History, Op, Reason},
     workload::Part,
 };
 
@@ -21,8 +21,10 @@ pub struct Convoys {
     pub broken_after: Latency,
     /// Of those cycles.
     pub victims: usize,
-    /// Cycles that never closed, or that some other abort broke. The checker holds these to 3 s too.
+    /// Cycles that closed, and that some other abort broke. The checker holds these to 3 s too.
     pub without_victim: usize,
+    /// Cycles whose members never all waited at once, as when one began late or was refused.
+    pub never_closed: usize,
 }
 
 impl Convoys {
@@ -40,13 +42,32 @@ impl Convoys {
             }
         }
         let is_victim = |attempt: &&&Attempt| attempt.reason == Some(Reason::Deadlock);
-        let broken_after_us = |members: &Vec<&Attempt>| {
-            let closed_us = members.iter().flat_map(|it| &it.ops).map(|op| op.sent_us).max()?;
+        let closed = Vec::from_iter(cycles.values().filter_map(|it| Some((it, closed_us(it)?))));
+        let broken_after_us = |&(members, closed_us): &(&Vec<&Attempt>, u64)| {
             Some(members.iter().find(is_victim)?.end_us.saturating_sub(closed_us))
         };
-        let broken_after: Latency = cycles.values().filter_map(broken_after_us).collect();
-        let without_victim = cycles.len() - broken_after.count as usize;
+        let broken_after: Latency = closed.iter().filter_map(broken_after_us).collect();
+        let without_victim = closed.len() - broken_after.count as usize;
         let victims = cycles.values().flatten().filter(is_victim).count();
-        Self { waits, aborted, broken_after, victims, without_victim }
+        let never_closed = cycles.len() - closed.len();
+        Self { waits, aborted, broken_after, victims, without_victim, never_closed }
     }
+}
+
+/// When every member had asked for the cell that the next one held, if all did so at one time.
+fn closed_us(members: &[&Attempt]) -> Option<u64> {
+    let holds = |attempt: &&Attempt, wanted: &Op| {
+        attempt
+            .ops
+            .first()
+            .is_some_and(|held| held.done_us.is_some() && held.cell() == wanted.cell())
+    };
+    let (mut from_us, mut until_us) = (0, u64::MAX);
+    for member in members {
+        let wanted = member.ops.get(1)?;
+        members.iter().find(|other| holds(other, wanted))?;
+        from_us = from_us.max(wanted.sent_us);
+        until_us = until_us.min(member.over_us(wanted));
+    }
+    (from_us <= until_us).then_some(from_us)
 }

@@ -132,3 +132,30 @@ fn bystanders_are_those_that_no_chain_of_locks_ties_to_the_fault() {
 fn an_empty_history_has_a_page() {
     assert!(report([]).html(None).contains("0 transactions"));
 }
+
+#[test]
+fn a_built_cycle_counts_only_from_when_it_closed() {
+    // It holds the cell of its own host, and asks for the other's.
+    let member = |cycle: u64, host: u16, (asked_ms, end_ms): (u64, u64), reason| {
+        let id = (1 << 49) + 8 * cycle + u64::from(host);
+        let mut attempt = aborted(commit(id, host, (0, 1), &["cell"]), reason);
+        let wanted = Op { host: 1 - host, sent_us: asked_ms * 1000, ..attempt.ops[0].clone() };
+        attempt.ops.push(Op { done_us: None, saw: None, ..wanted });
+        Attempt { end_us: end_ms * 1000, ..attempt }
+    };
+    let history = history([
+        member(0, 0, (300, 9000), Reason::Timeout),
+        member(0, 1, (5000, 5115), Reason::Deadlock),
+        // A deadline breaks this one.
+        member(1, 0, (300, 9000), Reason::Timeout),
+        member(1, 1, (310, 9000), Reason::Timeout),
+        // One member has ended before the other asks.
+        member(2, 0, (300, 400), Reason::Overload),
+        member(2, 1, (500, 9000), Reason::Timeout),
+        // One member never began.
+        member(3, 0, (300, 9000), Reason::Timeout),
+    ]);
+    let cycles = Convoys::new(&history, &(0..1));
+    assert_eq!((cycles.victims, cycles.without_victim, cycles.never_closed), (1, 1, 2));
+    assert_eq!((cycles.broken_after.count, cycles.broken_after.max_us), (1, 115_000));
+}

@@ -40,9 +40,12 @@ impl Report {
         let aborts = if aborts.is_empty() { "none".to_owned() } else { aborts.join(", ") };
         let mut rows = vec![("aborted tries", format!("{aborts}, of {} tries", self.tries))];
         rows.extend((self.unknowns > 0).then(|| ("told unknown", self.unknowns.to_string())));
-        if let Some(Convoys { waits, aborted, victims, without_victim, .. }) = self.convoys {
+        if let Some(Convoys { waits, aborted, victims, without_victim, never_closed, .. }) =
+            self.convoys
+        {
             rows.push(("convoys", format!("{waits} waits stood throughout, {aborted} aborted")));
-            rows.push(("built cycles", format!("{victims} victims, {without_victim} without one")));
+            let closed = format!("{victims} victims, {without_victim} without one");
+            rows.push(("built cycles", format!("{closed}, {never_closed} never closed")));
         }
         for (label, figure, decimals) in [
             ("commits per core-second", self.costs.commits_per_core_second, 0),
