@@ -48,6 +48,7 @@ Only a reply has to be seen by other machines before anybody relies on it, and t
 | [A model of that commit](commit-model.md) | Does it hold under rollbacks and losses of memory? | After the holes of two drafts were mended. Some rules could go |
 | [The coordinator log](coordinator-log.md) | How does a commit take one round trip and one force? | **Replaced**, since it did not survive a rollback. Votes and redo still ride on the returns |
 | [Hot locks](hot-locks.md) | What still shortens the tail, and may a lock go before the force? | Shorter queues. No: that would trade a promise |
+| [Why the main job jams](why-the-main-job-jams.md) | Which levers would carry the target? | Fewer packets and shorter holds. No proof is spare, unless rollbacks are ruled out |
 | [Outcomes are asked for](outcomes-are-asked-for.md) | When may a decision be forgotten? | After a day, once every host has been asked. Nobody acknowledges a single one |
 | [Late calls](late-calls.md) | What if a server calls while it votes? | The root asks for another round of votes |
 | [Early prepare](early-prepare.md) | Can a commit take two round trips, not three? | Yes: force with the reply, and promise only when asked |
@@ -175,6 +176,7 @@ In the order in which they happened. Most are superseded, in whole or in part, a
 | entry | question | answer |
 | --- | --- | --- |
 | [Bugs](bugs/README.md) | What was wrong, and what found it? | An index of their files. [Earlier ones](earlier-bugs.md) have a line each |
+| [Crates and lists](crates-and-lists.md) | What slowed every change? | Parts that shared a crate, and lists of bugs that were kept by hand |
 | [The simulator](simulator.md) | What runs under a seed, and who judges it? | The real state machines, judged by what everybody heard |
 | [Rollbacks in the simulator](reverts-in-the-simulator.md) | How is a whole machine rolled back under a seed? | With its daemon, disk, servers and owners. What owners heard in either history counts |
 | [The test suite](test-suite.md) | How do the tests run side by side? | Each in its own process, with a stated number of cores |
