@@ -155,6 +155,7 @@ async fn through_proxy(
     host: &Host,
     address: &str,
 ) -> Result<Run> {
+    let address = &format!("{address} options=--amalgam.unjoined_writes=refused");
     let clients = try_join_all((0..*CLIENTS).map(|_| connect(address))).await?;
     let start = Instant::now();
     let drive = async |client: &Client| {

@@ -31,7 +31,6 @@ use crate::{
     promises::{Promise, Promises},
     reach::Reach,
     reasons::Place,
-    requests::Requests,
     restore_points::RestorePoints,
     restores::Restores,
     timelines::Timelines,
@@ -62,7 +61,6 @@ pub struct Adapter {
     pub watch: Watch,
     pub claims: Claims,
     pub texts: Texts,
-    pub requests: Requests,
     pub parts: Mutex<HashMap<TxnId, Arc<Part>>>,
     /// The pids of the last backends whose transactions aborted in mid-statement.
     pub cut_short: Mutex<VecDeque<i32>>,
@@ -217,7 +215,6 @@ impl From<Visit<Postgres>> for Sql {
 impl Server for Postgres {
     const PREPARES_WHEN_ASKED: bool = true;
     const MARKS_CUTS: bool = true;
-    const TAKES_RECALLS: bool = true;
 
     async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
         let part = self.join(&txn);
@@ -229,10 +226,6 @@ impl Server for Postgres {
 
     fn expect_visit(&self, txn: &Caller) {
         self.join(txn);
-    }
-
-    fn recalled(&self, token: &str) {
-        self.adapter.requests.note_answered(token);
     }
 
     async fn may_reject(&self, txn: TxnId) -> bool {

@@ -15,7 +15,7 @@
 //! | `pool`, `control` | lend connections to parts, and keep two for the adapter itself |
 //! | `patience` | limits the waits that PostgreSQL does not see |
 //! | `connection`, `dial`, `socket`, `raw`, `query` | talk to PostgreSQL |
-//! | [`proxy`], `settings`, `savepoints`, `requests` | serve drivers in any language over PostgreSQL's own protocol |
+//! | [`proxy`], `settings`, `savepoints`, `unjoined` | serve drivers in any language over PostgreSQL's own protocol |
 //! | `promises` | what has been voted for, until the database is known to have it for good |
 //! | `history`, `restores`, `timelines`, `rivals`, `succession` | refuse a database that is behind or ahead of the log, or that another service has or had |
 //! | `recovery`, `janitor` | bring `pg_prepared_xacts` in line with the host's log |
@@ -56,7 +56,6 @@ mod reach;
 mod reasons;
 mod recovery;
 mod report;
-mod requests;
 mod restore_points;
 mod restores;
 mod rivals;
@@ -72,6 +71,7 @@ mod stamps;
 mod succession;
 mod tables;
 mod timelines;
+mod unjoined;
 mod unlocked;
 mod values;
 mod watch;

@@ -68,8 +68,6 @@ pub struct Part {
     pub has_changed_functions: AtomicBool,
     pub savepoints: Mutex<Savepoints>,
     pub afterwards: Mutex<Afterwards>,
-    /// True once its owner has asked to commit, and false if it has ended before that.
-    pub is_asked: watch::Sender<Option<bool>>,
     state: Mutex<State>,
     /// Its statements take turns at this.
     loan: tokio::sync::Mutex<Option<Loan>>,
@@ -125,16 +123,8 @@ impl Part {
     pub fn new(txn: Caller, serial: u64) -> Self {
         let (rows, tables_asked, cursors, views, calls, numbers, applied, written) =
             Default::default();
-        let (
-            is_unjoined,
-            has_changed_catalog,
-            savepoints,
-            afterwards,
-            is_asked,
-            state,
-            loan,
-            has_ended,
-        ) = Default::default();
+        let (is_unjoined, has_changed_catalog, savepoints, afterwards, state, loan, has_ended) =
+            Default::default();
         Self {
             txn,
             serial,
@@ -150,7 +140,6 @@ impl Part {
             has_changed_catalog,
             savepoints,
             afterwards,
-            is_asked,
             has_changed_functions: false.into(),
             state,
             loan,
@@ -250,6 +239,7 @@ impl Part {
                     Box::pin(locking.run_beside_late_commits(query)).await
                 }
                 Action::Run { locks_reads: false } => Box::pin(locking.run_unlocked(query)).await,
+                Action::RunWithoutTables => Box::pin(locking.run_without_tables(query)).await,
                 Action::Describe => {
                     let types = query.relayed.map_or(&[][..], |it| it.types);
                     locking.describe_statement(query.text, types).await
@@ -375,7 +365,6 @@ impl Part {
 
     /// Makes the checks that were deferred, as its last statement. They read and lock like any other.
     pub async fn run_deferred(&self, adapter: &Adapter, call: &Caller) -> Result<(), Abort> {
-        self.note_asked(true);
         let Some(Loan { connection, .. }) = &*self.loan.lock().await else { return self.check() };
         lock(&self.state).call = Some(call.clone());
         let locking = Locking { txn: call, ..self.locking(adapter, connection) };
@@ -423,7 +412,6 @@ impl Part {
     }
 
     pub async fn vote(&self, adapter: &Adapter) -> Result<Vote, Abort> {
-        self.note_asked(true);
         self.check()?;
         self.close();
         if lock(&self.state).is_prepared {
@@ -492,7 +480,6 @@ impl Part {
     /// Applies the outcome. If anything is amiss the connection is closed, never used again, and
     /// the janitor sees to its backend and to what may be prepared.
     pub async fn end(&self, adapter: &Adapter, committed: bool) {
-        self.note_asked(false);
         self.close();
         self.has_ended.send_replace(true);
         if let Activity { backend: Some(backend), busy_since: Some(_), .. } = self.activity() {
@@ -556,16 +543,11 @@ impl Part {
     /// Stops its statement and closes its connection, without a word to the daemon.
     pub fn abandon(&self, why: Abort) {
         lock(&self.state).doom.get_or_insert(why);
-        self.note_asked(false);
         self.close();
         self.has_ended.send_replace(true);
         if let Ok(mut loan) = self.loan.try_lock() {
             *loan = None;
         }
-    }
-
-    fn note_asked(&self, is_asked: bool) {
-        self.is_asked.send_modify(|it| _ = it.get_or_insert(is_asked));
     }
 
     async fn begin(

@@ -33,6 +33,8 @@ pub enum Action {
     Run {
         locks_reads: bool,
     },
+    /// Run it, and refuse it if it uses a table of the user's.
+    RunWithoutTables,
     /// Only say what parameters and columns it has.
     Describe,
     /// Run it as it is: it is the proxy's own, and reads no table.

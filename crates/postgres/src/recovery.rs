@@ -193,7 +193,6 @@ async fn resume(
         watch: Watch::new(waits),
         claims: Default::default(),
         texts: Default::default(),
-        requests: Default::default(),
         parts: Default::default(),
         cut_short: Default::default(),
     };

@@ -249,6 +249,19 @@ impl Scans {
         self.sequences > before.sequences
     }
 
+    /// Whether it has written anything since `before`, or used a table, a sequence or a large object.
+    pub fn has_used_data_since(&self, before: &Self) -> bool {
+        let Touched { read, written, .. } = self.touched_since(before);
+        let is_newly_locked = |(id, table): (&u32, &Table)| {
+            table.modes.len() > before.tables.get(id).map_or(0, |it| it.modes.len())
+        };
+        !read.is_empty()
+            || !written.is_empty()
+            || self.tables.iter().any(is_newly_locked)
+            || self.has_written_in_savepoint(before)
+            || self.has_read_sequence_since(before)
+    }
+
     /// The tables in which a row may have got a key since `before`.
     pub fn changed_since(&self, before: &Self) -> impl Iterator<Item = &str> {
         let tables = self.tables.iter().filter_map(|(id, table)| {

@@ -10,6 +10,7 @@ import psycopg
 import amalgam
 from amalgam.server import Call, Server, Start, Style, serve
 
+JOINING = "--amalgam.unjoined_writes=refused"
 READ = b"SELECT writer, value FROM cells WHERE key = %(key)s"
 # One statement that locks its own row, for the reasons that sql_cells/main.rs gives.
 ADD = b"""UPDATE cells SET writer = %(writer)s, value = old.value + %(delta)s
@@ -23,7 +24,8 @@ class Cells(Server):
         step = asked["step"] | {"writer": asked["writer"]}
 
         async def in_database(token: str) -> tuple[str, Any]:
-            async with await psycopg.AsyncConnection.connect(sys.argv[3]) as database:
+            database = await psycopg.AsyncConnection.connect(sys.argv[3], options=JOINING)
+            async with database:
                 await database.execute("SELECT amalgam_join(%s)", [token])
                 if "delta" in step:
                     await database.execute("SET LOCAL amalgam.reads = unlocked")

@@ -12,7 +12,6 @@ use std::{
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, UnixListener, UnixStream};
 
-use super::origin::Origin;
 use crate::socket::Stream;
 
 /// A client whose machine has gone would otherwise keep its place for ever.
@@ -50,17 +49,13 @@ impl Listener {
         Ok(Self(Kind::Unix { socket, password, user }))
     }
 
-    pub(super) async fn accept(&self) -> io::Result<(Box<dyn Stream>, Pass, Origin)> {
+    pub(super) async fn accept(&self) -> io::Result<(Box<dyn Stream>, Pass)> {
         match &self.0 {
             Kind::Tcp { socket, password } => {
-                let (stream, peer) = socket.accept().await?;
+                let (stream, _) = socket.accept().await?;
                 stream.set_nodelay(true)?;
                 SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-                Ok((
-                    Box::new(stream),
-                    Pass::Password(password.clone()),
-                    Origin::tcp(peer, socket.local_addr()?.port()),
-                ))
+                Ok((Box::new(stream), Pass::Password(password.clone())))
             }
             Kind::Unix { socket, password, user } => {
                 let (stream, _) = socket.accept().await?;
@@ -70,7 +65,7 @@ impl Listener {
                     None if [0, *user].contains(&peer.uid()) => Pass::Granted,
                     None => Pass::Denied,
                 };
-                Ok((Box::new(stream), pass, Origin::unix(peer.uid(), peer.pid())))
+                Ok((Box::new(stream), pass))
             }
         }
     }

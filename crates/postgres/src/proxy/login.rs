@@ -10,9 +10,7 @@ use pgwire::messages::{
 use subtle::ConstantTimeEq;
 use tokio::{sync::Notify, time::timeout};
 
-use super::{
-    Proxy, client::Client, listener::Pass, origin::Origin, session::Session, variables::Variables,
-};
+use super::{Proxy, client::Client, listener::Pass, session::Session, variables::Variables};
 use crate::{lock, report::Report};
 
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -22,7 +20,7 @@ const PROTOCOL_3_0: i32 = 3 << 16;
 pub async fn admit(
     proxy: &Arc<Proxy>,
     client: &mut Client,
-    arrival: (Pass, Origin),
+    pass: Pass,
     has_room: bool,
 ) -> Result<Option<Session>, Report> {
     let login = async {
@@ -32,7 +30,7 @@ pub async fn admit(
                 Ok(None)
             }
             Frontend::Startup(_) if !has_room => Err(Report::new("53300", "too many clients")),
-            Frontend::Startup(startup) => start(proxy, client, arrival, startup).await.map(Some),
+            Frontend::Startup(startup) => start(proxy, client, pass, startup).await.map(Some),
             _ => Err(Report::new("08P01", "expected a startup message")),
         }
     };
@@ -51,7 +49,7 @@ fn cancel(proxy: &Proxy, request: CancelRequest) {
 async fn start(
     proxy: &Arc<Proxy>,
     client: &mut Client,
-    (pass, mut origin): (Pass, Origin),
+    pass: Pass,
     startup: Startup,
 ) -> Result<Session, Report> {
     let (extensions, mut parameters): (BTreeMap<_, _>, BTreeMap<_, _>) =
@@ -63,7 +61,6 @@ async fn start(
     client.send(Authentication::Ok);
     client.note_admitted();
 
-    origin.login.clone_from(&parameters);
     let user = parameters.remove("user").unwrap_or_default();
     let database = parameters.remove("database").unwrap_or_else(|| user.clone());
     let mut settings = settings_in(&parameters.remove("options").unwrap_or_default())?;
@@ -76,7 +73,7 @@ async fn start(
     cancellations.retain(|_, it| it.strong_count() > 0);
     cancellations.insert(key, Arc::downgrade(&cancelled));
     client.send(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
-    Ok(Session::new(proxy.clone(), variables, origin, cancelled))
+    Ok(Session::new(proxy.clone(), variables, cancelled))
 }
 
 async fn authenticate(client: &mut Client, pass: Pass) -> Result<(), Report> {

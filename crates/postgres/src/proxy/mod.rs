@@ -12,7 +12,6 @@
 //! | `commands`, `session`, `blocks`, `held` | the statements that the proxy carries out itself, such as `BEGIN` and `SET` |
 //! | `variables`, `set_config`, `read_back` | check and keep a client's settings |
 //! | `work` | the call in which a client's statements run |
-//! | `unjoined`, `origin` | keep the rest of a request from committing by itself |
 
 mod blocks;
 mod client;
@@ -20,12 +19,10 @@ mod commands;
 mod held;
 mod listener;
 mod login;
-mod origin;
 mod protocol;
 mod read_back;
 mod session;
 mod set_config;
-mod unjoined;
 mod variables;
 mod work;
 
@@ -44,7 +41,7 @@ use tokio::{
 };
 
 pub use self::listener::{Listener, bind_unix};
-use self::{client::Client, listener::Pass, origin::Origin, protocol::Conversation};
+use self::{client::Client, listener::Pass, protocol::Conversation};
 use crate::{
     Database, Door, Postgres,
     adapter::{Adapter, Handler},
@@ -63,7 +60,6 @@ struct Proxy {
     /// Owns the transactions of clients that have joined none.
     owner: OnceCell<Host>,
     timeout: Duration,
-    joins: Arc<unjoined::Ended>,
     /// There is a new one for each connection to the daemon.
     adapter: Mutex<Weak<Adapter>>,
     /// By the two numbers that a request to cancel must show.
@@ -88,16 +84,9 @@ pub async fn serve(
     listener: Listener,
     timeout: Duration,
 ) -> Result<Infallible> {
-    let (door, owner, joins, adapter, cancellations) = Default::default();
-    let proxy = &Arc::new(Proxy {
-        door,
-        socket: socket.into(),
-        owner,
-        timeout,
-        joins,
-        adapter,
-        cancellations,
-    });
+    let (door, owner, adapter, cancellations) = Default::default();
+    let proxy =
+        &Arc::new(Proxy { door, socket: socket.into(), owner, timeout, adapter, cancellations });
     let why = "this service takes no calls. Give a token to `SELECT amalgam_join(..)`";
     let handler: Handler = Arc::new(move |_, _| Box::pin(async move { Err(Error::rejected(why)) }));
     let (database, handler) = (&database, &handler);
@@ -117,10 +106,10 @@ async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
     let mut clients = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((stream, pass, origin)) => {
+            Ok((stream, pass)) => {
                 while clients.try_join_next().is_some() {}
                 let has_room = clients.len() < CLIENTS_MAX;
-                clients.spawn(attend(proxy.clone(), Client::new(stream), (pass, origin), has_room));
+                clients.spawn(attend(proxy.clone(), Client::new(stream), pass, has_room));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -130,8 +119,8 @@ async fn accept(proxy: &Arc<Proxy>, listener: Listener) -> Infallible {
     }
 }
 
-async fn attend(proxy: Arc<Proxy>, mut client: Client, arrival: (Pass, Origin), has_room: bool) {
-    let ended = match login::admit(&proxy, &mut client, arrival, has_room).await {
+async fn attend(proxy: Arc<Proxy>, mut client: Client, pass: Pass, has_room: bool) {
+    let ended = match login::admit(&proxy, &mut client, pass, has_room).await {
         Ok(Some(session)) => Conversation::new(session, &mut client).run().await,
         other => other.map(drop),
     };

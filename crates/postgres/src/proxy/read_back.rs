@@ -11,7 +11,7 @@ use super::{
     commands::{Command, unsupported},
     session::{Binding, Session, Statement},
     set_config::{Setter, may_run_script},
-    variables::{FIXED, Scope},
+    variables::{FIXED, Scope, UNJOINED_WRITES},
 };
 use crate::{
     code::{Code, names_in},
@@ -106,7 +106,8 @@ impl Session {
             );
             names.extend(self.consult(listed, client).await?.first_column().into_iter().flatten());
         }
-        let is_ours = |name: &str| OWN.contains(&name) || FIXED.contains(&name);
+        let is_ours =
+            |name: &str| OWN.contains(&name) || FIXED.contains(&name) || name == UNJOINED_WRITES;
         names.retain(|name| {
             !is_ours(name) || setters.iter().any(|it| it.is_sure && it.name.as_ref() == Some(name))
         });

@@ -18,9 +18,7 @@ use super::{
     client::Client,
     commands::{Argument, Command, Function, Modes, unsupported},
     held::Held,
-    origin::Origin,
-    unjoined::{self, Joins},
-    variables::{self, Variables},
+    variables::{self, Variables, shown_to},
     work::{Work, client_has_gone},
 };
 use crate::{
@@ -31,6 +29,7 @@ use crate::{
     raw::{Answer, Parameter, Relayed},
     report::Report,
     sql::first_word,
+    unjoined,
 };
 
 pub struct Session {
@@ -44,7 +43,6 @@ pub struct Session {
     /// Why the connection must end: the proxy has lost track of its settings.
     pub fatal: Option<Report>,
     pub(super) work: Option<Work>,
-    joins: Joins,
     pub(super) held: Held,
     cancelled: Arc<Notify>,
 }
@@ -69,22 +67,9 @@ impl Statement {
     }
 }
 
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.joins.end();
-        self.joins.origin.note_closed();
-    }
-}
-
 impl Session {
-    pub(super) fn new(
-        proxy: Arc<Proxy>,
-        variables: Variables,
-        origin: Origin,
-        cancelled: Arc<Notify>,
-    ) -> Self {
+    pub(super) fn new(proxy: Arc<Proxy>, variables: Variables, cancelled: Arc<Notify>) -> Self {
         Self {
-            joins: Joins::new(origin, proxy.joins.clone()),
             proxy,
             variables,
             status: TransactionStatus::Idle,
@@ -362,10 +347,6 @@ impl Session {
                 self.fatal = Box::pin(self.variables.settle(&self.proxy, values)).await.err();
             }
         }
-        // One that refuses its other writes anyway need not be looked up.
-        if committed.is_ok() && !self.variables.has_refused_unjoined_writes_at_login() {
-            self.joins.end_well().await;
-        }
         self.end(committed.is_ok());
         committed.map(|()| self.held.cursors.extend(held))
     }
@@ -373,7 +354,7 @@ impl Session {
     async fn get_ready_to_commit(&mut self, client: &mut Client) -> Result<(), Report> {
         self.ask_for_scopes()?;
         let Some(work) = &self.work else { return Ok(()) };
-        let (is_joined, allowed) = (work.is_joined(), self.variables.allows_unjoined_writes());
+        let is_joined = work.is_joined();
         if work.sql.part.has_deferred_trigger() {
             self.consult("SELECT".into(), client).await?;
         }
@@ -383,16 +364,12 @@ impl Session {
                 |sql: Sql| async move { Ok(sql.part.run_deferred(&sql.adapter, &sql).await?) };
             Box::pin(self.attempt(client, check)).await?;
         }
-        if is_joined || allowed.unwrap_or_else(|| self.joins.are_all_over()) {
-            return Ok(());
-        }
-        let joins = self.joins.clone();
-        let check = |sql: Sql| async move {
-            let is_refused = sql.part.has_written(&sql.adapter).await?
-                && (allowed.is_some() || joins.may_go_on().await);
-            if is_refused { Err(sql.part.fail(unjoined::refusal()).into()) } else { Ok(()) }
-        };
-        self.attempt(client, check).await
+        Ok(())
+    }
+
+    /// Whether it must keep off the user's tables for now.
+    fn must_join_first(&self) -> bool {
+        self.variables.refuses_unjoined_work() && !self.work.as_ref().is_some_and(Work::is_joined)
     }
 
     fn is_read_only(&self) -> bool {
@@ -404,7 +381,6 @@ impl Session {
         self.savepoints.clear();
         self.held.declared.clear();
         self.variables.end_transaction(is_committed);
-        self.joins.end();
     }
 
     async fn call(
@@ -417,11 +393,17 @@ impl Session {
             (Function::Join, true) => {
                 Err(Report::new("25001", "amalgam_join must be the first query of its transaction"))
             }
+            (Function::Join, false) if !self.variables.may_join() => Err(Report::new(
+                "0A000",
+                "a connection must say at its login that it joins transactions. Connect with \
+                 options='--amalgam.unjoined_writes=refused'",
+            )),
             (Function::Join, false) => {
-                let token = String::from_utf8_lossy(value);
-                let work = Work::join(&self.proxy, token.clone().into()).await?;
-                self.joins.begin(&work.sql, &token);
+                let work = Work::join(&self.proxy, String::from_utf8_lossy(value).into()).await?;
                 Ok(self.work.insert(work).sql.id().to_string())
+            }
+            (Function::Lock, _) if self.must_join_first() => {
+                Err(Error::from(unjoined::refusal()).into())
             }
             (Function::Lock, _) => self
                 .attempt(client, |sql| async move { sql.lock(value).await })
@@ -439,6 +421,9 @@ impl Session {
         binding: &Binding,
         client: &mut Client,
     ) -> Result<Done, Report> {
+        if self.must_join_first() {
+            return self.relay(statement, binding, Action::RunWithoutTables, client).await;
+        }
         let locks_reads = self.variables.locks_reads();
         let isolation = self.modes.isolation.unwrap_or(self.variables.isolation()).to_uppercase();
         if !locks_reads && !isolation.starts_with("READ") {
@@ -466,11 +451,12 @@ impl Session {
         action: Action,
         client: &mut Client,
     ) -> Result<Done, Report> {
-        let (settings, heard) = (&self.variables.settings().clone(), &self.variables.heard.clone());
+        let (settings, heard) =
+            (&shown_to(text, self.variables.settings()), &self.variables.heard.clone());
         let (renewed, is_read_only) =
             (&std::mem::take(&mut self.variables.renewed), self.is_read_only());
         let is_joined = self.work.as_ref().is_some_and(Work::is_joined);
-        let lasting = (!is_joined).then(|| self.variables.lasting().clone());
+        let lasting = (!is_joined).then(|| shown_to(text, self.variables.lasting()));
         let savepoints = &Vec::from_iter(self.savepoints.iter().map(|it| it.id));
         let parameters = &Vec::from_iter(values.iter().map(|it| it as &(dyn ToSql + Sync)));
         let query = Query {
@@ -488,8 +474,18 @@ impl Session {
                 is_read_only,
             }),
         };
-        let mut done =
-            self.attempt(client, |sql| async move { sql.perform(query, action).await }).await?;
+        let must_not_wait = self.must_join_first();
+        let perform = |sql: Sql| async move {
+            // It is dropped only after the part has failed, or its reason would come first.
+            let done = std::pin::pin!(sql.perform(query, action));
+            let blocked = async { Box::pin(unjoined::until_blocked(&sql, action)).await };
+            tokio::select! {
+                biased;
+                done = done => done,
+                () = blocked, if must_not_wait => Err(sql.part.fail(unjoined::refusal()).into()),
+            }
+        };
+        let mut done = self.attempt(client, perform).await?;
         done.error.take().map_or(Ok(done), |it| Err(it.with_severity("ERROR")))
     }
 
@@ -511,14 +507,9 @@ impl Session {
             // It is dropped only after the part has failed, or its reason would come first.
             let step = std::pin::pin!(step(work.sql.clone()));
             let fail = |abort| Err(work.sql.part.fail(abort).into());
-            let may_be_stuck =
-                !work.is_joined() && self.variables.allows_unjoined_writes() != Some(true);
-            let (joins, sql) = (&self.joins, &work.sql);
-            let stuck = async move { Box::pin(joins.is_in_the_way_of(sql)).await };
             tokio::select! {
                 biased;
                 done = step => done,
-                abort = stuck, if may_be_stuck => fail(abort),
                 () = client.hung_up() => fail(client_has_gone()),
                 () = cancelled => fail(Abort::new(Reason::Timeout, "canceling statement due to user request")),
             }

@@ -31,7 +31,7 @@ const REPORTED: [&str; 12] = [
     "TimeZone",
 ];
 const READS: &str = "amalgam.reads";
-const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
+pub const UNJOINED_WRITES: &str = "amalgam.unjoined_writes";
 /// The adapter relies on these, and the value of `seed` cannot be read back.
 pub const FIXED: [&str; 8] = [
     "standard_conforming_strings",
@@ -126,13 +126,13 @@ impl Variables {
         self.settings().0.get(READS).is_none_or(|it| it != "unlocked")
     }
 
-    /// Whether it may write in a transaction that joins nothing, if it has said so.
-    pub fn allows_unjoined_writes(&self) -> Option<bool> {
-        self.settings().0.get(UNJOINED_WRITES).map(|it| it == "allowed")
+    /// Only the login counts, since all connections of a pool share that.
+    pub fn may_join(&self) -> bool {
+        self.at_login.settings.0.contains_key(UNJOINED_WRITES)
     }
 
-    pub fn has_refused_unjoined_writes_at_login(&self) -> bool {
-        self.at_login.settings.0.get(UNJOINED_WRITES).is_some_and(|it| it == "refused")
+    pub fn refuses_unjoined_work(&self) -> bool {
+        self.current.refuses_unjoined_work()
     }
 
     /// The level of a transaction that asks for none.
@@ -183,6 +183,13 @@ impl Variables {
         value: Option<String>,
         is_local: bool,
     ) -> Result<(), Report> {
+        if (name, value.as_deref(), is_local) == (UNJOINED_WRITES, Some("allowed"), false)
+            && self.at_login.refuses_unjoined_work()
+        {
+            let why = "this would outlast its transaction, and reach the next request that gets this \
+                       connection. Say SET LOCAL amalgam.unjoined_writes = allowed, or use a second pool";
+            return Err(Report::new("0A000", why));
+        }
         self.heard.add(name);
         if !is_local {
             self.of_unknown_scope.remove(name);
@@ -301,11 +308,25 @@ pub fn report(trouble: Trouble) -> Report {
     }
 }
 
+/// The settings that PostgreSQL gets for this statement. Every client that joins has [`UNJOINED_WRITES`], which is of
+/// no use there, and would cost each transaction a round trip.
+pub fn shown_to(text: &str, settings: &Settings) -> Settings {
+    let mut settings = settings.clone();
+    if !text.to_ascii_lowercase().contains(UNJOINED_WRITES) {
+        settings.0.remove(UNJOINED_WRITES);
+    }
+    settings
+}
+
 fn current_setting(name: &str) -> String {
     format!("pg_catalog.current_setting({})", literal(name))
 }
 
 impl Values {
+    fn refuses_unjoined_work(&self) -> bool {
+        self.settings.0.get(UNJOINED_WRITES).is_some_and(|it| it == "refused")
+    }
+
     /// Makes these settings for a moment, and runs a script.
     async fn ask(&self, proxy: &Proxy, script: &str) -> Result<Vec<Vec<String>>, Report> {
         let settings = self.settings.statement(&Settings::default(), &BTreeSet::new());

@@ -1,7 +1,8 @@
 //! The same cases for each driver. Its program, in `drivers/`, answers each line of its input with one:
 //!
 //! - `TOKEN CELL AMOUNT`: it joins, adds to the cell and commits. The answer is the sum, or `error` and the SQLSTATE.
-//! - `check`: it tries what is special about that driver, and answers `checked`.
+//! - `check`: it tries what is special about that driver, and answers `checked`. Its joining connections must be refused
+//!   a table outside a join.
 
 use std::{
     cell::Cell,
@@ -104,8 +105,6 @@ async fn conforms(command: impl FnOnce(u16) -> Command) {
     let (carried, answer) = tokio::join!(carried, asked);
     assert_eq!((carried.unwrap_err().reason(), &*answer), (Some(Reason::Vetoed), "error 23514"));
 
-    // For that long, a write without a join could be the rest of the request that has just failed.
-    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
     assert_eq!(service.lock().await.ask("check").await, "checked");
     survives_kills(&fleet, proxy, &services).await;
 }

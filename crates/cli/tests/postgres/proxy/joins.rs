@@ -1,75 +1,12 @@
 //! What ends with a join, and what the calls of one transaction may do to each other.
 
-use std::sync::Arc;
-
-use amalgam::{
-    Bytes, Caller, Style,
-    server::{Server, serve},
-};
+use amalgam::Caller;
 use amalgam_postgres::tokio_postgres::Client;
 
-use super::{Proxy, ask, compared, joined, sessions::expect};
-use crate::fleet::{Fleet, bump, eventually, get};
+use super::{MIXED, Proxy, ask, compared, joined};
+use crate::fleet::{bump, eventually, get};
 
 const REFUSED: &str = "error 0A000";
-
-/// A request joins, and ends its join well. Its transaction then aborts, and the request goes on.
-async fn abort_before_the_response(fleet: &Fleet, client: &Client, end: &str) {
-    let request = |token| async move {
-        let answer =
-            ask(client, &format!("SELECT amalgam_join('{token}'); {}; {end}", get(0))).await;
-        assert_eq!(answer, "0");
-    };
-    fleet.begin().await.carry(request, |_, _| false).await.unwrap_err();
-    eventually(async || fleet.hosts[1].status().await.unwrap().transactions == 0).await;
-}
-
-#[tokio::test]
-async fn a_requests_second_commit_does_not_commit_by_itself() {
-    let (fleet, proxy) = Proxy::start().await;
-    let pool = &[proxy.connect().await, proxy.connect().await];
-    let earlier = fleet.begin().await;
-    joined(&earlier, &pool[1], "COMMIT").await.unwrap();
-    earlier.commit().await.unwrap();
-    for (end, second) in [("COMMIT", 1), ("COMMIT", 0), ("ROLLBACK", 0)] {
-        let request = |token| async move {
-            ask(&pool[0], &format!("SELECT amalgam_join('{token}'); {}; {end}", get(0))).await;
-            expect(&pool[second], &[(&get(1), "0"), (&bump(1), REFUSED)]).await;
-        };
-        fleet.begin().await.carry(request, |_, _| true).await.unwrap();
-    }
-    // That request's transaction has aborted, and the request may not have noticed.
-    abort_before_the_response(&fleet, &pool[0], "COMMIT").await;
-    for client in pool {
-        expect(client, &[(&bump(1), REFUSED), (&get(1), "0")]).await;
-    }
-    expect(&pool[0], &[("SET amalgam.unjoined_writes = allowed", ""), (&bump(1), "")]).await;
-    let strict = proxy.connect_with("options=--amalgam.unjoined_writes=refused").await.unwrap();
-    expect(&strict, &[(&bump(1), REFUSED), (&get(1), "1")]).await;
-}
-
-#[tokio::test]
-async fn a_connection_whose_request_was_answered_may_write_by_itself() {
-    let (fleet, proxy) = Proxy::start().await;
-    let (client, txn) = (proxy.connect().await, fleet.begin().await);
-    joined(&txn, &client, &format!("{}; COMMIT", bump(0))).await.unwrap();
-    txn.commit().await.unwrap();
-    expect(&client, &[(&bump(0), ""), (&get(0), "2")]).await;
-}
-
-#[tokio::test]
-async fn a_read_after_the_commit_does_not_wait_for_its_own_request() {
-    let (fleet, proxy) = Proxy::start().await;
-    let client = &proxy.connect().await;
-    for (write, cell) in [(&*bump(0), 0), ("INSERT INTO cells VALUES (99, 0)", 99)] {
-        let request = |token| async move {
-            ask(client, &format!("SELECT amalgam_join('{token}'); {write}; COMMIT")).await;
-            client.batch_execute(&get(cell)).await.unwrap_err()
-        };
-        let error = fleet.begin().await.carry(request, |_, _| true).await.unwrap();
-        assert!(error.as_db_error().unwrap().message().contains("expire_on_commit"), "{error:?}");
-    }
-}
 
 #[tokio::test]
 async fn a_call_inherits_no_setting_and_no_cursor_from_the_last() {
@@ -217,7 +154,9 @@ async fn calls_that_overlap_lose_no_update_that_unlocked_code_makes() {
          CREATE FUNCTION note() RETURNS void LANGUAGE sql AS 'UPDATE notes SET n = 1'"
     );
     fleet.alter(&schema).await;
-    let connect = async || proxy.connect_with("options=--amalgam.reads=unlocked").await.unwrap();
+    let connect = async || {
+        proxy.connect_with(&format!("options='{MIXED} --amalgam.reads=unlocked'")).await.unwrap()
+    };
     let clients = [connect().await, connect().await];
     for (between, last, answer) in [
         ("SELECT put()", "SELECT put()", REFUSED),
@@ -261,17 +200,6 @@ async fn lastval_and_currval_give_no_number_of_a_trial_or_of_another_call() {
     assert_eq!(then("SELECT lastval()").await, REFUSED);
     let texts = [order, order, "SELECT currval('orders_id_seq')"];
     assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, REFUSED);
-}
-
-#[tokio::test]
-async fn a_requests_write_on_a_new_connection_does_not_commit_by_itself() {
-    let (fleet, proxy) = &Proxy::start().await;
-    let request = |token| async move {
-        ask(&proxy.connect().await, &format!("SELECT amalgam_join('{token}'); COMMIT")).await;
-        ask(&proxy.connect().await, &bump(1)).await
-    };
-    let answer = fleet.begin().await.carry(request, |_, _| true).await.unwrap();
-    assert_eq!(answer, REFUSED, "it committed by itself");
 }
 
 /// Only one run of a call can confirm, however often its machine is rolled back.
@@ -349,123 +277,6 @@ async fn calls_that_overlap_lose_no_update_that_is_made_in_another_way() {
     ] {
         assert_eq!(overlap(&*fleet.begin().await, &clients, texts).await, answer, "{texts:?}");
     }
-}
-
-#[tokio::test]
-async fn a_request_that_goes_on_after_an_error_commits_nothing_on_any_connection_of_its_pool() {
-    let (fleet, proxy) = Proxy::start().await;
-    let pool = [proxy.connect().await, proxy.connect().await];
-    _ = joined(&*fleet.begin().await, &pool[0], "INSERT INTO cells VALUES (1, 1)").await;
-    for client in &pool {
-        expect(client, &[("ROLLBACK", ""), (&bump(1), REFUSED)]).await;
-    }
-    let migration = proxy.connect_with("application_name=migrate").await.unwrap();
-    expect(&migration, &[(&bump(1), ""), (&get(1), "1")]).await;
-}
-
-#[tokio::test]
-async fn a_request_that_outlasts_its_abort_commits_nothing_by_itself() {
-    let (fleet, proxy) = Proxy::start().await;
-    let connect =
-        async |name| proxy.connect_with(&format!("application_name={name}")).await.unwrap();
-    let pooled = connect("pooled").await;
-    abort_before_the_response(&fleet, &pooled, "COMMIT").await;
-    abort_before_the_response(&fleet, &connect("COMMIT").await, "COMMIT").await;
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    for client in [pooled, connect("COMMIT").await] {
-        assert_eq!(ask(&client, &bump(1)).await, REFUSED, "it committed by itself");
-    }
-    expect(&connect("migrate").await, &[(&bump(1), ""), (&get(1), "1")]).await;
-}
-
-#[tokio::test]
-async fn an_aborted_request_stops_no_job_of_its_program() {
-    let (fleet, proxy) = Proxy::start().await;
-    let (requests, job) = (proxy.connect().await, proxy.connect().await);
-    expect(&job, &[(&format!("BEGIN; {}", bump(1)), "")]).await;
-    joined(&*fleet.begin().await, &requests, "COMMIT").await.unwrap();
-    assert_eq!(ask(&job, "COMMIT").await, "", "the job's write was refused");
-    // Nor does an owner that is slow to decide, unless it may be that very program.
-    for (host, answer) in fleet.hosts.iter().zip(["", REFUSED]) {
-        let txn = host.begin().await.unwrap();
-        joined(&txn, &requests, &format!("{}; COMMIT", bump(0))).await.unwrap();
-        expect(&requests, &[(&bump(1), answer)]).await;
-    }
-}
-
-#[tokio::test]
-async fn a_handlers_write_after_its_carry_does_not_commit_by_itself() {
-    struct Billing(Arc<Client>);
-
-    impl Server for Billing {
-        async fn handle(&self, txn: Caller, _: Bytes) -> amalgam::Result<Bytes> {
-            joined(&txn, &self.0, &format!("{}; COMMIT", bump(0))).await?;
-            Ok(ask(&self.0, &bump(1)).await.into())
-        }
-    }
-
-    let (fleet, proxy) = Proxy::start().await;
-    let client = Arc::new(proxy.connect().await);
-    let start = |_| std::future::ready(Ok(Billing(client.clone())));
-    let request = async {
-        fleet.wait_for_servers(3, 2).await;
-        let txn = fleet.begin().await;
-        assert_eq!(txn.call(3, "billing", "").await.unwrap(), REFUSED, "it committed by itself");
-        txn.abort();
-        expect(&client, &[(&bump(1), "")]).await;
-    };
-    tokio::select! {
-        () = request => {}
-        Err(error) = serve(fleet.cluster.socket(3), "billing", Style::Stateless, start) => panic!("{error}"),
-    }
-}
-
-// Known issue: journal/bugs/postgres-write-after-a-failed-join.md
-#[tokio::test]
-#[should_panic(expected = "it committed by itself")]
-async fn a_request_that_ignores_its_failure_commits_nothing_by_itself() {
-    let (fleet, proxy) = Proxy::start().await;
-    let client = proxy.connect().await;
-    _ = joined(&*fleet.begin().await, &client, "INSERT INTO cells VALUES (1, 1)").await;
-    expect(&client, &[("ROLLBACK", "")]).await;
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    assert_ne!(ask(&client, &bump(1)).await, "", "it committed by itself");
-}
-
-// Known issue: journal/bugs/postgres-write-after-a-failed-join.md
-#[tokio::test]
-#[should_panic(expected = "it committed by itself")]
-async fn a_request_that_outlasts_its_rollback_and_abort_commits_nothing_by_itself() {
-    let (fleet, proxy) = Proxy::start().await;
-    abort_before_the_response(&fleet, &proxy.connect().await, "ROLLBACK").await;
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    let answer = ask(&proxy.connect().await, &bump(1)).await;
-    assert_ne!(answer, "", "it committed by itself");
-    assert_eq!(answer, REFUSED);
-}
-
-// Known issue: journal/bugs/one-abort-refuses-a-programs-other-writes.md
-#[tokio::test]
-#[should_panic(expected = "the job's write was refused")]
-async fn a_request_whose_response_is_lost_stops_no_job_of_its_program() {
-    let (fleet, proxy) = Proxy::start().await;
-    let (requests, job) = (proxy.connect().await, proxy.connect().await);
-    abort_before_the_response(&fleet, &requests, "COMMIT").await;
-    assert_ne!(ask(&job, &bump(1)).await, REFUSED, "the job's write was refused");
-}
-
-// Known issue: journal/bugs/postgres-orm-read-after-commit-is-refused.md
-#[tokio::test]
-#[should_panic(expected = "its read was refused")]
-async fn a_request_may_read_its_own_row_after_its_commit() {
-    let (fleet, proxy) = Proxy::start().await;
-    let client = &proxy.connect().await;
-    let request = |token| async move {
-        ask(client, &format!("SELECT amalgam_join('{token}'); {}; COMMIT", bump(0))).await;
-        ask(client, &get(0)).await
-    };
-    let answer = fleet.begin().await.carry(request, |_, _| true).await.unwrap();
-    assert_ne!(answer, REFUSED, "its read was refused");
 }
 
 #[tokio::test]

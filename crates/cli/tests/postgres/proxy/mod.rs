@@ -8,6 +8,7 @@ mod leftovers;
 mod savepoints;
 mod sessions;
 mod stalls;
+mod unjoined;
 
 use std::{fs, path::PathBuf, process::Stdio};
 
@@ -19,6 +20,9 @@ use tokio::process::{Child, Command};
 use crate::fleet::{BINARY, Fleet, eventually};
 
 const PASSWORD: &str = "sesame";
+/// At a login, each of these lets a client join. With the second it may also use tables outside a join.
+const JOINING: &str = "--amalgam.unjoined_writes=refused";
+const MIXED: &str = "--amalgam.unjoined_writes=allowed";
 
 struct Proxy {
     process: Child,
@@ -87,7 +91,11 @@ impl Proxy {
     }
 
     async fn connect(&self) -> Client {
-        self.connect_with("").await.unwrap()
+        self.connect_with(&format!("options={MIXED}")).await.unwrap()
+    }
+
+    async fn joining(&self) -> Client {
+        self.connect_with(&format!("options={JOINING}")).await.unwrap()
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use super::{PASSWORD, Proxy, ask, count_tea, joined};
+use super::{MIXED, PASSWORD, Proxy, ask, count_tea, joined};
 use crate::fleet::{assert_broken, bump, connect, eventually, first_abort, get, sql, tea};
 
 /// Runs each text, and compares its answer.
@@ -380,10 +380,8 @@ pub fn message(kind: u8, body: &[u8]) -> Vec<u8> {
 
 pub async fn log_in(proxy: &Proxy) -> TcpStream {
     let mut stream = TcpStream::connect(("127.0.0.1", proxy.port)).await.unwrap();
-    stream
-        .write_all(&message(0, b"\0\x03\0\0user\0clerk\0database\0postgres\0\0")[1..])
-        .await
-        .unwrap();
+    let startup = format!("\0\x03\0\0user\0clerk\0database\0postgres\0options\0{MIXED}\0\0");
+    stream.write_all(&message(0, startup.as_bytes())[1..]).await.unwrap();
     stream.write_all(&message(b'p', format!("{PASSWORD}\0").as_bytes())).await.unwrap();
     stream
 }

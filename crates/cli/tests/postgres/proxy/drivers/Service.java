@@ -11,6 +11,8 @@ import java.util.Arrays;
 
 /** A service with no Amalgam SDK. `drivers.rs` says what it must do. */
 public class Service {
+  static final String JOINING = "&options=--amalgam.unjoined_writes%3Drefused";
+  static final String MARK = "SET LOCAL amalgam.unjoined_writes = allowed";
   static Connection db;
 
   /** The only argument is the JDBC URL. */
@@ -19,7 +21,7 @@ public class Service {
     for (String line; (line = input.readLine()) != null; ) {
       try {
         if (db == null || db.isClosed()) {
-          db = DriverManager.getConnection(arguments[0]);
+          db = DriverManager.getConnection(arguments[0] + JOINING);
           db.setAutoCommit(false);
         }
         System.out.println(line.equals("check") ? check() : add(line.split(" ")));
@@ -72,7 +74,15 @@ public class Service {
         }
       }
     }
+    try {
+      query("TABLE cells");
+      throw new AssertionError("it read a table outside a join");
+    } catch (SQLException error) {
+      assert error.getSQLState().equals("0A000");
+      db.rollback();
+    }
     var plain = db.createStatement();
+    plain.execute(MARK);
     plain.execute("CREATE TABLE t (id serial PRIMARY KEY, name text)");
     var insert =
         db.prepareStatement("INSERT INTO t (name) VALUES (?)", Statement.RETURN_GENERATED_KEYS);
@@ -83,8 +93,10 @@ public class Service {
     assert Arrays.stream(insert.executeBatch()).sum() == 20;
     assert sum(insert.getGeneratedKeys()) == 210;
     db.commit();
+    plain.execute(MARK);
     plain.setFetchSize(4);
     assert sum(plain.executeQuery("SELECT id FROM t")) == 210;
+    db.commit();
     var keys = db.getMetaData().getPrimaryKeys(null, "public", "t");
     assert keys.next() && keys.getString("COLUMN_NAME").equals("id") && db.isValid(30);
     db.commit();

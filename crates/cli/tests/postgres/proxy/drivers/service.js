@@ -3,7 +3,8 @@ const assert = require("node:assert/strict");
 const readline = require("node:readline");
 const { Pool } = require("pg");
 
-const pool = new Pool({ connectionString: process.argv[2] });
+const connectionString = process.argv[2];
+const pool = new Pool({ connectionString, options: "--amalgam.unjoined_writes=refused" });
 pool.on("error", () => {});
 pool.on("connect", (db) => db.on("error", () => {}));
 
@@ -29,9 +30,12 @@ async function check() {
   const row = { a: "it's \\ é", b: Buffer.from([0, 255]), c: new Date(86400123), d: { x: [1] } };
   const echo = "SELECT $1::text a, $2::bytea b, $3::timestamptz c, $4::jsonb d";
   assert.deepEqual((await pool.query(echo, Object.values(row))).rows, [row]);
-  const results = await pool.query("CREATE TABLE t (id int); INSERT INTO t VALUES (1), (2); TABLE t");
+  await assert.rejects(pool.query("TABLE cells"), { code: "0A000" });
+  const plain = new Pool({ connectionString });
+  const results = await plain.query("CREATE TABLE t (id int); INSERT INTO t VALUES (1), (2); TABLE t");
   assert.deepEqual(results.map((it) => `${it.command} ${it.rowCount}`), ["CREATE null", "INSERT 2", "SELECT 2"]);
-  await assert.rejects(pool.query("SELECT nothing FROM t"), { code: "42703", position: "8" });
+  await assert.rejects(plain.query("SELECT nothing FROM t"), { code: "42703", position: "8" });
+  await plain.end();
   return "checked";
 }
 

@@ -13,6 +13,7 @@ import sqlalchemy as sa
 from sqlalchemy import orm
 
 driver, url = sys.argv[1:]
+JOINING = {"options": "--amalgam.unjoined_writes=refused"}
 VALUES = (
     "it's \\ é; COMMIT",
     b"\0\xff",
@@ -25,12 +26,24 @@ VALUES = (
 KINDS = "text", "bytea", "numeric", "timestamptz", "uuid", "int[]", "int"
 
 
+def state_of(error):
+    return getattr(getattr(error, "orig", error), "sqlstate", None)
+
+
+def is_refused(work, *arguments):
+    try:
+        work(*arguments)
+    except Exception as error:
+        return state_of(error) == "0A000"
+    return False
+
+
 class Psycopg:
     db = None
 
     def add(self, token, cell, amount):
         if not self.db or self.db.closed:
-            self.db = psycopg.connect(url)
+            self.db = psycopg.connect(url, **JOINING)
         with self.db.transaction():
             self.db.execute("SELECT amalgam_join(%s)", [token])
             read = "SELECT n FROM cells WHERE id = ANY(%s) FOR UPDATE"
@@ -39,6 +52,8 @@ class Psycopg:
         return total
 
     def check(self):
+        assert is_refused(self.db.execute, "TABLE cells")
+        self.db.rollback()
         with psycopg.connect(url, options="-c TimeZone=Asia/Tokyo") as db:
             query = "SELECT " + ", ".join(f"%s::{it}" for it in KINDS)
             for binary in [False, True] * 6:
@@ -94,7 +109,8 @@ class Note(Base):
 
 
 class SqlAlchemy:
-    engine = sa.create_engine(url.replace("postgresql", "postgresql+psycopg"), pool_pre_ping=True)
+    address = url.replace("postgresql", "postgresql+psycopg")
+    engine = sa.create_engine(address, pool_pre_ping=True, connect_args=JOINING)
 
     def add(self, token, cell, amount):
         with orm.Session(self.engine) as session, session.begin():
@@ -104,10 +120,13 @@ class SqlAlchemy:
             return row.n
 
     def check(self):
-        Base.metadata.create_all(self.engine)
+        with orm.Session(self.engine) as session:
+            assert is_refused(session.get, Cell, 9)
+        plain = sa.create_engine(self.address)
+        Base.metadata.create_all(plain)
         reflected = sa.Table("notes", sa.MetaData(), autoload_with=self.engine)
         assert reflected.c.mood.type.enums == ["calm", "cross"]
-        with orm.Session(self.engine) as session:
+        with orm.Session(plain) as session:
             cell = session.get(Cell, 9)
             session.add_all(Note(cell=cell, mood="calm", body={"é": it}) for it in range(3))
             session.commit()
@@ -137,7 +156,7 @@ class Bound(SqlAlchemy):
 class Asyncpg:
     def run(self, work):
         async def connected():
-            db = await asyncpg.connect(url)
+            db = await asyncpg.connect(url, server_settings=JOINING)
             try:
                 async with db.transaction():
                     return await work(db)
@@ -165,6 +184,7 @@ class Asyncpg:
             assert (await cursor.fetchrow())[0] == 3
             assert await cursor.forward(9) == 3
 
+        assert is_refused(self.run, lambda db: db.fetch("TABLE cells"))
         self.run(work)
 
 
@@ -179,4 +199,4 @@ for line in sys.stdin:
     try:
         print(service.add(token, int(cell), int(amount)), flush=True)
     except Exception as error:
-        print("error", getattr(getattr(error, "orig", error), "sqlstate", None), flush=True)
+        print("error", state_of(error), flush=True)
