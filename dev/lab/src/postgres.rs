@@ -6,7 +6,10 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicUsize, Ordering},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -26,6 +29,10 @@ use crate::{
 };
 
 const START_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Names a folder in which tests share the results of `initdb`. Without it every server runs that.
+const TEMPLATES: &str = "AMALGAM_POSTGRES_TEMPLATES";
+const TEMPLATES_MAX: usize = 4;
 
 /// What to start.
 pub struct Setup {
@@ -74,8 +81,8 @@ impl Instances {
         let sockets = programs.new_directory(&env::temp_dir())?;
         let data = programs.new_directory(&setup.parent.unwrap_or_else(env::temp_dir))?;
         let home = |index: usize| data.path().join(index.to_string());
-        let initdb = |index| programs.initdb(&home(index), setup.wal_segment_mib);
-        (0..setup.count).into_par_iter().try_for_each(initdb)?;
+        let make = |index| programs.make(&home(index), setup.wal_segment_mib);
+        (0..setup.count).into_par_iter().try_for_each(make)?;
         let create = |index: usize| {
             let mut command = programs.command("postgres");
             if let Some(nth) = index.checked_sub(setup.count) {
@@ -175,6 +182,13 @@ fn address(sockets: &Path, index: usize) -> String {
     format!("host='{}' port={} user=postgres", sockets.display(), index + 1)
 }
 
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    let mut copy = Command::new("cp");
+    copy.args(["--archive", "--sparse=never", "--reflink=never"]).arg(from).arg(to);
+    ensure!(copy.status()?.success(), "cannot copy {}", from.display());
+    Ok(())
+}
+
 /// A process's children, and then itself.
 fn family(pid: u32) -> Vec<u32> {
     let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
@@ -230,9 +244,7 @@ impl Programs {
 
     /// The primary must not be running. Holes in the copy would make its first writes dearer.
     fn copy_as_standby(&self, primary: &Path, home: &Path) -> Result<()> {
-        let mut copy = Command::new("cp");
-        copy.args(["--archive", "--sparse=never", "--reflink=never"]).arg(primary).arg(home);
-        ensure!(copy.status()?.success(), "cannot copy {}", primary.display());
+        copy(primary, home)?;
         let signal = home.join("standby.signal");
         File::create(&signal)?;
         if let Some(user) = &self.user {
@@ -240,6 +252,26 @@ impl Programs {
         }
         // Otherwise the copy would be written out while a run is being timed.
         Ok(syncfs(File::open(home)?)?)
+    }
+
+    /// Makes a server's data. Copies of one template have the same system identifier, and so pass for one
+    /// database. A process therefore uses each template only once.
+    fn make(&self, home: &Path, wal_segment_mib: u64) -> Result<()> {
+        static MADE: AtomicUsize = AtomicUsize::new(0);
+        let nth = MADE.fetch_add(1, Ordering::Relaxed);
+        let Some(templates) = env::var_os(TEMPLATES).filter(|_| nth < TEMPLATES_MAX) else {
+            return self.initdb(home, wal_segment_mib);
+        };
+        let template = Path::new(&templates).join(format!("{nth}-{wal_segment_mib}"));
+        if template.exists() {
+            return copy(&template, home);
+        }
+        self.initdb(home, wal_segment_mib)?;
+        let draft = TempDir::new_in(&templates)?;
+        copy(home, &draft.path().join("data"))?;
+        // This fails if another process has been quicker.
+        let _ = fs::rename(draft.path().join("data"), template);
+        Ok(())
     }
 
     fn initdb(&self, home: &Path, wal_segment_mib: u64) -> Result<()> {
