@@ -337,7 +337,12 @@ fn a_repeated_add_waits_for_a_guardian_that_misses_an_answer() {
     thread::scope(|scope| {
         let adding = cluster.during(Fault::Kill, &[guardian], || {
             let adding = scope.spawn(move || again.add(site, None));
-            told.iter().find(|line| line.contains("is a guardian of host 4"));
+            let waits = told.iter().find(|line| line.contains("is a guardian of host 4"));
+            assert_says(
+                waits.expect("it has not waited"),
+                &format!("host {guardian} does not answer"),
+            );
+            assert!(!adding.is_finished(), "it has stopped waiting");
             adding
         });
         assert_eq!(adding.join().unwrap().unwrap().host, 4);

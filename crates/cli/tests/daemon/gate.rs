@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     process::{Command, Stdio},
     time::{Duration, Instant},
 };
@@ -156,9 +155,9 @@ fn of_two_copies_of_a_host_one_stays_down() {
     eventually(|| cluster.status(0).is_err().then_some(()).context("it still answers"));
     let directories = [cluster.layout().host(0), cluster.directory().join("copy")];
     assert!(Command::new("cp").arg("-R").args(&directories).status().unwrap().success());
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = crate::fleet::free_address();
     let config = directories[1].join("amalgam.toml");
-    let text = format!("listen = \"{port}\"\n{}", fs::read_to_string(&config).unwrap());
+    let text = format!("listen = \"{address}\"\n{}", fs::read_to_string(&config).unwrap());
     fs::write(config, text).unwrap();
 
     let reaper = Reaper::start().unwrap();

@@ -842,7 +842,7 @@ fn a_handlers_confirmation_fails_on_a_host_that_is_set_back() {
         scene.stage.set_back(4, snapshot);
         scene.confirm(scene.x, Some(call));
         scene.stage.pass_ms(4000);
-        assert_ne!(scene.returned(scene.x), Some(Ok(())));
+        assert_eq!(scene.returned(scene.x), Some(Err(Reason::Failure)));
     }
 }
 
@@ -864,7 +864,7 @@ fn only_one_run_of_a_handler_can_confirm() {
         scene.stage.pass_ms(1);
         scene.confirm(scene.x, Some(call));
         scene.stage.pass_ms(4000);
-        assert_ne!(scene.returned(scene.x), Some(Ok(())));
+        assert_eq!(scene.returned(scene.x), Some(Err(Reason::Failure)));
     }
 }
 

@@ -41,6 +41,12 @@ const STORE: &str = "store";
 /// less room for a false alarm.
 const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 
+/// Stories have groups of four, whose margins are narrowest. `scripts/test` tells those that
+/// `.config/nextest.toml` names once more with groups of six, which users get.
+fn has_six_replicas() -> bool {
+    std::env::var_os("SIX_REPLICAS").is_some()
+}
+
 /// A process on some host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Process {
@@ -70,6 +76,8 @@ pub struct Stage {
     pub takes_previews: bool,
     /// This host may stop because its log is overruled, and is then started again.
     pub may_be_overruled: Option<HostId>,
+    /// It has stopped so, which ends the sessions of its processes.
+    pub was_overruled: bool,
     clogged: Vec<Process>,
     /// The hosts whose disks hang, and what each has asked of its disk since.
     hung: BTreeMap<HostId, Vec<Output>>,
@@ -86,8 +94,9 @@ impl Stage {
     }
 
     pub fn with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
+        let (hosts, replicas) = if has_six_replicas() { (hosts.max(6), 6) } else { (hosts, 4) };
         let config = |host| {
-            let mut config = Config::new(host, Placement::ring(hosts, 4));
+            let mut config = Config::new(host, Placement::ring(hosts, replicas));
             config.segment_bytes = 64 << 10;
             config.force_pace = Duration::ZERO;
             if std::env::var_os("SHORT_PATIENCE").is_some() {
@@ -110,6 +119,7 @@ impl Stage {
             redo_bytes: 4,
             takes_previews: false,
             may_be_overruled: None,
+            was_overruled: false,
             clogged: Vec::new(),
             hung: BTreeMap::new(),
             old_copy: None,
@@ -432,6 +442,7 @@ impl Stage {
                 return self.hosts[from as usize] = None;
             }
             Output::Stop(Fatal::Overruled) if self.may_be_overruled == Some(from) => {
+                self.was_overruled = true;
                 self.crash(from);
                 return self.boot(from);
             }

@@ -99,9 +99,11 @@ fn a_rolling_restart_of_guardians_waits_for_no_ward() {
 fn a_guardian_waits_only_a_second_for_a_ward_that_works_on_or_is_silent() {
     let (mut stage, owner, store) = one_store();
     stage.work(owner, &[store], Vote::Recoverable);
-    assert!(stop(&mut stage, &[(5, 0), (6, 0)]) <= 1010);
+    let took = stop(&mut stage, &[(5, 0), (6, 0)]);
+    assert!((1000..=1010).contains(&took), "it waited {took} ms for a ward that works on");
 
     let (mut stage, ..) = one_store();
     stage.crash(4);
-    assert!(stop(&mut stage, &[(5, 0)]) <= 1010);
+    let took = stop(&mut stage, &[(5, 0)]);
+    assert!((1000..=1010).contains(&took), "it waited {took} ms for a silent ward");
 }

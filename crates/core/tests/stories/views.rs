@@ -509,7 +509,8 @@ fn a_reader_that_is_set_back_with_its_host_is_not_shown_what_followed_its_own_ab
         scene.stage.set_back(0, snapshot.stage);
         scene.try_call(scene.txn, scene.reader, None, scene.y);
         scene.stage.pass_ms(4000);
-        assert_ne!(scene.returned(scene.reader), Some(Ok(())), "it is shown a mix");
+        assert_eq!(scene.returned(scene.reader), None, "it is shown a mix");
+        assert!(scene.stage.was_overruled, "its daemon neither answers nor stops");
         assert_eq!(scene.stage.outcome(8, scene.txn), Outcome::Aborted);
     }
 }
@@ -544,6 +545,6 @@ fn a_reader_that_is_set_back_is_not_shown_a_second_run_of_a_call_that_it_has_can
         let call = scene.invoked(scene.y, scene.txn).unwrap();
         scene.reply(scene.y, scene.txn, call);
         scene.stage.pass_ms(4000);
-        assert_ne!(scene.returned(scene.reader), Some(Ok(())), "it is shown a mix");
+        assert_eq!(scene.returned(scene.reader), Some(Err(Reason::Failure)));
     }
 }
