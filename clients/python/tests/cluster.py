@@ -21,7 +21,8 @@ from amalgam._wire import local_pb2 as local
 TESTS = Path(__file__).parent
 ROOT = TESTS.parents[2]
 BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
-HOSTS = 3
+#: And as many replicas. scripts/test runs the tests of faults once more with six, which users get.
+HOSTS = 6 if "SIX_REPLICAS" in os.environ else 3
 
 
 def eventually(condition: Callable[[], object], seconds: float = 30) -> None:
@@ -32,7 +33,7 @@ def eventually(condition: Callable[[], object], seconds: float = 30) -> None:
 
 
 class Cluster:
-    """Three hosts, each with the Rust services of examples/freight."""
+    """Hosts that each have the Rust services of examples/freight."""
 
     def __init__(self, directory: Path, settings: dict[str, int | str]) -> None:
         self.directory = directory

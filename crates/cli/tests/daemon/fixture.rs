@@ -1,5 +1,8 @@
 //! A small cluster with a billing service on each host, and a client that hides nothing.
 
+#[path = "../shared/size.rs"]
+mod size;
+
 use std::{
     ffi::OsStr,
     ops::Deref,
@@ -11,7 +14,7 @@ use std::{
 
 use amalgam_daemon::Probe;
 use amalgam_lab::{
-    cluster::{Exit, Hosts, LocalCluster, Spec},
+    cluster::{Exit, LocalCluster, Spec},
     faults::Fault,
 };
 use amalgam_wire::{
@@ -56,10 +59,9 @@ impl Fixture {
         Self::start(hosts, |spec| Spec { rigged: true, ..spec })
     }
 
-    /// Its logs have four replicas, whose narrow margins most tests are about.
     pub fn start(hosts: u32, adjust: impl FnOnce(Spec) -> Spec) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let hosts = Hosts::New { count: hosts, replicas: Some(hosts.min(4)) };
+        let hosts = size::hosts(hosts);
         let spec = Spec { hosts, ..Spec::new(BINARY, directory.path(), 0) };
         let cluster = LocalCluster::start(adjust(spec.service("billing", ["freight", "billing"])));
         Self { cluster: cluster.unwrap(), _directory: Some(directory) }

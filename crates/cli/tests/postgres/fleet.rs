@@ -1,6 +1,9 @@
 //! Four hosts. Hosts 1 and 2 each have a PostgreSQL server behind the service "db", and host 3 has
 //! a native inventory.
 
+#[path = "../shared/size.rs"]
+mod size;
+
 use std::{
     process::Command,
     time::{Duration, Instant},
@@ -72,7 +75,8 @@ impl Fleet {
 
     pub async fn with_hosts(hosts: u32, connections: usize, settings: Settings) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let spec = Spec { settings, ..Spec::new(BINARY, directory.path().join("cluster"), hosts) };
+        let spec = Spec::new(BINARY, directory.path().join("cluster"), hosts);
+        let spec = Spec { settings, hosts: size::hosts(hosts), ..spec };
         let cluster = LocalCluster::start(spec.service("inventory", ["freight", "inventory"]));
         let (cluster, databases) = (cluster.unwrap(), Instances::start(Setup::new(2)).unwrap());
         let mut hosts = Vec::new();

@@ -1,5 +1,8 @@
 //! Four hosts, and what the tests do to them most often.
 
+#[path = "../shared/size.rs"]
+mod size;
+
 use std::{
     path::PathBuf,
     process::Stdio,
@@ -11,7 +14,7 @@ use amalgam::{
     store::{self, Access, Options},
 };
 use amalgam_lab::{
-    cluster::{Hosts, LocalCluster, Spec},
+    cluster::{LocalCluster, Spec},
     faults::Fault,
 };
 use tempfile::TempDir;
@@ -43,7 +46,7 @@ impl Fleet {
     pub async fn start_with(size: u32, services: &[&str], adjust: impl FnOnce(&mut Spec)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut spec = Spec::new(BINARY, directory.path().join("cluster"), size);
-        spec.hosts = Hosts::New { count: size, replicas: Some(size.min(4)) };
+        spec.hosts = size::hosts(size);
         // Many fleets share two cores, and a host that is merely starved must not count as down.
         spec.settings.patience_ms = Some(2000);
         spec.settings.segment_bytes = Some(2 << 20);
