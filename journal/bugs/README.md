@@ -45,7 +45,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After `fleet refound` has lost a named service's newest copy, the service opens by itself with an older one if another host has kept that](last-resort-serves-a-superseded-copy.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
-|  | [In a rare race with no fault, a veto is reported as `failure`, and so retried](late-prepare-hides-a-veto.md) | open |
 |  | [If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends](leader-that-cannot-force-keeps-the-lead.md) | open |
 | S5 | [Hostile servers of several users can delay the breaking of a deadlock among their own callers, if an honest server has very many waits in it, or the hosts are overloaded](liars-of-many-users-can-shield-a-cycle.md) | open |
 |  | [A transaction that never asked to commit keeps its locks on other hosts while its birth host's group has no majority](locks-outlast-their-birth-group.md) | open |
@@ -105,7 +104,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Two bad disks and a power loss can stall a group of four although all its hosts are back](two-bad-disks-beside-a-laggard.md) | open |
 |  | [After a power loss, five of six replicas wait for the operator if two of them have empty disks](two-empty-disks-of-six-wait.md) | open |
 |  | [A cycle through a wait that no server reports, such as for an `asyncio.Lock`, lasts until a deadline](unreported-wait-hides-a-cycle.md) | open |
-|  | [A veto is reported as `failure`, and so retried, if its calls take over 3 s to return](very-slow-veto-is-called-a-failure.md) | open |
 |  | [A group of four whose machines reboot stays closed while half of the fleet is down](whole-group-waits-for-the-fleet.md) | open |
 |  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
@@ -481,6 +479,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | H16 | [An owner with no tries to spare was turned away from a busy lock after one short stall](last-tries-turned-away.md) | fixed |
 |  | [`lastval()` still stores the wrong number through the proxy if a function drew the right one.](lastval-after-a-function-is-wrong.md) | fixed |
 |  | [A cycle through a server that took 0.8 s to answer was never broken](late-checks-counted-for-nothing.md) | fixed |
+|  | [In a rare race with no fault, a veto is reported as `failure`, and so retried](late-prepare-hides-a-veto.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](letters-behind-bulk.md) | fixed |
@@ -1066,6 +1065,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Under uvloop, a Python handler that calls `call_later(0, ..)` is vetoed](uvloop-timer-that-is-due-is-vetoed.md) | fixed |
 |  | [A function with a variable named inserted_id gets the currval of an undone statement, and commits a row with the wrong parent.](variable-name-hides-a-wrong-currval.md) | fixed |
 | W13 | [`amalgam log verify` said that no record was missing when most were](verify-misses-gaps.md) | fixed |
+|  | [A veto is reported as `failure`, and so retried, if its calls take over 3 s to return](very-slow-veto-is-called-a-failure.md) | fixed |
 |  | [A veto was reported as a rollback if further calls reached the vetoing host](veto-beside-later-calls.md) | fixed |
 |  | [A veto in a deep tree of calls is reported as `failure` on busy hosts, and so retried](veto-climbs-a-deep-tree-too-slowly.md) | fixed |
 | W16 | [A veto could rest on a mix](veto-rests-on-a-mix.md) | fixed |

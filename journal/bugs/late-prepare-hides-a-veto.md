@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
 # In a rare race with no fault, a veto is reported as `failure`, and so retried
 
@@ -13,8 +12,11 @@ A server voted no. The owner heard `failure`, "host 2 has lost its part", so `tr
 The vetoing host objects to the root, and cancels at a host that both it and the root have called. If that cancel arrives before the root's prepare, the prepare finds no branch to prepare.
 That host then objects that it has lost its part. If this objection reaches the root before the veto does, its reason stands.
 
-## Left to try
-A host that has stopped a branch should answer a prepare as it answers a late call, that the cause is unknown, so that the root waits for the true one. It was found too late to test.
+## The fix
+A branch that has stopped, or has ended in the last 2 s, answers a Prepare with the cause that it was told. It invents none.
+If it was not told the cause, because a veto may not travel without a proof, it does not answer. The host that knows the cause has objected to the root, and the root's 3 s for votes cover the loss of that.
+
+A new reason, `unconfirmed`, for a veto without its proofs was weighed too. Every program that matches on reasons would have had to learn it, and a veto from an old copy would no longer have been retried.
 
 ## Tests
-`an_owner_hears_a_veto_although_its_cancel_overtakes_a_prepare` is expected to fail.
+`an_owner_hears_a_veto_although_its_cancel_overtakes_a_prepare` and `an_owner_hears_a_veto_although_a_host_that_was_not_told_the_cause_gets_a_prepare`. The planted bug is `late-prepare-invents-a-cause`.

@@ -17,7 +17,7 @@ A branch that needs returns for the cause waits for them as a running one would:
 
 ## What it costs
 Where a veto or news meets a silent callee, locks stay until that counts as down, about 1 s, in place of 400 ms. If a cancel or a return is lost unnoticed, they can stay for 3 s in place of 1 s.
-A veto whose returns need over 3 s is [still reported as `failure`](very-slow-veto-is-called-a-failure.md). The limit keeps the promise of a decision in 5 s.
+A veto whose returns needed over 3 s was still reported as `failure`, [until a later fix](very-slow-veto-is-called-a-failure.md). The limit was meant to keep the promise of a decision in 5 s.
 
 ## Tests
 `a_true_veto_reaches_the_owner_although_returns_climb_a_deep_tree_slowly`, and the seed.

@@ -2,11 +2,12 @@
 //!
 //! Such a transaction still runs elsewhere, and may call this host again. A second branch would look to the
 //! [accounts](super::accounts) like a rollback, and the owner would hear of that instead of the true reason.
+//! Its Prepare may come too, and is answered with the cause.
 
 use std::{collections::VecDeque, time::Duration};
 
-use amalgam_wire::TxnId;
-use rustc_hash::FxHashSet;
+use amalgam_wire::{Abort, TxnId};
+use rustc_hash::FxHashMap;
 
 use crate::Time;
 
@@ -16,21 +17,21 @@ const KEPT_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Left {
-    txns: FxHashSet<TxnId>,
+    txns: FxHashMap<TxnId, Abort>,
     oldest_first: VecDeque<(Time, TxnId)>,
 }
 
 impl Left {
-    pub fn insert(&mut self, now: Time, txn: TxnId) {
+    pub fn insert(&mut self, now: Time, txn: TxnId, cause: Abort) {
         self.expire(now);
-        if self.txns.insert(txn) {
+        if self.txns.insert(txn, cause).is_none() {
             self.oldest_first.push_back((now, txn));
         }
     }
 
-    pub fn contains(&mut self, now: Time, txn: TxnId) -> bool {
+    pub fn cause(&mut self, now: Time, txn: TxnId) -> Option<&Abort> {
         self.expire(now);
-        self.txns.contains(&txn)
+        self.txns.get(&txn)
     }
 
     fn expire(&mut self, now: Time) {

@@ -142,12 +142,13 @@ impl Manager {
             _ => None,
         };
         let Some(txn) = txn else { return };
-        if let Err(abort) = proof {
-            return self.fail(cx, txn, abort);
-        }
-        self.step(cx, txn, |it, cx, shared| match answer {
-            Message::Return(returned) => it.handle_return(cx, shared, from, returned),
-            Message::Voted(voted) => it.handle_voted(cx, shared, from, voted),
+        self.step(cx, txn, |it, cx, shared| match (answer, proof) {
+            (Message::Return(returned), Ok(())) => it.handle_return(cx, shared, from, returned),
+            (Message::Return(returned), Err(abort)) => {
+                it.handle_unproved_return(cx, shared, (from, returned.call), abort)
+            }
+            (Message::Voted(voted), Ok(())) => it.handle_voted(cx, shared, from, voted),
+            (_, Err(abort)) => it.fail(cx, shared, abort),
             _ => {}
         });
     }
@@ -225,7 +226,7 @@ impl Manager {
             && txn.birth != cx.config.host
             && txn.birth < cx.config.placement.hosts()
         {
-            if self.shared.left.contains(cx.now, txn) && !planted!("second-branch") {
+            if self.shared.left.cause(cx.now, txn).is_some() && !planted!("second-branch") {
                 return Err(unknown_cause());
             }
             if call.kind() == CallKind::Confirm {
@@ -242,8 +243,7 @@ impl Manager {
     fn handle_prepare(&mut self, cx: &mut Context, from: HostId, prepare: Prepare) {
         let txn = prepare.txn;
         let Some(branch) = self.table.get(txn).filter(|it| it.may_prepare(from, &prepare)) else {
-            cx.out.count("branches_lost_before_vote");
-            return cx.send(from, Objection { txn, abort: lost_its_part(cx.config.host) });
+            return self.refuse_prepare(cx, from, txn);
         };
         if branch.awaits(&prepare) {
             if let Err(abort) = self.commit_previous(cx, txn) {
@@ -257,6 +257,21 @@ impl Manager {
                     it.start_round(cx, shared, prepare.round, prepare.hosts, prepare.distant)
                 });
             }
+        }
+    }
+
+    /// A cancel may overtake a Prepare, and the branch must then invent no cause of its own. If it was not told the
+    /// cause, it leaves the word to the host that knows it, which has objected.
+    fn refuse_prepare(&mut self, cx: &mut Context, from: HostId, txn: TxnId) {
+        cx.out.count("branches_lost_before_vote");
+        let cause = match self.table.get(txn) {
+            _ if planted!("late-prepare-invents-a-cause") => None,
+            Some(branch) => branch.cause(),
+            None => self.shared.left.cause(cx.now, txn).cloned(),
+        };
+        let abort = cause.unwrap_or_else(|| lost_its_part(cx.config.host));
+        if abort != unknown_cause() {
+            cx.send(from, Objection { txn, abort });
         }
     }
 

@@ -55,7 +55,7 @@ impl Manager {
             let (caller, host) = (Caller::Peer { host: from, call }, cx.config.host);
             match self.table.get_mut(txn) {
                 Some(branch) if branch.calls().has_any_by(caller) => branch.note_probe(cx, from),
-                Some(branch) if branch.has_stopped() => {}
+                Some(branch) if branch.owes(caller) => {}
                 _ if answered.contains(&call) => {}
                 _ => {
                     let detail = format!("a call to host {host}, or its return, was lost");

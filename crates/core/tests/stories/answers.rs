@@ -346,9 +346,7 @@ fn a_reader_is_still_called_committed_after_a_power_loss_at_once() {
     assert!(stage.outcome(2, txn) != Outcome::Aborted, "the reader's commit is erased");
 }
 
-// Known issue: journal/bugs/late-prepare-hides-a-veto.md
 #[test]
-#[should_panic(expected = "the veto is called a failure")]
 fn an_owner_hears_a_veto_although_its_cancel_overtakes_a_prepare() {
     let mut stage = Stage::new(12);
     let (owner, near, far) = (stage.owner(0), stage.server(4, "a"), stage.server(8, "b"));
@@ -368,4 +366,22 @@ fn an_owner_hears_a_veto_although_its_cancel_overtakes_a_prepare() {
     let heard = stage.finished(owner);
     assert_ne!(heard, Err(Reason::Failure), "the veto is called a failure");
     assert_eq!(heard, Err(Reason::Vetoed));
+}
+
+/// The vetoer has not been asked to vote, so its cancel does not say why.
+#[test]
+fn an_owner_hears_a_veto_although_a_host_that_was_not_told_the_cause_gets_a_prepare() {
+    let mut stage = Stage::new(12);
+    let (owner, near, far) = (stage.owner(0), stage.server(4, "a"), stage.server(8, "b"));
+    let txn = stage.begin(owner);
+    stage.call(txn, &[owner, far]);
+    stage.call(txn, &[owner, near, far]);
+    stage.lose(|from, _, it| from == 4 && matches!(it, Message::Objection(_)));
+    stage.ask(near, amalgam_wire::local::Quit { txn, abort: Abort::new(Reason::Vetoed, "") });
+    stage.pass_ms(300);
+    stage.commit(owner, txn);
+    stage.pass_ms(20);
+    stage.deliver_lost();
+    stage.pass_ms(2000);
+    assert_eq!(stage.finished(owner), Err(Reason::Vetoed));
 }

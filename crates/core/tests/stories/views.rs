@@ -358,14 +358,36 @@ fn a_true_veto_reaches_the_owner_although_returns_climb_a_deep_tree_slowly() {
     }
 }
 
-// Known issue: journal/bugs/very-slow-veto-is-called-a-failure.md
 #[test]
-#[should_panic(expected = "the veto is called a failure")]
 fn a_true_veto_reaches_the_owner_although_its_returns_take_over_three_seconds() {
     for scene in casts().map(Scene::new) {
         let heard = veto_in_a_chain(scene, 12, 12, 300);
         assert_ne!(heard, Err(Reason::Failure), "the veto is called a failure");
         assert_eq!(heard, Err(Reason::Vetoed));
+    }
+}
+
+#[test]
+fn a_veto_whose_returns_outlast_the_deadline_is_a_timeout() {
+    for scene in casts().map(Scene::new) {
+        assert_eq!(veto_in_a_chain(scene, 12, 12, 950), Err(Reason::Timeout));
+    }
+}
+
+/// The vetoer's branch has voted, and so stays. It must not keep silent when its caller probes the call.
+#[test]
+fn a_stopped_transaction_does_not_wait_until_its_deadline_for_a_return_that_was_lost() {
+    for mut scene in casts().map(Scene::new) {
+        let (txn, x, home) = (scene.txn, scene.x, scene.stateless(0, "home"));
+        scene.read(x);
+        let call = scene.leave_call_in_hand(x);
+        scene.start_call(txn, x, Some(call), home);
+        scene.stage.lose(|_, to, it| to == 0 && matches!(it, Message::Return(_)));
+        scene.refuse(x, call, Reason::Vetoed);
+        scene.stage.heal();
+        scene.stage.pass_ms(4000);
+        assert!(matches!(scene.returned(scene.reader), Some(Err(_))));
+        assert_eq!(scene.stage.status(x.host).transactions, 0);
     }
 }
 

@@ -39,8 +39,8 @@ const PATIENCE_ROUND_TRIPS: u32 = 4;
 /// healthy hosts, and without them a veto is reported as a failure, which the owner retries.
 const CAUSE_PATIENCE: Duration = Duration::from_millis(400);
 /// Those returns climb the tree one host at a time, unseen by the hosts above. So a branch waits on while its callees
-/// answer, but ends well within the 5 s for a decision.
-const CAUSE_TIME_MAX: Duration = Duration::from_secs(3);
+/// answer: until the deadline if the owner is still at work, and otherwise well within the 5 s for a decision.
+const CAUSE_TIME_MIN: Duration = Duration::from_secs(3);
 /// A branch that is not bound waits so many times as long for the root's word, which takes a force too.
 const WORD_PATIENCES: u32 = 4;
 /// An owner hears of an abort after this long even if it is not forced, so a deadlock is reported in time.
@@ -53,6 +53,8 @@ pub(super) struct Stop {
     pub since: Time,
     /// News or a cancel has stopped it, and a return or an objection may yet bring the true cause.
     is_cause_unknown: bool,
+    /// The cause came in a cancel, and so may be passed on as it is.
+    was_told: bool,
     /// The callers that have yet to be answered, by the sequence numbers that their calls had here.
     owed: BTreeMap<u64, Caller>,
     /// At the root: the force of the abort.
@@ -75,6 +77,7 @@ impl Stop {
     pub fn new(now: Time, abort: Abort) -> Self {
         Self {
             is_cause_unknown: abort == unknown_cause(),
+            was_told: false,
             abort,
             since: now,
             owed: BTreeMap::new(),
@@ -88,10 +91,8 @@ impl Stop {
         self.owed.values().any(|caller| caller.session().is_some())
     }
 
-    /// Whether the root should hear of it by an objection. A veto goes up only with the returns, whose proofs
-    /// show that no handler on its way was shown a stale value.
-    pub fn objects(&self, now: Time) -> bool {
-        !self.cause_needs_returns() || now.since(self.since) >= CAUSE_TIME_MAX
+    pub fn owes(&self, caller: Caller) -> bool {
+        self.owed.values().any(|&it| it == caller)
     }
 
     /// Whether the returns of cancelled calls may bring the cause, or must prove it.
@@ -139,8 +140,37 @@ impl Branch {
 
     /// A caller has stopped.
     pub fn handle_cancel(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
+        let was_running = self.may_stop();
         self.stop(cx, shared, abort, None, false);
+        if let State::Stopped(stop) = &mut self.state {
+            stop.was_told |= was_running && !stop.is_cause_unknown;
+        }
         self.advance_abort(cx, shared);
+    }
+
+    /// Why it has stopped, as another host may be told without a proof.
+    pub fn cause(&self) -> Option<Abort> {
+        let State::Stopped(stop) = &self.state else { return None };
+        Some(if stop.was_told { stop.abort.clone() } else { self.unproved_form(&stop.abort) })
+    }
+
+    /// Whether it has stopped, and will yet answer this call.
+    pub fn owes(&self, caller: Caller) -> bool {
+        matches!(&self.state, State::Stopped(stop) if stop.owes(caller))
+    }
+
+    /// Whether the root should hear of its stop by an objection. A veto goes up only with the returns, whose proofs
+    /// show that no handler on its way was shown a stale value.
+    pub(super) fn objects(&self, now: Time) -> bool {
+        matches!(&self.state, State::Stopped(stop) if !self.awaits_cause(stop, now))
+    }
+
+    /// Whether there is still time for the returns that bring the cause, or prove it.
+    fn awaits_cause(&self, stop: &Stop, now: Time) -> bool {
+        // Promise 2 counts from when the owner asks to commit, or is lost.
+        let is_owner_at_work = self.owner().is_none_or(|it| matches!(it, Owner::Working(_)));
+        let has_time = is_owner_at_work && now < self.deadline && !planted!("slow-veto-given-up");
+        stop.cause_needs_returns() && (has_time || now.since(stop.since) < CAUSE_TIME_MIN)
     }
 
     pub fn handle_objection(&mut self, cx: &mut Context, shared: &mut Shared, abort: Abort) {
@@ -296,8 +326,8 @@ impl Branch {
         let round_trip = cx.peers.answer_time().max(cx.peers.lull());
         let patience = (round_trip * PATIENCE_ROUND_TRIPS).clamp(PATIENCE_MIN, PATIENCE_MAX);
         let is_hopeless = self.calls.hosts().any(|host| Some(host) == abort.lost_host);
-        let is_overdue = waited >= patience
-            && !(stop.cause_needs_returns() && waited < CAUSE_TIME_MAX && self.expects_returns(cx));
+        let is_overdue =
+            waited >= patience && !(self.awaits_cause(stop, cx.now) && self.expects_returns(cx));
         if !self.calls.is_empty() && (is_overdue || is_hopeless) || planted!("cancel-not-awaited") {
             cx.out.count("cancels_given_up");
             if !planted!("cancel-not-awaited") {
@@ -321,7 +351,7 @@ impl Branch {
             if self.is_relied_on && !planted!("no-news-on-letting-go") {
                 self.declare_dead(cx);
             }
-            shared.left.insert(cx.now, self.txn);
+            shared.left.insert(cx.now, self.txn, self.cause().unwrap_or_else(unknown_cause));
             self.abort(cx, shared, abort, Word::None);
         }
     }
@@ -371,7 +401,9 @@ impl Branch {
         if !stop.is_announced
             && (knows_cause && (is_forced || is_overdue) || not_open(cx).is_some())
         {
-            if is_unsound_veto {
+            if (is_unsound_veto || stop.is_cause_unknown) && self.deadline <= cx.now {
+                abort = Abort::new(Reason::Timeout, "its deadline passed");
+            } else if is_unsound_veto {
                 let detail = "a server vetoed it, but its hosts did not all confirm their calls";
                 abort = Abort::new(Reason::Failure, detail);
             } else if abort.reason() == Reason::Vetoed && !is_forced {

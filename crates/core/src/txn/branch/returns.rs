@@ -5,7 +5,7 @@
 //! The caller uses a return only once it is [proved](crate::txn::proofs).
 
 use amalgam_wire::{
-    Abort, Answer, CallResult, HostId, Reason, Vote,
+    Abort, Answer, CallResult, HostId, Reason, Stamp, Vote,
     local::Reply,
     peer::{self, Ballot, HostTerm, Return},
     record::{BallotName, Pledge},
@@ -141,6 +141,21 @@ impl Branch {
                 self.answer(cx, shared, call.caller, returned.result);
                 self.release_proved(cx, shared);
             }
+        }
+    }
+
+    /// A return has waited in vain for its proof. No other will come, so a stopped branch must not wait for one.
+    pub fn handle_unproved_return(
+        &mut self,
+        cx: &mut Context,
+        shared: &mut Shared,
+        (from, stamp): (HostId, Stamp),
+        abort: Abort,
+    ) {
+        let is_it = |call: &Call| call.callee == Callee::Peer(from) && call.stamp == stamp;
+        match self.calls.get(stamp.sequence).copied().filter(is_it) {
+            Some(call) if self.has_stopped() => self.abandon_call(cx, shared, call, abort),
+            _ => self.fail(cx, shared, abort),
         }
     }
 

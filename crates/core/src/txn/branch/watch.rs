@@ -219,10 +219,6 @@ impl Branch {
         }
     }
 
-    fn objects(&self, now: Time) -> bool {
-        matches!(&self.state, State::Stopped(stop) if stop.objects(now))
-    }
-
     /// A probe from the root shows that the transaction runs, and that the root watches the link between the two.
     /// So a long call needs checks in only one direction.
     pub fn note_probe(&mut self, cx: &Context, from: HostId) {
