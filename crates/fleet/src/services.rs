@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use amalgam_core::Service;
+use amalgam_core::{Service, replica::was_refounded_since};
 use amalgam_wire::{
     HostId, NAME_BYTES_MAX,
     fleet::{CheckCandidate, NameService, State, TakeService},
@@ -110,7 +110,8 @@ impl Fleet {
         self.ensure_destination(to)?;
         self.change(|fleet| {
             let service = fleet.service(name)?;
-            if fleet.holder(&service).is_some() {
+            let is_in_doubt = fleet.may_have_lost_a_copy(&service);
+            if fleet.holder(&service).is_some() && !is_in_doubt {
                 return Ok(None);
             }
             let is_unheard =
@@ -125,15 +126,29 @@ impl Fleet {
             // The operator's consent stays in the map, where it must not cover a later loss.
             if newest.is_some_and(|it| {
                 it.is_whole()
+                    && !is_in_doubt
                     && it.number > service.outdated
                     && service.candidates.iter().all(|host| it.candidates.contains(host))
             }) {
                 return Ok(None);
             }
+            // One that still serves has lost nothing, so this consent only lifts the doubt.
+            let newest = newest.filter(|_| fleet.holder(&service).is_none());
             let given_up_after = Some(newest.map_or(0, |it| it.number()));
             let naming = fleet.naming(&service, service.candidates.clone());
             Ok(Some(NameService { given_up_after, ..naming }.into()))
         })
+    }
+
+    /// The named services that will not open again before the operator has accepted a loss.
+    pub fn services_in_doubt(&self) -> Vec<String> {
+        let services = self.living_services().into_iter();
+        services.filter(|it| self.may_have_lost_a_copy(it)).map(|it| it.name).collect()
+    }
+
+    fn may_have_lost_a_copy(&self, service: &Service) -> bool {
+        let mut rosters = service.hosts.iter().filter_map(|host| self.rosters.get(host));
+        rosters.any(|it| was_refounded_since(it, service.given_up_at))
     }
 
     /// The named services that a host must give up before it is removed.

@@ -397,9 +397,7 @@ fn leave_a_copy_on_host_1(cluster: &Fixture) -> amalgam_lab::faults::Applied {
     stopped
 }
 
-// Known issue: journal/bugs/last-resort-serves-a-superseded-copy.md
 #[test]
-#[should_panic(expected = "it has opened with a superseded copy")]
 fn a_superseded_copy_stays_closed_after_the_last_resort() {
     let cluster = Fixture::plain(8);
     let _stopped = leave_a_copy_on_host_1(&cluster);
@@ -410,6 +408,23 @@ fn a_superseded_copy_stays_closed_after_the_last_resort() {
         Ok(is_open)
     });
     assert!(!is_open, "it has opened with a superseded copy");
+    run(cluster.directory(), "service move money --to 7 --accept-data-loss --dir .");
+    assert_eq!(cluster.balance(7), 1);
+}
+
+#[test]
+fn a_service_that_has_run_through_a_last_resort_fails_over_once_the_operator_has_consented() {
+    let cluster = Fixture::plain(8);
+    let directory = cluster.directory();
+    cluster.deposit(0, &[1]);
+    run(directory, "service add money --is billing@1 --standby 7 --dir .");
+    lose_second_copyset(&cluster);
+    assert_says(&fleet(directory, "show --wait")["message"], "service move money");
+    run(directory, "service move money --to 1 --accept-data-loss --dir .");
+    assert!(!fleet(directory, "show --wait")["message"].to_string().contains("money"));
+    let _stopped = cluster.apply(Fault::KillService(0), &[1]).unwrap();
+    await_server(&cluster, 7, "billing", true);
+    assert_eq!(cluster.balance(7), 1);
 }
 
 #[test]
@@ -449,6 +464,9 @@ fn a_former_standby_that_is_silent_after_the_last_resort_takes_no_later_commit_b
     service("add quay --is shelf@7 --standby 1");
     drop(second);
     lose_second_copyset(&cluster);
+    // The consent stands, although no process can open the service yet.
+    let consent = "service move quay --to 1 --accept-data-loss --dir . --timeout 1";
+    eventually_fails(&cluster, consent, "no process");
 
     let _again = cluster.during(Fault::Pause, &[3], || {
         let again = start_store(&cluster, 1, "shelf");

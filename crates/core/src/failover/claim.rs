@@ -344,6 +344,7 @@ impl Candidate {
         });
         let is_outdated = service_of(cx, &self.server).is_some_and(|it| {
             it.outdated >= Some(copy.number) && it.given_up_after < Some(copy.number)
+                || may_have_lost_a_copy(cx, it)
         });
         if !is_ours {
             self.give_up(cx);
@@ -351,8 +352,8 @@ impl Candidate {
             self.begin_empty(cx, origin.epoch, copy.number);
         } else if is_outdated {
             self.setback = Some(
-                "the service's newest copy was lost with a log; `amalgam service move \
-                 --accept-data-loss` opens it with an outdated one",
+                "a newer copy of the service may have been lost with a log; `amalgam service move \
+                 --accept-data-loss` opens it with an outdated one if so",
             );
             self.give_up(cx);
         } else if !copy.candidates.contains(&host) && !is_heir {
@@ -372,10 +373,8 @@ impl Candidate {
 
     /// The copy after the one with this number is in no log any more. Only the operator can give that up.
     fn begin_empty(&mut self, cx: &mut Context, epoch: Epoch, number: u64) {
-        let service = service_of(cx, &self.server).filter(|it| {
-            let has_lost_more = |&host| cx.replicas.was_refounded_since(host, it.given_up_at);
-            it.given_up_after >= Some(number) && !it.hosts.iter().any(has_lost_more)
-        });
+        let service = service_of(cx, &self.server)
+            .filter(|it| it.given_up_after >= Some(number) && !may_have_lost_a_copy(cx, it));
         let Some(service) = service.filter(|it| it.candidates.contains(&cx.config.host)).cloned()
         else {
             self.setback = Some(OPENS_EMPTY);
@@ -593,6 +592,12 @@ impl Candidate {
             _ => None,
         }
     }
+}
+
+/// Whether the last resort has founded the log of one of its hosts anew, since the operator last accepted a loss. Such
+/// a host answers like one that never had a later copy.
+fn may_have_lost_a_copy(cx: &Context, service: &Service) -> bool {
+    service.hosts.iter().any(|&host| cx.replicas.was_refounded_since(host, service.given_up_at))
 }
 
 /// The number of a copy that continues no other. After a loss it leaps, since a removed host, which no claim asks, may

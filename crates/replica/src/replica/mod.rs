@@ -55,7 +55,7 @@ use self::{
 };
 pub use self::{
     event::{Event, Standing, Ticket},
-    group::{census_panel, last_resort_epoch},
+    group::{census_panel, last_resort_epoch, was_refounded_since},
     inspect::Examined,
     operator::Report,
     quorums::{Quorums, quorum},

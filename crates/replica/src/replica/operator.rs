@@ -240,8 +240,7 @@ impl Replicas {
 
     /// Whether the last resort has founded a group anew after the map had so many changes.
     pub fn was_refounded_since(&self, group: HostId, changes: u64) -> bool {
-        let epoch = self.roster(group).map_or(0, |it| super::last_resort_epoch(&it));
-        epoch / super::group::EPOCHS_PER_CHANGE > changes
+        self.roster(group).is_some_and(|it| super::was_refounded_since(&it, changes))
     }
 
     /// Whether the birth host's log has begun a new generation since, other than by its latest last resort. That skips

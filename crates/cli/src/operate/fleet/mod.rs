@@ -86,13 +86,14 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
             let survey = fleet.survey();
             let unsettled = survey.hosts.iter().filter(|it| it.unsettled);
             let unsettled = String::from_iter(unsettled.map(|it| settling_advice(it.host)));
+            let advice = unsettled + &doubt_advice(fleet);
             match survey {
                 Survey { problems, .. } if !problems.is_empty() => {
-                    not_done(problems.join("\n") + &unsettled)
+                    not_done(problems.join("\n") + &advice)
                 }
                 // This is no reason to hold up a rolling restart.
-                _ if !unsettled.is_empty() => {
-                    done(format!("Any one host may be stopped.{unsettled}"))
+                _ if !advice.is_empty() => {
+                    done(format!("Any one host may be stopped.{advice}"))
                 }
                 _ if fleet.is_growing() => done(
                     "Any one host may be stopped, but not every log has six replicas yet. Run \
@@ -414,6 +415,17 @@ fn refound(fleet: &mut Fleet, host: HostId, from: Option<HostId>, is_sure: bool)
     let members = list(&members);
     let advice = stalled_advice(fleet).map(|it| format!("\n{it}")).unwrap_or_default();
     Ok(done(format!(
-        "The log of host {host} is on {members} again. Host {survivor} has logged this:\n{lost}{advice}"
+        "The log of host {host} is on {members} again. Host {survivor} has logged this:\n{lost}{advice}{}",
+        doubt_advice(fleet)
     )))
+}
+
+fn doubt_advice(fleet: &Fleet) -> String {
+    let advice = |name| {
+        format!(
+            "\nThe newest copy of the service {name} may have been in a log that was founded anew. It neither \
+             opens nor fails over until you run `amalgam service move {name} --to HOST --accept-data-loss`."
+        )
+    };
+    fleet.services_in_doubt().into_iter().map(advice).collect()
 }
