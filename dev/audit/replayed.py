@@ -73,7 +73,8 @@ def play(binary, scenario, seed, directory):
     if not trace.header.keys() & {"fleet_changes", "settings"}:
         return trace.lines(), replay(binary, trace.lines(), directory, *options)
     fleet, hosts, orders = directory / "fleet", len(trace.hosts), []
-    subprocess.run([binary, "init", "--dir", fleet, "--hosts", str(hosts), "--replicas", replicas(trace.header)], check=True, capture_output=True)
+    init = "init" if replicas(trace.header) in ("4", "6") else "init-old-size"
+    subprocess.run([binary, init, "--dir", fleet, "--hosts", str(hosts), "--replicas", replicas(trace.header)], check=True, capture_output=True)
     for config in fleet.glob("host-*/amalgam.toml"):
         config.write_text(config.read_text() + trace.header.get("settings", ""))
     if "settings" in trace.header:

@@ -18,7 +18,7 @@ use amalgam_lab::faults::run_rigged_daemon;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 use self::{
-    local::{demo, freight, orders, up},
+    local::{demo, freight, old_size, orders, up},
     measure::{bare, bench, cells, chaos, check, compare, failover, merge, replay, takeover},
 };
 
@@ -32,6 +32,7 @@ enum Command {
     OrdersBilling(orders::Billing),
     Up(up::Up),
     Down(up::Down),
+    InitOldSize(old_size::Args),
     Replay(replay::Args),
     Bench(Box<bench::Args>),
     Bare(bare::Args),
@@ -64,6 +65,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::OrdersBilling(args) => orders::bill(args),
         Command::Up(args) => up::up(args),
         Command::Down(args) => up::down(args),
+        Command::InitOldSize(args) => old_size::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Bare(args) => bare::run(args),

@@ -24,6 +24,7 @@ pub const COMMANDS: &[(&str, Option<&str>)] = &[
     ("orders-billing", None),
     ("up", Some("Start a local cluster in the background, with the Tidewater Freight services")),
     ("down", Some("Stop the local cluster; its data stays")),
+    ("init-old-size", None),
     ("replay", Some("Run a trace on a new local cluster, with its faults, and record the history")),
     ("bench", Some("Measure the standard mix on a new local cluster, and check every answer")),
     (

@@ -74,7 +74,10 @@ fn commands_do_their_work_and_keep_their_exit_codes_when_nobody_reads_their_outp
     let expected = [
         ("--help", Some(0)),
         ("completions bash", Some(0)),
-        ("init --dir fleet --hosts 1 --replicas 1", Some(0)),
+        (
+            "init --dir fleet --hosts 1 --replicas 1 --set machines_are_never_rolled_back=true",
+            Some(0),
+        ),
         ("sim --runs 1", Some(0)),
         ("up --hosts 1", Some(0)),
         ("up", Some(1)),

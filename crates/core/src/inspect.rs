@@ -254,6 +254,9 @@ impl Inspector {
             protocol: Some(PEER_VERSION),
             active_protocol: Some(cx.config.placement.protocol()),
             vm_generation: self.vm_generation,
+            machines_are_never_rolled_back: Some(
+                cx.config.placement.machines_are_never_rolled_back(),
+            ),
             is_unconfirmed: (cx.replicas.confirmed() < self.confirmation).then_some(true),
             ..Summary::default()
         };

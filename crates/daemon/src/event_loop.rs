@@ -31,11 +31,12 @@ use crate::{
     poller::{Source, Turn},
     privacy,
     sessions::{Sessions, claim_socket},
+    small_fleet::SmallFleet,
     steward::{Parts, Steward},
     stop::Stop,
     supervisor::Supervisor,
     telemetry::traces::Exporter,
-    upgrade,
+    upgrade, waiting_room,
 };
 
 /// A dial is soon given up and made again, so that a link is back soon after a cut has healed.
@@ -74,7 +75,7 @@ pub fn run_with<S: Storage + Clone + Send + 'static>(
 }
 
 fn serve<S: Storage + Clone + Send + 'static>(
-    config: HostConfig,
+    mut config: HostConfig,
     open: impl FnOnce(Files) -> (S, Option<Files>),
     tap: Box<dyn Tap>,
 ) -> Result<()> {
@@ -84,7 +85,7 @@ fn serve<S: Storage + Clone + Send + 'static>(
     }
     let mut turn = Turn::new()?;
     let mut stop = Stop::listen(&turn.poller)?;
-    let log = config.log.display();
+    let log = config.log.display().to_string();
     let mut files = Files::open(&config.log).with_context(|| format!("cannot open {log}"))?;
     privacy::enforce(&config)?;
     let lock = disk::lock(&config.log)?;
@@ -93,6 +94,12 @@ fn serve<S: Storage + Clone + Send + 'static>(
     let files_max = make_room_for_files(&lock)?;
 
     let format = format_of(&mut files)?;
+    if let Some(mut fleet) = SmallFleet::of(&mut config)? {
+        let links = Links::listen(fleet.config(), DIAL_TIME_UPGRADING, Box::new(()), &turn.poller)?;
+        if !waiting_room::wait(&mut fleet, links, &mut turn, &mut stop)? {
+            return Ok(());
+        }
+    }
     if format < Some(FORMAT) && !config.cluster.can_roll() {
         config.ensure_log_is_usable().with_context(|| format!("cannot start from {log}"))?;
         let links = Links::listen(&config, DIAL_TIME_UPGRADING, Box::new(()), &turn.poller)?;

@@ -28,6 +28,7 @@ mod probe;
 mod quarantine;
 mod sessions;
 pub mod setup;
+mod small_fleet;
 mod socket_path;
 mod steward;
 mod stop;
@@ -35,8 +36,12 @@ mod stream;
 mod supervisor;
 mod telemetry;
 mod upgrade;
+mod waiting_room;
 
-pub use config::{Address, Authorities, Cluster, HostConfig, Member, Settings, changes_file};
+pub use config::{
+    Address, Authorities, Cluster, HostConfig, Member, NEVER_ROLLED_BACK, Settings, changes_file,
+    rollback_risk,
+};
 pub use disk::Files;
 pub use event_loop::{Superseded, run, run_with};
 pub use examine::Finding;

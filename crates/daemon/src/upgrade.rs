@@ -21,25 +21,21 @@ use amalgam_wire::{
     fleet::{Action, Answer, Order, Readiness},
 };
 use anyhow::{Context, Result};
-use mio::Events;
 
 use crate::{
     HostConfig,
-    clock::{Clock, Wait},
     kinship::Kinship,
     links::{Links, Mail},
-    poller::{Source, Turn},
+    poller::Turn,
     stop::Stop,
-    supervisor,
+    waiting_room::{self, Waiter},
 };
 
 // A converted log must keep out every release that cannot share a fleet with this one.
 const _: () = assert!(FORMAT == amalgam_wire::PEER_VERSION_MIN);
 
-const ASK_INTERVAL: Duration = Duration::from_millis(200);
 /// An answer counts for this long. Its host may have gone back to the earlier build since.
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
-const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const HOSTS_NAMED_MAX: usize = 16;
 
 /// What a daemon knows of the others while it waits.
@@ -114,11 +110,30 @@ impl Upgrade {
     }
 }
 
+impl Waiter for Upgrade {
+    fn read_mail(&mut self, links: &mut Links, turn: &mut Turn) {
+        for mail in std::mem::take(&mut links.mail) {
+            self.handle(mail, links, turn.now);
+        }
+    }
+
+    fn ask(&self, links: &mut Links, now: Time) {
+        let is_stale = |at: &Option<Time>| at.is_none_or(|at| now.since(at) > ANSWER_LIFE / 2);
+        for (&peer, _) in self.peers.iter().filter(|(_, at)| is_stale(at)) {
+            links.gossip(peer, self.readiness(true));
+        }
+    }
+
+    fn obstacle(&self, now: Time) -> Option<String> {
+        (!self.missing(now).is_empty()).then(|| self.standing(now))
+    }
+}
+
 /// Returns true once the log may be converted, or false if the daemon is told to stop first.
 pub fn wait_for_fleet(
     config: &HostConfig,
     format: Option<u32>,
-    mut links: Links,
+    links: Links,
     turn: &mut Turn,
     stop: &mut Stop,
 ) -> Result<bool> {
@@ -126,47 +141,11 @@ pub fn wait_for_fleet(
     let peers = peers.map(|host| (host, None)).collect();
     let mut upgrade =
         Upgrade { format, peers, has_fleet_moved_on: false, kinship: Kinship::read(config)? };
-    let (mut clock, mut events) = (Clock::new(&turn.poller)?, Events::with_capacity(1024));
-    let (mut ask_at, mut warn_at) = (clock.now(), clock.now());
-    loop {
-        turn.now = clock.now();
-        for event in &events {
-            match event.token().into() {
-                Source::Signal => stop.on_signal(turn.now)?,
-                Source::LinkListener => links.accept(turn)?,
-                Source::Connection(id) => links.on_ready(id, event, turn),
-                Source::Wake | Source::SessionListener | Source::Session(_) => {}
-            }
-        }
-        for mail in std::mem::take(&mut links.mail) {
-            upgrade.handle(mail, &mut links, turn.now);
-        }
-        if ask_at <= turn.now {
-            ask_at = turn.now + ASK_INTERVAL;
-            let is_stale =
-                |at: &Option<Time>| at.is_none_or(|at| turn.now.since(at) > ANSWER_LIFE / 2);
-            for (&peer, _) in upgrade.peers.iter().filter(|(_, at)| is_stale(at)) {
-                links.gossip(peer, upgrade.readiness(true));
-            }
-        }
-        links.flush(turn);
-        // There is no core to hear them yet.
-        turn.inputs.clear();
-        if stop.deadline.is_some() {
-            return Ok(false);
-        } else if upgrade.missing(turn.now).is_empty() {
-            let log = config.log.display();
-            upgrade.kinship.check().with_context(|| format!("cannot start from {log}"))?;
-            format.inspect(|it| tracing::warn!("converts its log from format {it} to {FORMAT}"));
-            return Ok(true);
-        } else if warn_at <= turn.now {
-            warn_at = turn.now + WARNING_INTERVAL;
-            let standing = upgrade.standing(turn.now);
-            tracing::warn!("{standing}");
-            supervisor::say(&standing);
-        }
-        let due = links.wake_at().map_or(ask_at, |at| at.min(ask_at));
-        let is_due = clock.wake_by(due)? == Wait::Over;
-        turn.poller.wait(&mut events, is_due.then_some(Duration::ZERO))?;
+    if !waiting_room::wait(&mut upgrade, links, turn, stop)? {
+        return Ok(false);
     }
+    let log = config.log.display();
+    upgrade.kinship.check().with_context(|| format!("cannot start from {log}"))?;
+    format.inspect(|it| tracing::warn!("converts its log from format {it} to {FORMAT}"));
+    Ok(true)
 }

@@ -24,6 +24,7 @@ mod reopening;
 mod sealing;
 mod service_views;
 mod services;
+mod settings;
 mod shutting_out;
 mod survey;
 mod upgrade;
@@ -90,6 +91,8 @@ pub struct Fleet {
     shut_out: BTreeSet<HostId>,
     /// See [`Order::is_mending`].
     is_mending: bool,
+    /// See [`Order::is_configuring`].
+    is_configuring: bool,
     /// See [`Order::claimed_slot`]. It lasts for one round.
     claimed_slot: Option<u64>,
     deadline: Instant,
@@ -123,6 +126,7 @@ impl Fleet {
             said_to_be_off: BTreeSet::new(),
             shut_out: BTreeSet::new(),
             is_mending: false,
+            is_configuring: false,
             claimed_slot: None,
             deadline: Instant::now() + patience,
             narrate: Box::new(narrate),
@@ -226,6 +230,7 @@ impl Fleet {
                     action,
                     epochs,
                     is_mending,
+                    is_configuring: Some(self.is_configuring),
                     claimed_slot: self.claimed_slot,
                     ..Order::default()
                 };

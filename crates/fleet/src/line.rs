@@ -67,9 +67,15 @@ pub fn ask(
     let address = &cluster.hosts[host as usize].address;
     let (mut line, facts, generation) = connect(cluster, credentials, host)?;
     let mut exchange = |order| granted(exchange(&mut line, order), address);
-    let Order { epochs, is_mending, claimed_slot, .. } = order;
-    let plain =
-        Order { held: cluster.held(), epochs, is_mending, claimed_slot, ..Order::default() };
+    let Order { epochs, is_mending, is_configuring, claimed_slot, .. } = order;
+    let plain = Order {
+        held: cluster.held(),
+        epochs,
+        is_mending,
+        is_configuring,
+        claimed_slot,
+        ..Order::default()
+    };
     let mut answer = exchange(plain.clone())?;
     let lacking = |it: &Answer| {
         cluster.beyond(&Held { names: [&it.held.names[..], &withheld.names].concat() })

@@ -33,6 +33,8 @@ pub struct Survey {
     pub misplaced: usize,
     /// Some log has four or five replicas, and `amalgam fleet grow` could give it six.
     pub can_grow: bool,
+    /// The setting of the whole fleet.
+    pub machines_are_never_rolled_back: bool,
     /// The settings that are not the same on all hosts that answer.
     pub differences: Vec<Difference>,
     /// In plain words. While there is none, any one host may be stopped.
@@ -161,6 +163,7 @@ impl Fleet {
             hosts,
             groups,
             misplaced: self.misplaced(),
+            machines_are_never_rolled_back: self.cluster.machines_are_never_rolled_back(),
             can_grow: self.can_grow(),
             differences: self.differences(),
             problems,

@@ -16,6 +16,7 @@ pub struct Placement {
     changes: u64,
     protocol: u32,
     log_format: u32,
+    machines_are_never_rolled_back: bool,
     services: Arc<[Service]>,
     proposed_standbys: Arc<[(HostId, String)]>,
     descent: Option<Descent>,
@@ -105,6 +106,7 @@ impl Placement {
             changes: 0,
             protocol: amalgam_wire::PEER_VERSION,
             log_format: amalgam_log::FORMAT,
+            machines_are_never_rolled_back: false,
             services: Arc::default(),
             proposed_standbys: Arc::default(),
             descent: None,
@@ -167,6 +169,22 @@ impl Placement {
     /// That format. A host reads it when it starts.
     pub fn log_format(&self) -> u32 {
         self.log_format
+    }
+
+    /// The same, with or without [the operator's word on rollbacks](Self::machines_are_never_rolled_back).
+    pub fn with_machines_are_never_rolled_back(self, is_said: bool) -> Self {
+        Self { machines_are_never_rolled_back: is_said, ..self }
+    }
+
+    /// The operator's word that no machine of the fleet is reverted with its memory or cloned while it runs, and that a
+    /// replaced machine is really off. It may change while a host runs, and hosts hear of that at different moments.
+    ///
+    /// It gains the right to run with fewer than four replicas, where one such machine can lose a commit. It gains no
+    /// speed. It is off because a false word loses commits, and nobody notices. Turn it on for bare metal, or where
+    /// nobody can snapshot a machine's memory, if there are too few machines for four replicas. See
+    /// `journal/never-rolled-back.md`.
+    pub fn machines_are_never_rolled_back(&self) -> bool {
+        self.machines_are_never_rolled_back
     }
 
     /// The same, with or without a removed host whose servers may have left transactions prepared elsewhere.

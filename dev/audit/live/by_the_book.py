@@ -276,7 +276,7 @@ def mistakes_are_refused(seed):
         done = await cluster.amalgam("init", "--dir", crowded, "--hosts", 4, "--replicas", 4, "--machines", "127.0.0.1,127.0.0.2")
         cluster.expect("whether init makes four replicas on two machines", [False] * 2, [done.returncode == 0, crowded.exists()])
 
-        await cluster.amalgam("init", "--dir", cluster.root / "other", "--hosts", 1, "--replicas", 1)
+        await cluster.amalgam("init", "--dir", cluster.root / "other", "--hosts", 1, "--replicas", 1, "--set", "machines_are_never_rolled_back=true")
         config = cluster.root / "other/host-0/amalgam.toml"
         sound = config.read_text()
         for mistake in ("patients_ms = 100", "patience_ms = 0"):

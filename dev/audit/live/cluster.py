@@ -145,8 +145,9 @@ class Cluster:
 
     async def found(self):
         founders = self.header.get("founders", self.header["hosts"])
-        replicas = ["--replicas", self.header.get("replicas", min(4, founders))]
-        await self.amalgam("init", "--dir", self.root / "fleet", "--hosts", founders, *replicas)
+        replicas = self.header.get("replicas", min(4, founders))
+        init = "init" if replicas in (4, 6) else "init-old-size"
+        await self.amalgam(init, "--dir", self.root / "fleet", "--hosts", founders, "--replicas", replicas)
         if any(service.get("tower") for service in self.services):
             self.rust_owners = subprocess.Popen([self.tower_cells, self.root, json.dumps(self.services)])
         await asyncio.gather(*map(self.boot, range(founders)))

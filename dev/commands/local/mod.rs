@@ -2,5 +2,6 @@
 
 pub mod demo;
 pub mod freight;
+pub mod old_size;
 pub mod orders;
 pub mod up;

@@ -13,7 +13,10 @@ use std::{
 };
 
 use amalgam_cli::{DEFAULT_DIRECTORY, count, explain_replicas};
-use amalgam_daemon::{Cluster, Finding, HostConfig, setup::Layout};
+use amalgam_daemon::{
+    Cluster, Finding, HostConfig,
+    setup::{self, Assignment, Choices, Layout},
+};
 use amalgam_lab::cluster::{Hosts, LocalCluster, Spec, amalgam_binary};
 use anyhow::{Context, Result, ensure};
 use nix::{
@@ -32,6 +35,9 @@ pub struct Up {
     /// Replicas of each log of a new cluster [default: 6, or at most 4 with fewer hosts]
     #[arg(long)]
     replicas: Option<u32>,
+    /// A setting of a new cluster, as for `init`. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Assignment>,
     /// The cluster's directory. A cluster that is there already goes on with its data
     #[arg(long, default_value = DEFAULT_DIRECTORY)]
     dir: PathBuf,
@@ -121,7 +127,9 @@ fn claim(directory: &Path) -> Result<File> {
 fn spec(args: &Up) -> Result<Spec> {
     let hosts = Hosts::New { count: args.hosts.unwrap_or(HOSTS_DEFAULT), replicas: args.replicas };
     let mut spec = Spec { hosts, ..Spec::new(amalgam_binary()?, &args.dir, 0) };
-    let cluster_file = Layout(args.dir.clone()).cluster_file();
+    spec.assignments.clone_from(&args.set);
+    let layout = Layout(args.dir.clone());
+    let cluster_file = layout.cluster_file();
     if cluster_file.exists() {
         let cluster = Cluster::load(&cluster_file)?;
         let replicas = cluster.hosts[0].guardians.len() as u32 + 1;
@@ -139,14 +147,38 @@ fn spec(args: &Up) -> Result<Spec> {
             args.dir.display(),
             count(hosts, "host")
         );
-        let config = Layout(args.dir.clone()).config(present[0]);
+        let config = layout.config(present[0]);
+        settle_settings(&layout, &HostConfig::load(&config)?, &args.set)?;
         spec.hosts = Hosts::Existing(present);
         // The services of a restored cluster may have the examples' names.
         if cluster.placement().descent().is_some() && !has_run_the_examples(&config)? {
             return Ok(spec);
         }
+    } else {
+        args.replicas.map_or(Ok(()), setup::ensure_offered)?;
     }
     Ok(freight::SERVICES.iter().fold(spec, |spec, name| spec.service(name, ["freight", name])))
+}
+
+/// A cluster that exists keeps its settings. But a small trial of an earlier release gets the word on rollbacks.
+fn settle_settings(layout: &Layout, config: &HostConfig, wanted: &[Assignment]) -> Result<()> {
+    let mut choices = Choices::of(config);
+    let lack = config.cluster.lack_of_word(choices.vmclock.is_some());
+    if lack.is_some() {
+        choices.machines_are_never_rolled_back = Some(true);
+    }
+    ensure!(
+        choices.clone().with(wanted)? == choices,
+        "the cluster in {} has other settings. Leave --set out, and edit each host's amalgam.toml \
+         or run `amalgam fleet set`",
+        layout.0.display()
+    );
+    let Some(risk) = lack else { return Ok(()) };
+    ensure!(
+        config.cluster.hosts.iter().all(|it| it.address.ip().is_some_and(|ip| ip.is_loopback())),
+        "this is no local trial, and {risk}. Start its daemons, and see `amalgam fleet set`"
+    );
+    setup::rule_rollbacks_out(layout)
 }
 
 fn has_run_the_examples(config: &Path) -> Result<bool> {

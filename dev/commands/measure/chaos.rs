@@ -6,7 +6,7 @@ use std::{
     process::ExitCode,
 };
 
-use amalgam_daemon::setup::replicas_default;
+use amalgam_daemon::setup::{Assignment, replicas_default};
 use amalgam_lab::{
     bench, chaos,
     check::check,
@@ -27,6 +27,9 @@ pub struct Args {
     /// Replicas of each host's log [default: 6, or at most 4 with fewer hosts]
     #[arg(long)]
     replicas: Option<u32>,
+    /// A setting of the cluster, as for `init`. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Assignment>,
     /// A failure leaves its trace, history and logs in a new directory inside this one
     /// [default: amalgam-chaos among the temporary files]
     #[arg(long, value_name = "DIR")]
@@ -36,7 +39,7 @@ pub struct Args {
     keep: bool,
 }
 
-pub fn run(Args { mut workload, counters, replicas, data, keep }: Args) -> Result<ExitCode> {
+pub fn run(Args { mut workload, counters, replicas, set, data, keep }: Args) -> Result<ExitCode> {
     workload.counters = counters;
     if workload.waits > 0 || workload.cycles > 0 {
         // They need service 0 on every host.
@@ -50,6 +53,7 @@ pub fn run(Args { mut workload, counters, replicas, data, keep }: Args) -> Resul
     let options = Options {
         data,
         replicas: Some(replicas),
+        set,
         spare_last_copies: true,
         progress: true,
         ..Options::default()

@@ -1,7 +1,8 @@
-//! The lines of `amalgam status` that say which release each host runs, and on what kind of machine.
+//! The lines of `amalgam status` that say which release each host runs, on what kind of machine, and with which word on rollbacks.
 
 use std::collections::BTreeMap;
 
+use amalgam_daemon::NEVER_ROLLED_BACK;
 use amalgam_wire::inspect::Summary;
 
 use super::survey::Survey;
@@ -21,6 +22,13 @@ pub fn vm_generations(survey: &Survey) -> String {
     lines("VMs", survey, |it| match it.vm_generation {
         Some(_) => "a VM generation shows".into(),
         None => "no VM generation shows".into(),
+    })
+}
+
+pub fn fleet_settings(survey: &Survey) -> String {
+    lines("Setting", survey, |it| match it.machines_are_never_rolled_back {
+        Some(word) => format!("{NEVER_ROLLED_BACK} = {word}"),
+        None => format!("{NEVER_ROLLED_BACK} is unknown to the release"),
     })
 }
 

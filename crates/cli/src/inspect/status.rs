@@ -156,6 +156,7 @@ impl<'a> Status<'a> {
         writeln!(out, "Work:\t{all} branches, {doubts} in doubt, {waits} waits for locks")?;
         out += &machines::versions(survey);
         out += &machines::vm_generations(survey);
+        out += &machines::fleet_settings(survey);
         out.extend(survey.doubt_of_itself().map(|doubt| doubt + "\n"));
         Ok(out)
     }

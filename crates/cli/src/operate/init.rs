@@ -8,8 +8,8 @@ use std::{
 };
 
 use amalgam_daemon::{
-    Address, Settings,
-    setup::{self, Layout, REPLICAS_SAFE, Site},
+    Address, Cluster, NEVER_ROLLED_BACK,
+    setup::{self, Assignment, Choices, Layout, REPLICAS_SAFE, Site},
 };
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
@@ -41,9 +41,13 @@ pub struct Args {
     /// The numbers of hosts that are too flaky to guard the logs of others
     #[arg(long, value_delimiter = ',')]
     edge: Vec<usize>,
-    /// Copies of each host's log [default: 6, or 4 with fewer than six failure domains]
+    /// Copies of each host's log: 6, 4, 3 or 1 [default: 6, or 4 with fewer than six failure domains]
     #[arg(long)]
     replicas: Option<u32>,
+    /// A key of [settings] for every host, or vmclock, or machines_are_never_rolled_back, which fewer
+    /// than four replicas need. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Assignment>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -65,18 +69,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for host in args.edge {
         sites.get_mut(host).with_context(|| format!("there is no host {host}"))?.edge = true;
     }
-    if args.replicas.is_none() {
-        ensure_room_for_default(&sites)?;
-    }
+    args.replicas.map_or_else(|| ensure_room_for_default(&sites), setup::ensure_offered)?;
+    let choices = Choices::default().with(&args.set)?;
     let layout = Layout(args.dir);
     let ready = AtomicU32::new(0);
-    let cluster =
-        setup::init_counting(&layout, &sites, args.replicas, &Settings::default(), || {
-            let ready = ready.fetch_add(1, Relaxed) + 1;
-            if ready.is_multiple_of(PROGRESS_HOSTS) {
-                eprintln!("prepared {ready} of {hosts} hosts");
-            }
-        })?;
+    let cluster = setup::init_counting(&layout, &sites, args.replicas, &choices, || {
+        let ready = ready.fetch_add(1, Relaxed) + 1;
+        if ready.is_multiple_of(PROGRESS_HOSTS) {
+            eprintln!("prepared {ready} of {hosts} hosts");
+        }
+    })?;
     let replicas = cluster.hosts[0].guardians.len() as u32 + 1;
     if args.json {
         let hosts =
@@ -106,6 +108,7 @@ pub(super) fn host_as_json(layout: &Layout, host: u32, address: &Address) -> Val
 /// Fewer than four replicas give up a promise, so the user must ask for them.
 fn ensure_room_for_default(sites: &[Site]) -> Result<()> {
     let room = setup::room_for_replicas(sites);
+    let fewer = setup::replicas_default(room);
     let more = match REPLICAS_SAFE.saturating_sub(room) {
         1 => "a fourth machine".into(),
         lacking => format!("{lacking} more machines"),
@@ -114,10 +117,27 @@ fn ensure_room_for_default(sites: &[Site]) -> Result<()> {
         room == 0 || room >= REPLICAS_SAFE,
         "cannot place {REPLICAS_SAFE} replicas of each log: each needs a failure domain of its \
          own that is not at the edge, and there is room for {room}. Either add {more}, which may be \
-         small and only guard, with no service. Or say --replicas {room}: {}",
-        setup::what_replicas_buy(room)
+         small and only guard, with no service. Or say --replicas {fewer} --set \
+         {NEVER_ROLLED_BACK}=true, if no machine is ever reverted with its memory or cloned: {}",
+        setup::what_replicas_buy(fewer)
     );
     Ok(())
+}
+
+/// Parses the `KEY=VALUE` of a command that takes only the setting of the whole fleet.
+pub(super) fn word_on_rollbacks(text: &str) -> Result<bool> {
+    text.parse::<Assignment>()?.word_on_rollbacks()
+}
+
+/// Says what the replicas of a cluster that has begun with another's data survive, and what its hosts will wait for.
+pub(super) fn explain_descendant(cluster: &Cluster) -> String {
+    let word = cluster.lack_of_word(false).map(|risk| {
+        format!(
+            "\nIts hosts will wait for your word, since {risk}. If that is so, start them and run \
+             `amalgam fleet set {NEVER_ROLLED_BACK}=true`."
+        )
+    });
+    explain_replicas(cluster.first_replicas()) + &word.unwrap_or_default()
 }
 
 /// Says what so many replicas survive.

@@ -11,7 +11,7 @@ use amalgam_wire::HostId;
 use anyhow::Result;
 use serde_json::{Value, json};
 
-use super::init::{PORT_DEFAULT, check_machines, explain_replicas, host_as_json, machine_sites};
+use super::init::{PORT_DEFAULT, check_machines, explain_descendant, host_as_json, machine_sites};
 use crate::text::{self, count};
 
 #[derive(clap::Args)]
@@ -34,6 +34,9 @@ pub struct Args {
     /// Copies of each host's log [default: as before, or 4 if too few machines are left for that]
     #[arg(long)]
     replicas: Option<u32>,
+    /// machines_are_never_rolled_back=true, which fewer than four replicas need, or =false [default: as before]
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = crate::operate::init::word_on_rollbacks)]
+    word_on_rollbacks: Option<bool>,
     /// Has a host-N.toml for hosts whose amalgam.toml is not left, as `configs` in the old operator's
     /// directory does
     #[arg(long, value_name = "DIR")]
@@ -59,8 +62,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         move_to(&mut sites, moved);
     }
-    let replicas = args.replicas.unwrap_or(replicas_default(remains.replicas(), &sites));
-    let cluster = remains.place(&sites, replicas)?;
+    let replicas = choose_replicas(args.replicas, remains.replicas(), &sites)?;
+    let cluster = remains.place(&sites, replicas, args.word_on_rollbacks)?;
+    let explanation = explain_descendant(&cluster);
     let logs = remains.logs();
     let mut lines = Vec::from_iter(logs.iter().map(|(host, log)| describe(*host, log.as_ref())));
     for (service, host) in remains.outdated_services() {
@@ -90,7 +94,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let hosts = remains.found(&args.into, cluster, args.configs.as_deref())?;
         let (layout, size) = (Layout(args.into), count(hosts.len() as u32, "host"));
         lines.push(format!("Made a new cluster of {size} in {}.", layout.0.display()));
-        lines.push(explain_replicas(replicas));
+        lines.push(explanation);
         for (host, config) in hosts {
             let address = &addresses[host as usize];
             lines.push(format!("{} is for {address}. {config}", layout.host(host).display()));
@@ -140,14 +144,15 @@ pub(super) fn how_to_start(layout: &Layout, sites: &[Site]) -> String {
     }
 }
 
-/// Fewer than four replicas give up a promise, so the user must ask for them.
-pub(super) fn replicas_default(before: u32, sites: &[Site]) -> u32 {
-    match setup::room_for_replicas(sites) {
-        room if room < before => {
+/// A cluster may keep any size that it had. Fewer than four replicas give up a promise, so the user must ask for them.
+pub(super) fn choose_replicas(wanted: Option<u32>, before: u32, sites: &[Site]) -> Result<u32> {
+    Ok(match (wanted, setup::room_for_replicas(sites)) {
+        (Some(wanted), _) if wanted != before => setup::ensure_offered(wanted).map(|()| wanted)?,
+        (None, room) if room < before => {
             setup::replicas_default(room).max(before.min(setup::REPLICAS_SAFE))
         }
         _ => before,
-    }
+    })
 }
 
 /// A host at the edge stays there. If machines are shared, the others are spread over all of them, since only they can guard.

@@ -132,7 +132,20 @@ fn a_dead_services_data_goes_only_when_an_admin_says_so() {
 fn files_that_others_could_use_are_closed_to_them_with_a_complaint() {
     let directory = tempfile::tempdir().unwrap();
     assert!(
-        amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0
+        amalgam(
+            directory.path(),
+            &[
+                "init",
+                "--hosts",
+                "1",
+                "--replicas",
+                "1",
+                "--set=machines_are_never_rolled_back=true",
+                "--dir",
+                "."
+            ]
+        )
+        .0
     );
     let path = |name| directory.path().join("host-0").join(name);
     let segment = fs::read_dir(path("log")).unwrap().next().unwrap().unwrap().path();
@@ -180,7 +193,11 @@ fn not_even_root_starts_from_the_files_of_a_third_user() {
 fn the_service_manager_hears_of_readiness_once_the_socket_answers_and_then_of_opening() {
     let directory = tempfile::tempdir().unwrap();
     assert!(
-        amalgam(directory.path(), &["init", "--hosts", "2", "--replicas", "2", "--dir", "."]).0
+        amalgam(
+            directory.path(),
+            &["init-old-size", "--hosts", "2", "--replicas", "2", "--dir", "."]
+        )
+        .0
     );
     let path = |name: &str| directory.path().join(name);
     let manager = UnixDatagram::bind(path("notify")).unwrap();
@@ -223,7 +240,20 @@ fn really_different_users_get_only_what_they_are_given() {
         fs::hard_link(binary, path(name)).or_else(|_| by_copy()).unwrap();
     }
     assert!(
-        amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0
+        amalgam(
+            directory.path(),
+            &[
+                "init",
+                "--hosts",
+                "1",
+                "--replicas",
+                "1",
+                "--set=machines_are_never_rolled_back=true",
+                "--dir",
+                "."
+            ]
+        )
+        .0
     );
     let policy = format!(
         "[access]\nclients = [\"@62000\"]\ninspectors = [\"{watcher}\"]\nadmins = [\"{admin}\"]\n\

@@ -116,7 +116,11 @@ fn a_second_daemon_on_a_directory_is_refused_and_leaves_the_first_alone() {
 fn a_wrong_config_is_refused_with_its_line() {
     let directory = tempfile::tempdir().unwrap();
     assert!(
-        amalgam(directory.path(), &["init", "--hosts", "2", "--replicas", "2", "--dir", "."]).0
+        amalgam(
+            directory.path(),
+            &["init-old-size", "--hosts", "2", "--replicas", "2", "--dir", "."]
+        )
+        .0
     );
     let cases = [
         ("amalgam.toml", "socket = \"socket\"", "sockett = 1", "line 5: unknown field `sockett`"),
@@ -137,9 +141,9 @@ fn a_wrong_config_is_refused_with_its_line() {
         ("amalgam.toml", "[settings]", "[settings]\npatience_ms = 1", "line 13: 1 is not between"),
         ("amalgam.toml", "\"host.pem\"", "\"../host-1/host.pem\"", "is not for host 0"),
         ("amalgam.toml", "\"host.key\"", "\"../host-1/host.key\"", "is not the key of"),
-        ("cluster.toml", "[\"host-0\"]", "[\"nobody\"]", "line 12: host-1 has an unknown guardian"),
-        ("cluster.toml", "[\"host-0\"]", "[\"host-1\"]", "line 12: host-1 has two replicas in"),
-        ("cluster.toml", ":2000", "/2000", "cluster.toml, line 7: invalid socket address"),
+        ("cluster.toml", "[\"host-0\"]", "[\"nobody\"]", "line 13: host-1 has an unknown guardian"),
+        ("cluster.toml", "[\"host-0\"]", "[\"host-1\"]", "line 13: host-1 has two replicas in"),
+        ("cluster.toml", ":2000", "/2000", "cluster.toml, line 8: invalid socket address"),
     ];
     for (file, right, wrong, complaint) in cases {
         let path = directory.path().join("host-0").join(file);

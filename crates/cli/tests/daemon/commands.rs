@@ -127,11 +127,20 @@ fn init_keeps_replicas_off_each_others_machines_or_says_why_it_cannot() {
     assert!(!succeeded);
     assert_says(said, "cannot place 4 replicas");
 
-    assert_says(init(&format!("{three_machines} --replicas 3 --edge 5")).1, "host-2 host-3");
+    assert_says(
+        init(&format!(
+            "{three_machines} --replicas 3 --set machines_are_never_rolled_back=true --edge 5"
+        ))
+        .1,
+        "host-2 host-3",
+    );
     let cluster = Cluster::load(&directory.path().join("fleet/cluster.toml")).unwrap();
     assert_eq!(cluster.hosts[3].address.to_string(), "10.0.0.2:7401");
     assert!(cluster.hosts.iter().all(|host| !host.guardians.contains(&"host-5".into())));
-    assert_says(init(&format!("{three_machines} --replicas 3")).1, "already holds a cluster");
+    assert_says(
+        init(&format!("{three_machines} --replicas 3 --set machines_are_never_rolled_back=true")).1,
+        "already holds a cluster",
+    );
 }
 
 #[test]
@@ -141,7 +150,7 @@ fn init_makes_fewer_than_four_replicas_only_when_it_is_asked_to() {
         ("--hosts 3", 3, "a fourth machine", three),
         ("--machines 127.0.0.2,127.0.0.3,127.0.0.4", 3, "a fourth machine", three),
         ("--hosts 4 --edge 3", 3, "a fourth machine", three),
-        ("--hosts 2", 2, "2 more machines", "commits only while its guardian is up"),
+        ("--hosts 2", 1, "2 more machines", "not a lost disk"),
         ("--hosts 1", 1, "3 more machines", "not a lost disk"),
     ] {
         let directory = tempfile::tempdir().unwrap();
@@ -152,6 +161,10 @@ fn init_makes_fewer_than_four_replicas_only_when_it_is_asked_to() {
             assert_says(&said, part);
         }
         let (succeeded, said) = init(format!("init {sites} --dir fleet --replicas {room}"));
+        assert!(!succeeded && !directory.path().join("fleet").exists(), "{sites}: {said}");
+        let word = "--set machines_are_never_rolled_back=true";
+        assert_says(said, word);
+        let (succeeded, said) = init(format!("init {sites} --dir fleet --replicas {room} {word}"));
         assert!(succeeded, "{sites}: {said}");
         assert_says(said, risk);
     }
@@ -178,8 +191,19 @@ fn two_owners_can_each_run_a_share_of_one_cluster() {
 fn init_overwrites_no_key_of_an_authority() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("authority.key"), "the only copy").unwrap();
-    let (_, said) =
-        amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]);
+    let (_, said) = amalgam(
+        directory.path(),
+        &[
+            "init",
+            "--hosts",
+            "1",
+            "--replicas",
+            "1",
+            "--set=machines_are_never_rolled_back=true",
+            "--dir",
+            ".",
+        ],
+    );
     assert_says(said, "may be the only key of another cluster");
 }
 
@@ -192,7 +216,9 @@ fn init_takes_a_port_without_machines_and_refuses_machines_that_cannot_work() {
         ("10.0.0.2,::ffff:10.0.0.2", "listed twice"),
         ("10.0.0.1:7400,10.0.0.2", "no DNS name or IP address"),
     ] {
-        let (succeeded, said) = init(&format!("init --dir . --replicas 2 --machines {machines}"));
+        let (succeeded, said) = init(&format!(
+            "init --dir . --replicas 1 --set machines_are_never_rolled_back=true --machines {machines}"
+        ));
         assert!(!succeeded, "{machines}");
         assert_says(said, why);
     }

@@ -484,8 +484,8 @@ fn files_of_another_cluster_or_a_later_build_are_refused() {
     let directory = tempfile::tempdir().unwrap();
     let run = |args: &str| amalgam(directory.path(), &args.split(' ').collect::<Vec<_>>()).1;
     let path = |file: &str| directory.path().join(file);
-    run("init --hosts 1 --replicas 1 --dir a");
-    run("init --hosts 1 --replicas 1 --dir b");
+    run("init --hosts 1 --replicas 1 --set machines_are_never_rolled_back=true --dir a");
+    run("init --hosts 1 --replicas 1 --set machines_are_never_rolled_back=true --dir b");
     fs::remove_dir_all(path("a/host-0/log")).unwrap();
     fs::rename(path("b/host-0/log"), path("a/host-0/log")).unwrap();
     assert_says(run("daemon a/host-0/amalgam.toml"), "belongs to the cluster");

@@ -23,7 +23,20 @@ impl Lone {
     fn new(edit_config: impl FnOnce(String) -> String) -> Self {
         let lone = Self(tempfile::tempdir().unwrap());
         assert!(
-            amalgam(lone.0.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0
+            amalgam(
+                lone.0.path(),
+                &[
+                    "init",
+                    "--hosts",
+                    "1",
+                    "--replicas",
+                    "1",
+                    "--set=machines_are_never_rolled_back=true",
+                    "--dir",
+                    "."
+                ]
+            )
+            .0
         );
         let config = lone.path("amalgam.toml");
         fs::write(&config, edit_config(fs::read_to_string(&config).unwrap())).unwrap();
@@ -200,7 +213,22 @@ fn a_service_manager_that_does_not_read_holds_no_daemon_up() {
 
     let directory = tempfile::tempdir().unwrap();
     let (directory, path) = (directory.path(), directory.path().join("notify"));
-    assert!(amalgam(directory, &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0);
+    assert!(
+        amalgam(
+            directory,
+            &[
+                "init",
+                "--hosts",
+                "1",
+                "--replicas",
+                "1",
+                "--set=machines_are_never_rolled_back=true",
+                "--dir",
+                "."
+            ]
+        )
+        .0
+    );
     let _manager = UnixDatagram::bind(&path).unwrap();
     let send = || {
         let sender = UnixDatagram::unbound()?;

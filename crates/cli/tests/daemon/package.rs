@@ -29,7 +29,20 @@ fn install(directory: &Path) -> (bool, String) {
 fn one_host() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     assert!(
-        amalgam(directory.path(), &["init", "--hosts", "1", "--replicas", "1", "--dir", "."]).0
+        amalgam(
+            directory.path(),
+            &[
+                "init",
+                "--hosts",
+                "1",
+                "--replicas",
+                "1",
+                "--set=machines_are_never_rolled_back=true",
+                "--dir",
+                "."
+            ]
+        )
+        .0
     );
     directory
 }
@@ -135,7 +148,7 @@ fn a_pod_serves_its_probes_whatever_address_its_config_had_for_metrics() {
 fn log_verify_checks_the_log_of_the_socket_that_it_is_given() {
     let directory = one_host();
     let run = |line: &str| amalgam(directory.path(), &Vec::from_iter(line.split(' '))).1;
-    run("init --hosts 1 --replicas 1");
+    run("init --hosts 1 --replicas 1 --set machines_are_never_rolled_back=true");
     assert!(run("log verify --host 0 --socket host-0/socket").starts_with("host-0/log is sound"));
     assert_says(run("log verify --host 0 --socket elsewhere"), "found no config that names");
 }

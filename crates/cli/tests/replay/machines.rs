@@ -23,7 +23,8 @@ const START_SECONDS: u64 = 10;
 
 /// Makes a cluster in `c`, and returns a start time for it.
 fn init(directory: &Path, hosts: u16) -> u64 {
-    let init = format!("init --dir c --hosts {hosts} --replicas {}", hosts.min(4));
+    let (replicas, word) = (hosts.min(4), format!("machines_are_never_rolled_back={}", hosts < 4));
+    let init = format!("init --dir c --hosts {hosts} --replicas {replicas} --set {word}");
     succeeded(amalgam(directory, &init).output().unwrap());
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_SECONDS
 }
@@ -70,7 +71,10 @@ fn a_series_on_three_machines_checks_each_build_between_two_bare_runs() {
         "--port {port} --hosts-each 1 --services 3 --rate-each 30 --seconds 2 --warm-up 0 \
          --bare-seconds 1 --start-up {START_SECONDS}"
     );
-    let build = format!("two: {} --replicas 2 --retries 64", env!("CARGO_BIN_EXE_amalgam"));
+    let build = format!(
+        "three: {} --replicas 3 --set machines_are_never_rolled_back=true --retries 64",
+        env!("CARGO_BIN_EXE_amalgam")
+    );
     let [first, others @ ..] = ["0", "1", "2"].map(|index| {
         let mut series = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/series"));
         series.current_dir(&directory).args([index, &machines, index, &build]);
@@ -82,7 +86,7 @@ fn a_series_on_three_machines_checks_each_build_between_two_bare_runs() {
     let rows: Vec<Vec<_>> = table.lines().map(|it| it.split_whitespace().collect()).collect();
     assert_eq!(
         rows.iter().map(|row| row[0]).collect::<Vec<_>>(),
-        ["run", "0-bare", "1-two", "2-bare"]
+        ["run", "0-bare", "1-three", "2-bare"]
     );
     assert!(
         rows[1..].iter().all(|row| row.contains(&"all")) && rows[2].contains(&"clean"),

@@ -160,6 +160,11 @@ impl Host {
         self.inspector.vm_generation = generation;
     }
 
+    /// The last that was noted.
+    pub fn vm_generation(&self) -> Option<u64> {
+        self.inspector.vm_generation
+    }
+
     /// Takes the spans that have ended since the last call.
     pub fn take_spans(&mut self) -> Vec<crate::Span> {
         self.cx.observer.take_spans()

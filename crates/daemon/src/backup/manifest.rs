@@ -18,6 +18,9 @@ pub struct Manifest {
     pub logs: BTreeMap<HostId, Log>,
     /// How many each log had.
     pub replicas: u32,
+    /// The setting of the whole fleet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub machines_are_never_rolled_back: bool,
     /// One for each service that keeps state outside the log.
     pub restore_points: Vec<RestorePoint>,
     /// The decrees that name services.

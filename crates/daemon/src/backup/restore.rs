@@ -86,12 +86,9 @@ impl<'a> Cut<'a> {
             is_unsettled: it.is_unsettled,
             ..it.member.clone()
         });
-        Ok(Remains::new(
-            Cluster::found(members.collect()),
-            self.configs()?,
-            self.manifest.services.clone(),
-            self,
-        ))
+        let mut cluster = Cluster::found(members.collect());
+        cluster.first_word_on_rollbacks = self.manifest.machines_are_never_rolled_back;
+        Ok(Remains::new(cluster, self.configs()?, self.manifest.services.clone(), self))
     }
 
     fn configs(&self) -> Result<BTreeMap<HostId, PathBuf>> {

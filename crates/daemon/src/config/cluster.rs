@@ -21,6 +21,8 @@ pub struct Cluster {
     /// The version that it began with, if the release that made it knew more than one.
     pub(super) first_protocol: Option<u32>,
     pub(crate) descent: Option<Descent>,
+    /// Whether it began with `machines_are_never_rolled_back`.
+    pub(crate) first_word_on_rollbacks: bool,
     /// In the order of their arrival.
     pub(super) decrees: Vec<Entry>,
 }
@@ -65,13 +67,22 @@ struct ClusterFile<H> {
     /// At most one of these is set. See [`Descent`].
     restored_in_term: Option<u64>,
     rescued_in_term: Option<u64>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    machines_are_never_rolled_back: bool,
     host: Vec<H>,
 }
 
 impl Cluster {
     pub(crate) fn found(hosts: Vec<Member>) -> Self {
         let first_protocol = Some(PEER_VERSION);
-        Self { founders: hosts.clone(), first_protocol, hosts, descent: None, decrees: Vec::new() }
+        Self {
+            founders: hosts.clone(),
+            first_protocol,
+            hosts,
+            descent: None,
+            first_word_on_rollbacks: false,
+            decrees: Vec::new(),
+        }
     }
 
     /// Reads and checks a cluster file, and the changes and the authority that are kept beside it.
@@ -86,6 +97,7 @@ impl Cluster {
         let offsets: Vec<usize> = file.host.iter().map(|member| member.span().start).collect();
         let mut cluster = Self::found(file.host.into_iter().map(Spanned::into_inner).collect());
         cluster.first_protocol = file.protocol;
+        cluster.first_word_on_rollbacks = file.machines_are_never_rolled_back;
         let restored_in = file.restored_in_term;
         let first_term = restored_in.max(file.rescued_in_term);
         cluster.descent = first_term.map(|first_term| Descent { first_term, restored_in });
@@ -128,6 +140,7 @@ impl Cluster {
             protocol: self.first_protocol,
             restored_in_term: self.descent.and_then(|it| it.restored_in),
             rescued_in_term: self.descent.and_then(|it| it.rescued_in()),
+            machines_are_never_rolled_back: self.first_word_on_rollbacks,
             host: self.founders.iter().collect(),
         })?;
         Ok(format!(
@@ -160,6 +173,7 @@ impl Cluster {
             .with_seals(self.shut_outs(), seals.collect())
             .with_protocol(self.active_protocol())
             .with_log_format(self.log_format())
+            .with_machines_are_never_rolled_back(self.machines_are_never_rolled_back())
             .with_descent(self.descent)
             .with_changes(self.changes())
             .with_services(self.services())

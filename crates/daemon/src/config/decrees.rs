@@ -319,7 +319,7 @@ impl Cluster {
                 Decree::Restate(restate) => restates.push(restate),
                 Decree::Revoke(revoke) => revocations.extend(&revoke.hosts),
                 Decree::Bid(_) | Decree::Reopen(_) | Decree::Trust(_) | Decree::Retire(_) => {}
-                Decree::Upgrade(_) | Decree::Seal(_) => {}
+                Decree::Upgrade(_) | Decree::Seal(_) | Decree::Configure(_) => {}
                 Decree::NameService(it) => {
                     candidates.extend(it.candidates.iter().chain([&it.first]))
                 }

@@ -11,6 +11,7 @@ mod decrees;
 mod fuzz;
 mod limits;
 mod protocol;
+mod rollbacks;
 mod settings;
 
 use std::{
@@ -29,6 +30,7 @@ pub use authorities::Authorities;
 pub use cluster::{Cluster, Member};
 pub use decrees::changes_file;
 pub(crate) use limits::{Amounts, Limits, Resource};
+pub use rollbacks::{NEVER_ROLLED_BACK, REPLICAS_SAFE, rollback_risk};
 use serde::{Deserialize, de::DeserializeOwned};
 pub use settings::Settings;
 use toml::Spanned;
@@ -155,7 +157,7 @@ impl HostConfig {
     }
 }
 
-/// What to do, if the error is about a setting that an earlier release had.
+/// What to do, if the error is about a setting that an earlier release had, or that no host has by itself.
 fn upgrade_step(error: &toml::de::Error) -> Option<&'static str> {
     match error.message().strip_prefix("unknown field `")?.split_once('`')?.0 {
         "machines_never_freeze" => Some(
@@ -165,6 +167,10 @@ fn upgrade_step(error: &toml::de::Error) -> Option<&'static str> {
         "machines_are_never_set_back" => Some(
             "the setting machines_are_never_set_back was removed in 0.2.0, because every commit now \
              survives a rollback. Delete that line from the config of every host",
+        ),
+        NEVER_ROLLED_BACK => Some(
+            "the setting machines_are_never_rolled_back belongs to the whole fleet. Delete that line, \
+             and run `amalgam fleet set machines_are_never_rolled_back=true`",
         ),
         _ => None,
     }

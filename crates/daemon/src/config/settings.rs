@@ -7,7 +7,7 @@ use amalgam_wire::HostId;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 /// Departures from the defaults of [`Config`], where each is explained.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// See [`Config::segment_bytes`]. A segment must hold the largest record.

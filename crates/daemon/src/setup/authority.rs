@@ -8,7 +8,7 @@ use std::{
 
 use amalgam_wire::{
     HostId,
-    fleet::{Decree, DecreeFrame, Renew, Signed, Trust},
+    fleet::{Bid, Configure, Decree, DecreeFrame, Renew, Signed, Trust},
 };
 use anyhow::{Context, Result};
 use prost::Message;
@@ -85,6 +85,14 @@ impl Authority {
         self.sign_encoded(
             DecreeFrame { decree: Some(decree.into()), ..Default::default() }.encode_to_vec(),
         )
+    }
+
+    /// In a form that release 0.3.0 takes too, since a small fleet needs this decree before its hosts upgrade.
+    pub fn sign_configure(&self, configure: Configure) -> Result<Signed> {
+        let frame = |decree| DecreeFrame { decree: Some(decree), ..Default::default() };
+        let blank = Bid { host: HostId::MAX, ..Bid::default() };
+        let frames = [blank.into(), configure.into()].map(|it| frame(it).encode_to_vec());
+        self.sign_encoded(frames.concat())
     }
 
     pub fn sign_encoded(&self, decree: Vec<u8>) -> Result<Signed> {

@@ -2,6 +2,7 @@
 
 #[allow(missing_docs, reason = "public only for amalgam-fleet")]
 mod authority;
+mod choices;
 mod disks;
 mod draft;
 mod layout;
@@ -17,11 +18,15 @@ use std::{
 };
 
 use amalgam_core::{Host, Placement, copysets};
-use amalgam_wire::{HostId, fleet::Renew};
-use anyhow::{Context, Result, ensure};
+use amalgam_wire::{
+    HostId,
+    fleet::{Configure, Renew},
+};
+use anyhow::{Context, Result, bail, ensure};
 pub use authority::Authority;
 pub use authority::LINEAGE_MAX;
 pub use authority::VALID_DAYS_DEFAULT;
+pub use choices::{Assignment, Choices};
 pub use layout::Layout;
 pub(crate) use layout::host_name;
 pub use options::Options;
@@ -29,14 +34,13 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub use rescue::{Logs, Remains};
 use socket2::{Domain, Socket, Type};
 
+pub use crate::config::REPLICAS_SAFE;
 use crate::{
-    Address, Cluster, Files, Member, Settings, certificate, clock,
+    Address, Cluster, Files, Member, NEVER_ROLLED_BACK, certificate, clock,
     disk::name,
     durably::{PUBLIC, SECRET, write},
+    rollback_risk,
 };
-
-/// Fewer replicas than this can lose a commit to one machine that is rolled back.
-pub const REPLICAS_SAFE: u32 = 4;
 
 /// Hosts that are prepared at once. The work is mostly waiting for the disk.
 const THREADS: usize = 8;
@@ -84,10 +88,23 @@ pub fn room_for_replicas(sites: &[Site]) -> u32 {
     BTreeSet::from_iter(guards.map(|site| &site.failure_domain)).len() as u32
 }
 
-/// How many replicas a log has, where there is room for so many. Five would buy nothing over four.
+/// The numbers of replicas that a new cluster may have. Two stall whenever one host is down, and an odd number above
+/// three outlives no more faults than one fewer. Earlier releases made those too, and such clusters go on.
+const REPLICAS_OFFERED: [u32; 4] = [1, 3, REPLICAS_SAFE, copysets::GROWS_TO as u32];
+
+/// How many replicas a log has, where there is room for so many.
 pub fn replicas_default(room: u32) -> u32 {
-    let six = copysets::GROWS_TO as u32;
-    if room >= six { six } else { room.clamp(1, REPLICAS_SAFE) }
+    REPLICAS_OFFERED.into_iter().rfind(|&it| it <= room).unwrap_or(1)
+}
+
+/// Fails unless a new cluster may have so many replicas.
+pub fn ensure_offered(replicas: u32) -> Result<()> {
+    ensure!(
+        REPLICAS_OFFERED.contains(&replicas),
+        "a log has 6, 4, 3 or 1 replicas, and not {replicas}; say --replicas {}",
+        replicas_default(replicas)
+    );
+    Ok(())
 }
 
 /// Makes a cluster with a host at each site.
@@ -95,9 +112,9 @@ pub fn init(
     layout: &Layout,
     sites: &[Site],
     replicas: Option<u32>,
-    settings: &Settings,
+    choices: &Choices,
 ) -> Result<Cluster> {
-    init_counting(layout, sites, replicas, settings, || ())
+    init_counting(layout, sites, replicas, choices, || ())
 }
 
 /// The same, and calls `on_host` each time that a host's directory is ready.
@@ -105,7 +122,7 @@ pub fn init_counting(
     layout: &Layout,
     sites: &[Site],
     replicas: Option<u32>,
-    settings: &Settings,
+    choices: &Choices,
     on_host: impl Fn() + Sync,
 ) -> Result<Cluster> {
     let directory = &layout.0;
@@ -113,11 +130,20 @@ pub fn init_counting(
     ensure!(!layout.cluster_file().exists(), "{} already holds a cluster", directory.display());
     let key = layout.authority_key();
     ensure!(!key.exists(), "{} may be the only key of another cluster", key.display());
-    let cluster = plan(sites, replicas.unwrap_or(replicas_default(room_for_replicas(sites))))?;
+    let replicas = replicas.unwrap_or(replicas_default(room_for_replicas(sites)));
+    let mut cluster = plan(sites, replicas)?;
+    cluster.first_word_on_rollbacks = choices.machines_are_never_rolled_back == Some(true);
+    if let Some(risk) = cluster.lack_of_word(choices.vmclock.is_some()) {
+        let other_way = match rollback_risk(replicas, true) {
+            None => " Or say --set vmclock=/dev/vmclock0 if every machine has that device.",
+            Some(_) => "",
+        };
+        bail!("{risk}. If that is so, add --set {NEVER_ROLLED_BACK}=true.{other_way}");
+    }
     let fill = |layout: &Layout| {
         let (authority, placement) = (make_authority(layout, &cluster)?, cluster.placement());
         in_parallel(&Vec::from_iter(0..placement.hosts()), |&host| {
-            init_host(layout, host, &authority, &placement, settings)
+            init_host(layout, host, &authority, &placement, choices)
                 .with_context(|| format!("cannot prepare {}", layout.host(host).display()))
                 .map(|()| on_host())
         })?;
@@ -166,7 +192,7 @@ pub fn what_replicas_buy(replicas: u32) -> &'static str {
         3 => {
             "commits survive a lost disk and go on past a dead host and a restart, but a machine \
              that reboots waits for both of its guardians, and one that is reverted to a snapshot \
-             with its memory can lose a commit"
+             with its memory can lose a commit unless it shows a VM generation"
         }
         4 | 5 => {
             "commits survive a lost disk, and go on while one host is down. If a host stays down \
@@ -213,11 +239,11 @@ fn init_host(
     host: HostId,
     authority: &Authority,
     placement: &Placement,
-    settings: &Settings,
+    choices: &Choices,
 ) -> Result<()> {
-    equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, &Options::of(settings)?)?;
+    equip(layout, host, authority.issue(host, 1, VALID_DAYS_DEFAULT)?, &Options::of(choices)?)?;
     let name = certificate::fingerprint(&certificate::read(&layout.authority())?);
-    let config = settings.core_config(name, host, placement.clone());
+    let config = choices.settings.core_config(name, host, placement.clone());
     Ok(Host::init(&config, &mut Files::open(&layout.log(host))?)?)
 }
 
@@ -234,4 +260,24 @@ pub fn equip(layout: &Layout, host: HostId, pass: Renew, options: &Options) -> R
     Files::open(&layout.log(host))?;
     let cluster = certificate::fingerprint(&certificate::read(&layout.authority())?);
     name::write(&layout.log(host), cluster)
+}
+
+/// Gives the operator's word on rollbacks to a stopped cluster whose directories are all in this one.
+pub fn rule_rollbacks_out(layout: &Layout) -> Result<()> {
+    let (cluster, first) =
+        (Cluster::load(&layout.cluster_file())?, certificate::read(&layout.authority())?);
+    let hosts = cluster.present().map(|host| layout.host(host).join("cluster.toml"));
+    let files = hosts.chain([layout.cluster_file()]);
+    let maps = files.map(|file| Ok((Cluster::load(&file)?, file))).collect::<Result<Vec<_>>>()?;
+    let latest = maps.iter().map(|(map, _)| map).max_by_key(|it| it.changes()).unwrap_or(&cluster);
+    let signed =
+        Authority::load(&layout.authority_key(), latest, &first)?.sign_configure(Configure {
+            clock: (latest.changes() + 1) << 32,
+            machines_are_never_rolled_back: true,
+        })?;
+    let later = latest.with(vec![signed].into(), &first)?.context("it has that decree")?;
+    for (map, file) in maps {
+        map.with(later.beyond(&map.held()), &first)?.map_or(Ok(()), |it| it.save(&file))?;
+    }
+    Ok(())
 }

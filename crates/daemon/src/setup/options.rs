@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, Result};
 use toml::{Table, Value};
 
-use crate::{Address, HostConfig, Member, Settings};
+use super::Choices;
+use crate::{Address, HostConfig, Member};
 
 /// Keys are kept as they are written, so an option that a later release adds is carried over too.
 #[derive(Clone, Debug, Default)]
@@ -69,9 +70,13 @@ impl Options {
         Ok((options, account))
     }
 
-    /// These settings, and nothing else.
-    pub(crate) fn of(settings: &Settings) -> Result<Self> {
-        let table = Table::from_iter([("settings".into(), Value::try_from(settings)?)]);
+    /// These choices, and nothing else.
+    pub(crate) fn of(choices: &Choices) -> Result<Self> {
+        let mut table =
+            Table::from_iter([("settings".into(), Value::try_from(&choices.settings)?)]);
+        if let Some(device) = &choices.vmclock {
+            table.insert("vmclock".into(), Value::try_from(device)?);
+        }
         Ok(Self { table, paths: Vec::new() })
     }
 

@@ -91,8 +91,14 @@ impl<L: Logs> Remains<L> {
         in_map.chain(self.logs.replicas()).max().unwrap_or(1) as u32
     }
 
-    /// The map of the new cluster, with the hosts that are not removed at these sites.
-    pub fn place(&self, sites: &[Site], replicas: u32) -> Result<Cluster> {
+    /// The map of the new cluster, with the hosts that are not removed at these sites. It keeps the word on rollbacks,
+    /// unless that is given anew.
+    pub fn place(
+        &self,
+        sites: &[Site],
+        replicas: u32,
+        word_on_rollbacks: Option<bool>,
+    ) -> Result<Cluster> {
         let present = Vec::from_iter(self.cluster.present());
         ensure!(sites.len() == present.len(), "it takes {} hosts, as before", present.len());
         let planned = super::plan(sites, replicas)?;
@@ -121,6 +127,8 @@ impl<L: Logs> Remains<L> {
         let inherited = self.cluster.descent.and_then(|it| it.restored_in);
         let restored_in = L::IS_BACKUP.then_some(first_term).or(inherited);
         cluster.descent = Some(Descent { first_term, restored_in });
+        cluster.first_word_on_rollbacks =
+            word_on_rollbacks.unwrap_or(self.cluster.machines_are_never_rolled_back());
         Ok(cluster)
     }
 

@@ -42,6 +42,7 @@ impl Steward {
             hailed: self.hailed.iter().copied().collect(),
             services: host.service_states(),
             protocol: Some(PEER_VERSION),
+            shows_vm_generation: Some(host.vm_generation().is_some()),
             logs_with_losses: host.logs_with_losses().into_iter().collect(),
             open: status.open,
             standing: status.standing,

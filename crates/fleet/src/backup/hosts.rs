@@ -35,6 +35,7 @@ impl Backup {
             hosts,
             logs: Default::default(),
             replicas: self.fleet.replicas_wanted() as u32,
+            machines_are_never_rolled_back: cluster.machines_are_never_rolled_back(),
             restore_points: Vec::new(),
             services: cluster.namings().cloned().collect(),
             notes,

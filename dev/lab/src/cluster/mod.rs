@@ -209,11 +209,25 @@ pub(crate) fn allow_all_files() -> nix::Result<()> {
     setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max)
 }
 
+/// Makes a cluster on this machine, with any number of replicas. A trial needs nobody's word on rollbacks.
+pub fn init_trial(
+    layout: &Layout,
+    hosts: u32,
+    replicas: Option<u32>,
+    mut choices: setup::Choices,
+) -> Result<Cluster> {
+    let replicas = replicas.unwrap_or(setup::replicas_default(hosts));
+    let needs_word = amalgam_daemon::rollback_risk(replicas, choices.vmclock.is_some()).is_some();
+    choices.machines_are_never_rolled_back.get_or_insert(needs_word);
+    setup::init(layout, &setup::loopback_sites(hosts)?, Some(replicas), &choices)
+}
+
 /// Makes or checks the cluster's files, and says which hosts run here.
 fn prepare(spec: &Spec, layout: &Layout) -> Result<Vec<HostId>> {
     match &spec.hosts {
         &Hosts::New { count, replicas } => {
-            setup::init(layout, &setup::loopback_sites(count)?, replicas, &spec.settings)?;
+            let choices = setup::Choices { settings: spec.settings.clone(), ..Default::default() };
+            init_trial(layout, count, replicas, choices.with(&spec.assignments)?)?;
             Ok((0..count).collect())
         }
         Hosts::Existing(share) => {

@@ -2,7 +2,7 @@
 
 use std::{env, path::PathBuf};
 
-use amalgam_daemon::Settings;
+use amalgam_daemon::{Settings, setup::Assignment};
 use amalgam_wire::HostId;
 use anyhow::{Result, ensure};
 use nix::{
@@ -39,6 +39,8 @@ pub struct Spec {
     pub cores_each: Option<usize>,
     /// Written to the config of each new host.
     pub settings: Settings,
+    /// What `--set` adds to that. Fewer than four replicas get the word on rollbacks, unless this has another say.
+    pub assignments: Vec<Assignment>,
 }
 
 impl Spec {
@@ -52,6 +54,7 @@ impl Spec {
             rigged: false,
             cores_each: None,
             settings: Settings::default(),
+            assignments: Vec::new(),
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::{path::PathBuf, str::FromStr};
 
+use amalgam_daemon::setup::Assignment;
+
 use crate::{
     conditions::{Slices, Spread},
     trace::parse_hosts,
@@ -19,6 +21,9 @@ pub struct Options {
     /// The least time between the starts of two fsyncs on a host [default: the daemon's]
     #[arg(long)]
     pub force_pace_us: Option<u64>,
+    /// A setting of the new cluster, as for `init`. May be repeated
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<Assignment>,
     /// Add to the history's header which hosts guard which, so that `check` can excuse fewer delays
     #[arg(long)]
     pub note_groups: bool,
@@ -42,7 +47,7 @@ pub struct Options {
 
     /// Use the fresh cluster that `amalgam init` made in this directory
     #[arg(long, value_name = "DIR", help_heading = SEVERAL)]
-    #[arg(conflicts_with_all = ["data", "replicas", "force_pace_us"])]
+    #[arg(conflicts_with_all = ["data", "replicas", "force_pace_us", "set"])]
     pub cluster: Option<PathBuf>,
     /// This machine's hosts, such as 0-7; it runs the transactions that are born there
     #[arg(long, value_name = "HOSTS", requires = "cluster", help_heading = SEVERAL)]

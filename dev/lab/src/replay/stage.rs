@@ -206,6 +206,7 @@ fn spec(
     spec.rigged = faults.iter().any(|line| needs_rig(line.fault.kind));
     spec.cores_each = options.pin.map(usize::from);
     spec.settings.force_pace_us = options.force_pace_us;
+    spec.assignments.clone_from(&options.set);
     spec.hosts = match options.cluster {
         Some(_) => Hosts::Existing(share.iter().map(|&host| host.into()).collect()),
         None => Hosts::New { count: header.hosts.into(), replicas: options.replicas },

@@ -153,7 +153,7 @@ class Process(_message.Message):
     def __init__(self, pid: _Optional[int] = ..., uid: _Optional[int] = ...) -> None: ...
 
 class Summary(_message.Message):
-    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host", "release", "protocol", "active_protocol", "vm_generation", "takes_no_calls", "is_unconfirmed")
+    __slots__ = ("open", "standing", "draining", "caught_up", "disk_full", "strained", "uptime_ms", "servers", "transactions", "in_doubt", "longest_doubt_ms", "waits", "longest_wait_ms", "log_bytes", "live_bytes", "awaited_groups", "closed_servers", "kept_bytes", "disk_wait_ms", "copies_aside", "knows_unsettled_host", "release", "protocol", "active_protocol", "vm_generation", "machines_are_never_rolled_back", "takes_no_calls", "is_unconfirmed")
     OPEN_FIELD_NUMBER: _ClassVar[int]
     STANDING_FIELD_NUMBER: _ClassVar[int]
     DRAINING_FIELD_NUMBER: _ClassVar[int]
@@ -179,6 +179,7 @@ class Summary(_message.Message):
     PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_PROTOCOL_FIELD_NUMBER: _ClassVar[int]
     VM_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    MACHINES_ARE_NEVER_ROLLED_BACK_FIELD_NUMBER: _ClassVar[int]
     TAKES_NO_CALLS_FIELD_NUMBER: _ClassVar[int]
     IS_UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     open: bool
@@ -206,9 +207,10 @@ class Summary(_message.Message):
     protocol: int
     active_protocol: int
     vm_generation: int
+    machines_are_never_rolled_back: bool
     takes_no_calls: bool
     is_unconfirmed: bool
-    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ..., knows_unsettled_host: _Optional[bool] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., active_protocol: _Optional[int] = ..., vm_generation: _Optional[int] = ..., takes_no_calls: _Optional[bool] = ..., is_unconfirmed: _Optional[bool] = ...) -> None: ...
+    def __init__(self, open: _Optional[bool] = ..., standing: _Optional[str] = ..., draining: _Optional[bool] = ..., caught_up: _Optional[bool] = ..., disk_full: _Optional[bool] = ..., strained: _Optional[bool] = ..., uptime_ms: _Optional[int] = ..., servers: _Optional[_Iterable[str]] = ..., transactions: _Optional[int] = ..., in_doubt: _Optional[int] = ..., longest_doubt_ms: _Optional[int] = ..., waits: _Optional[int] = ..., longest_wait_ms: _Optional[int] = ..., log_bytes: _Optional[int] = ..., live_bytes: _Optional[int] = ..., awaited_groups: _Optional[_Iterable[int]] = ..., closed_servers: _Optional[_Iterable[_Union[ClosedServer, _Mapping]]] = ..., kept_bytes: _Optional[int] = ..., disk_wait_ms: _Optional[int] = ..., copies_aside: _Optional[_Iterable[_Union[CopyAside, _Mapping]]] = ..., knows_unsettled_host: _Optional[bool] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., active_protocol: _Optional[int] = ..., vm_generation: _Optional[int] = ..., machines_are_never_rolled_back: _Optional[bool] = ..., takes_no_calls: _Optional[bool] = ..., is_unconfirmed: _Optional[bool] = ...) -> None: ...
 
 class CopyAside(_message.Message):
     __slots__ = ("group", "name", "last", "bytes", "excess")

@@ -17,8 +17,8 @@ use super::{
 };
 use crate::{
     operate::{
-        init::{check_machines, explain_replicas, machine_sites},
-        rescue::{how_to_start, move_to, replicas_default},
+        init::{check_machines, explain_descendant, machine_sites},
+        rescue::{choose_replicas, how_to_start, move_to},
     },
     text::{self, count},
 };
@@ -47,6 +47,9 @@ pub struct Args {
     /// Copies of each host's log [default: as before, or 4 if there are too few machines for that]
     #[arg(long, conflicts_with = "service")]
     replicas: Option<u32>,
+    /// machines_are_never_rolled_back=true, which fewer than four replicas need, or =false [default: as before]
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = crate::operate::init::word_on_rollbacks, conflicts_with = "service")]
+    word_on_rollbacks: Option<bool>,
     /// Has a host-N.toml for hosts whose config the cut lacks, as `configs` in the old operator's directory does
     #[arg(long, value_name = "DIR", conflicts_with = "service")]
     configs: Option<PathBuf>,
@@ -92,13 +95,14 @@ fn restore_cluster(args: &Args, cut: Cut) -> Result<(String, Value)> {
         check_machines(&mut moved)?;
     }
     move_to(&mut sites, moved);
-    let replicas = args.replicas.unwrap_or(replicas_default(replicas, &sites));
-    let cluster = remains.place(&sites, replicas)?;
+    let replicas = choose_replicas(args.replicas, replicas, &sites)?;
+    let cluster = remains.place(&sites, replicas, args.word_on_rollbacks)?;
+    let explanation = explain_descendant(&cluster);
     let hosts = remains.found(&args.dir, cluster, args.configs.as_deref())?;
 
     let (layout, size) = (Layout(args.dir.clone()), count(hosts.len() as u32, "host"));
     let mut lines = vec![format!("Made a new cluster of {size} in {}.", layout.0.display())];
-    lines.push(explain_replicas(replicas));
+    lines.push(explanation);
     let mut listed = Vec::new();
     for ((host, config), site) in hosts.into_iter().zip(&sites) {
         let directory = layout.host(host).display().to_string();

@@ -169,6 +169,16 @@ pub(super) enum Command {
         #[arg(long, conflicts_with = "without")]
         finalize: bool,
     },
+    /// Change the setting that belongs to the whole fleet: machines_are_never_rolled_back
+    ///
+    /// With `true` you give your word that no machine is ever reverted to a snapshot with its memory or cloned
+    /// while it runs, and that a replaced machine is really off. Logs with fewer than four replicas need that. If it
+    /// is false, commits may be lost.
+    Set {
+        /// Such as machines_are_never_rolled_back=true
+        #[arg(value_name = "KEY=VALUE", value_parser = crate::operate::init::word_on_rollbacks, action = clap::ArgAction::Set)]
+        word: bool,
+    },
     /// Destroy a copy of a log that a host has set aside, and that may be the last of some commits
     Discard {
         /// The host whose log it is

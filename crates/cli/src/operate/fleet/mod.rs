@@ -10,7 +10,7 @@ use std::{net::IpAddr, process::ExitCode, time::Duration};
 
 use amalgam_core::replica::reopening::Refusal;
 use amalgam_daemon::{
-    Address,
+    Address, NEVER_ROLLED_BACK,
     setup::{Layout, Site},
 };
 use amalgam_fleet::{Fleet, NewDirectory, Refounding, Removal, Survey};
@@ -43,8 +43,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (layout, patience) = (Layout(args.dir), Duration::from_secs(args.timeout.into()));
     let mut fleet = Fleet::open(layout.clone(), patience, |news| eprintln!("{news}"))?;
     let shows = matches!(args.command, Command::Show { .. });
-    // Daemons that wait for an upgrade answer nothing else, and nobody answers at an old address.
-    if !shows && !matches!(args.command, Command::Upgrade { .. } | Command::Readdress { .. }) {
+    // Daemons that wait for an upgrade or a setting answer nothing else, and nobody answers at an old address.
+    if !shows
+        && !matches!(
+            args.command,
+            Command::Upgrade { .. } | Command::Set { .. } | Command::Readdress { .. }
+        )
+    {
         fleet.ensure_answers()?;
     }
     let result = execute(args.command, &mut fleet, &layout);
@@ -124,6 +129,10 @@ fn execute(command: Command, fleet: &mut Fleet, layout: &Layout) -> Result<Effec
         Command::AcceptLoss { accept_data_loss } => losses::accept(fleet, accept_data_loss)?,
         Command::Upgrade { finalize: true, .. } => upgrade::finalize(fleet)?,
         Command::Upgrade { without, .. } => upgrade::go_ahead(fleet, &without)?,
+        Command::Set { word } => {
+            let missed = fleet.set_machines_are_never_rolled_back(word)?;
+            done(format!("The fleet has {NEVER_ROLLED_BACK} = {word}.{}", not_told(&missed)))
+        }
         Command::Add { address, failure_domain, edge, no_lookup, config } => {
             if !no_lookup {
                 address.look_up()?;
@@ -269,7 +278,11 @@ fn domain_of(address: &Address, fleet: &Fleet) -> String {
 
 /// Who has yet to hear that a host's key is void.
 fn unaware(fleet: &Fleet, host: HostId) -> String {
-    match &fleet.unaware_of(host)[..] {
+    not_told(&fleet.unaware_of(host))
+}
+
+fn not_told(hosts: &[HostId]) -> String {
+    match hosts {
         [] => String::new(),
         hosts => format!(
             "\nNot told, for want of an answer: {}. They hear of it from their peers.",

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use amalgam_daemon::NEVER_ROLLED_BACK;
 use amalgam_fleet::{Difference, HostView, Survey};
 
 use crate::text::{self, list};
@@ -11,7 +12,10 @@ pub fn print(survey: &Survey) -> io::Result<()> {
     let rows = survey.hosts.iter().map(|host| row(host, survey).join("\t") + "\n");
     text::print(&format!("{headings}\n{}\n", rows.collect::<String>()))?;
     let differences = String::from_iter(survey.differences.iter().map(difference));
-    text::print(&differences)
+    let word = survey
+        .machines_are_never_rolled_back
+        .then(|| format!("The fleet has {NEVER_ROLLED_BACK} = true.\n"));
+    text::print(&(word.unwrap_or_default() + &differences))
 }
 
 fn difference(Difference { setting, values }: &Difference) -> String {

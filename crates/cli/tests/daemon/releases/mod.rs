@@ -60,7 +60,12 @@ impl Release {
 
     /// Makes and starts a cluster, with these lines under `[settings]`. Its services stay on this release.
     fn found(&self, directory: &Path, settings: &str) -> Fixture {
-        self.expect(directory, &format!("init --hosts {} --dir .", ALL.len()), true, "");
+        self.found_with(directory, "--dir .", settings)
+    }
+
+    /// The same, with these options for `init`.
+    fn found_with(&self, directory: &Path, options: &str, settings: &str) -> Fixture {
+        self.expect(directory, &format!("init --hosts {} {options}", ALL.len()), true, "");
         for host in ALL {
             self.install(directory, host);
             edit_config(directory, host, "[settings]\n", &format!("[settings]\n{settings}\n"));

@@ -165,3 +165,52 @@ fn a_busy_fleet_of_the_previous_release_rolls_to_this_one_and_its_backup_restore
     });
     assert_eq!(ask(&crate::backup::restore(directory, 1), 7, "billing", "balance early"), "1");
 }
+
+#[test]
+#[ignore = "scripts/test-upgrades runs it"]
+fn a_busy_fleet_of_three_replicas_asks_for_the_word_on_rollbacks_and_then_rolls() {
+    let (previous, this) = (Release::named_by("AMALGAM_PREVIOUS"), Release::this());
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path();
+    let cluster = &previous.found_with(directory, "--replicas 3 --dir .", "");
+    under_load(cluster, |load| {
+        let settle = || {
+            this.expect(directory, "fleet show --wait --timeout 60 --dir .", true, "");
+            load.wait_for_commits();
+        };
+        let restart = |release: &Release, host| {
+            release.install(directory, host);
+            cluster.heal(cluster.terminate(host).unwrap()).unwrap();
+        };
+        let await_refusal = || {
+            eventually(|| {
+                let (_, said) = this.run(directory, "fleet show --dir .");
+                ensure!(said.contains("host 1: it refuses: it serves nothing"), "{said}");
+                Ok(())
+            })
+        };
+        let stopped = cluster.terminate(1).unwrap();
+        let before = files(cluster, 1);
+        this.install(directory, 1);
+        cluster.heal(stopped).unwrap();
+        await_refusal();
+        assert!(files(cluster, 1) == before);
+        restart(&previous, 1);
+        settle();
+
+        restart(&this, 1);
+        await_refusal();
+        this.expect(directory, "fleet set machines_are_never_rolled_back=true --dir .", true, "");
+        settle();
+        previous.expect(directory, "fleet show --wait --timeout 60 --dir .", true, "");
+        for (release, hosts) in [(&this, &ALL[..4]), (&previous, &ALL[..4]), (&this, &ALL)] {
+            for &host in hosts {
+                restart(release, host);
+                settle();
+            }
+        }
+        this.expect(directory, FINALIZE, true, "");
+        cluster.during(Fault::Kill, &ALL, || ());
+        settle();
+    });
+}

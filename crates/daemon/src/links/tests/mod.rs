@@ -17,10 +17,7 @@ use super::{
     dials::{DIALS_MAX, DIALS_MIN},
     *,
 };
-use crate::{
-    Settings,
-    setup::{self, Authority, Layout},
-};
+use crate::setup::{self, Authority, Layout};
 
 /// The links of one daemon, and what its core would have heard.
 struct End {
@@ -82,7 +79,13 @@ impl End {
 
 fn cluster(directory: &Path, hosts: u32) -> Vec<HostConfig> {
     let (layout, sites) = (Layout(directory.to_owned()), setup::loopback_sites(hosts).unwrap());
-    setup::init(&layout, &sites, Some(1), &Settings::default()).unwrap();
+    setup::init(
+        &layout,
+        &sites,
+        Some(1),
+        &setup::Choices { machines_are_never_rolled_back: Some(true), ..Default::default() },
+    )
+    .unwrap();
     (0..hosts).map(|host| HostConfig::load(&layout.config(host)).unwrap()).collect()
 }
 
@@ -310,7 +313,13 @@ fn while_handshakes_are_slow_few_begin_and_none_is_thrown_away() {
 fn two_machines(directory: &Path) -> Vec<HostConfig> {
     let (layout, mut sites) = (Layout(directory.to_owned()), setup::loopback_sites(2).unwrap());
     sites.extend(setup::loopback_sites(1).unwrap());
-    setup::init(&layout, &sites, Some(1), &Settings::default()).unwrap();
+    setup::init(
+        &layout,
+        &sites,
+        Some(1),
+        &setup::Choices { machines_are_never_rolled_back: Some(true), ..Default::default() },
+    )
+    .unwrap();
     (0..3).map(|host| HostConfig::load(&layout.config(host)).unwrap()).collect()
 }
 

@@ -48,7 +48,7 @@ use amalgam_wire::{
 };
 use bytes::Bytes;
 
-pub(super) use self::succession::{EPOCHS_PER_CHANGE, LEAP, last_resort_term};
+pub(super) use self::succession::{LEAP, last_resort_term};
 pub use self::succession::{last_resort_epoch, was_refounded_since};
 use self::{
     backfill::Backfill,
