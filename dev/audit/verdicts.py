@@ -54,14 +54,18 @@ STILL_STARTING = (
     r'|comparing its log with what other hosts have seen of it)|the service "cells-\d" on host \d is not running'
 )
 
-# These rules must fail in these scenarios until the bug is fixed, and only in these words. They still count against their promises.
-KNOWN_ISSUES = {
+# These scenarios go beyond a bound of the guarantees. They show that the audit sees the loss there, and nothing else.
+BOUNDS = {
     # journal/bugs/three-bad-disks-across-reboots.md
     "three_backups_start_after_reboots": MISSES_A_COMMIT,
     # journal/bugs/cloned-machine-beside-a-bad-disk.md
     "a_machine_goes_back_beside_an_empty_disk": MISSES_A_COMMIT,
-    # journal/bugs/set-back-with-an-odd-number-of-replicas.md
+    # journal/bugs/false-word-loses-commits.md
     "a_machine_of_three_goes_back": MISSES_A_COMMIT,
+}
+
+# These rules must fail in these scenarios until the bug is fixed, and only in these words. They still count against their promises.
+KNOWN_ISSUES = {
     # journal/bugs/power-loss-with-a-host-down.md
     "blackout_leaves_one_down_by_default": {
         # The missing hosts are down from 2 s to 9 s and from 12 s to 19 s. All must end soon after each return.
@@ -110,7 +114,7 @@ class Verdicts:
         return [each for each in self.scenarios if not self.is_as_expected(each)]
 
     def is_as_expected(self, scenario):
-        known = KNOWN_ISSUES.get(scenario, {})
+        known = (BOUNDS | KNOWN_ISSUES).get(scenario, {})
         broken = {
             rule: found
             for rule, where in self.broken.items()

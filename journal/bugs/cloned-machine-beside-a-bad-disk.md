@@ -1,8 +1,5 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  That takes a group of under six, and a rollback with memory under a hypervisor that shows no generation, or a clone with the same machine id, name, network card and paths that runs beside its original.
+state: bound
 ---
 # A cloned or rolled-back machine can lose a commit beside another bad disk
 
@@ -24,7 +21,7 @@ clone that boots with the same id, name and card: the count does not tell machin
 
 ## With six replicas
 The bad disk must hear five, and so a sound holder of the commit. That ends the case above: `a_machine_that_goes_back_with_its_marker_misleads_no_empty_disk_among_six`.
-A rolled-back ward could still lead the bad disk onto its new branch, until [two more rules](../replicas-by-counting.md#forks) ended that. So this is now open only for smaller groups.
+A rolled-back ward could still lead the bad disk onto its new branch, until [two more rules](../replicas-by-counting.md#forks) ended that. So this is left only for smaller groups.
 
 ## The two histories
 The group is {0, 1, 2, 3}. At time T all logs are equal, and host 1's machine is saved with its memory. It is shown no generation.
@@ -42,8 +39,12 @@ To wait for host 0 would close B, but in A nothing would ever be decided. So wit
 A second reader objects that host 2 might wait for host 0 or an operator. In A a majority is in reach and has every commit, so that wait would break the second promise after two ordinary faults, with no word that could end it: none covers a lost disk.
 Nor would it close the gap. Give host 2 an old disk in B, and a plain reboot in A, and the same commit is lost.
 
+## The bound
+In a group of under six, a machine that was cloned or rolled back counts as two bad disks, so this case has three. Six replicas bear it.
+That harmless history has nothing in doubt, so a group could abort all new work in it and still keep the second promise. [A transaction in doubt](three-bad-disks-across-reboots.md#the-argument-with-a-transaction-in-doubt) closes that gap: let one be prepared on host 3 at T.
+
 ## Tests
-`a_machine_that_goes_back_with_its_marker_does_not_vouch_for_an_empty_disk` is expected to fail.
+`a_machine_that_goes_back_with_its_marker_counts_as_two_bad_disks_of_four` plays both sides of the bound. `six_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk` and the audit's `a_machine_of_six_goes_back_beside_an_empty_disk` hold six replicas to more.
 
 ## An independent check
 By reading, the proof holds for a machine that differs in nothing: promise 2 demands both a reboot and a lost log beside a silent host, and the loss needs no more than those two steps.

@@ -1,8 +1,5 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  Three former members of a group are restored to when the fleet was much smaller, and meet no host that knows better.
+state: bound
 ---
 # Backups of a much smaller fleet can serve old state
 
@@ -37,8 +34,11 @@ At time T the whole fleet is {0, 1, 2, 3}.
 
 The four hold the same bytes in both, and none has an address or a name of any later host. In A they are all the hosts that exist, with sound disks, so they must open.
 
+## The bound
+Bad disks are counted among the past and present replicas of a log, and this takes three. That harmless history has nothing in doubt, so a group could abort all new work in it and still keep the second promise. [A transaction in doubt](three-bad-disks-across-reboots.md#the-argument-with-a-transaction-in-doubt) closes that gap: let its second history also add hosts.
+
 ## Tests
-`backups_from_before_the_fleet_grew_revive_nothing` is expected to fail. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes. [A false word](false-word-loses-commits.md) has an expected failure of its own.
+`three_backups_from_before_the_fleet_grew_pass_for_the_whole_fleet` plays the bound. `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_that_were_off` passes. [A false word](false-word-loses-commits.md) has a test of its own.
 `a_ward_that_is_set_back_to_before_a_reopening_overwrites_nothing_and_keeps_what_it_wrote` passes. So does
 `backups_from_between_a_reopening_and_its_first_entry_revive_nothing`, which was a third way.
 

@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: bound
 ---
 # An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better
 
@@ -23,6 +22,12 @@ The word about disks has [two such histories](old-copies-without-a-witness.md) t
 ## What it costs
 Each of those commands takes a second longer.
 
+## The bound
+The guarantees hold while the operator's words are true: `--machines-off`, `--dead`, `--old-machine-is-off`, `--old-cluster-is-off`, `fleet vouch`, `disks_are_never_restored` and [`machines_are_never_rolled_back`](../never-rolled-back.md).
+
+Neither history above has a majority in reach, so to wait would break no promise, and `reopen`, `refound` and `disks_are_never_restored` could be removed. That would delete about 1,100 lines and two stalls.
+They stay, since each is asked for by name, and since the only other way on, `rescue`, stops a whole fleet for the sake of one log.
+
 ## Tests
-`a_survivor_that_is_cut_off_with_the_operator_refuses_the_last_resort` and `a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out` are expected to fail.
+`a_survivor_that_is_cut_off_with_the_operator_cannot_tell_that_its_log_still_works` and `a_false_word_that_members_are_off_lets_a_ward_that_is_set_back_commit_with_them` play the bound. So do `a_ward_of_three_replicas_that_is_set_back_against_the_word_forces_with_a_laggard` and `a_rollback_against_the_word_goes_unreported_if_a_guardian_of_three_had_only_just_returned`, for the word on rollbacks.
 `a_host_that_only_the_operator_misses_is_not_taken_for_dead` and `a_log_is_not_given_up_while_a_host_outside_its_group_reaches_its_members` pass.

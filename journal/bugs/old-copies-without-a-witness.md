@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: bound
 ---
 # Hosts that are restored from old copies serve without some commits, if no host in reach has seen those
 
@@ -18,5 +17,8 @@ Every byte on every disk in reach, and every message, is the same in both. So is
 ## What is checked
 Wherever the histories differ. A machine that has not rebooted has its marker, and a replica that was not restored has its log. A host that took part has a watermark, which is compared whatever the operator has said. [No transaction uses both hosts](copies-of-different-times-serve-halves.md) before that. [The manual](../../docs/recovery.md#restoring-a-whole-cluster) lists what watermarks miss.
 
+## The bound
+This takes more than two bad disks in one group. That harmless history has nothing in doubt, so a group could abort all new work in it and still keep the second promise. [A transaction in doubt](three-bad-disks-across-reboots.md#the-argument-with-a-transaction-in-doubt) closes that gap: let the second history restore all replicas.
+
 ## Tests
-`a_restored_group_notices_the_loss_of_a_commit_that_no_other_host_has_seen` is expected to fail.
+`a_whole_group_that_is_restored_serves_its_copies_if_no_other_host_has_seen_more` plays the bound. The other tests of its file show a loss that is noticed.

@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: bound
 ---
 # Three restored disks among a group's former members lose a commit if no host in reach has heard of the move
 
@@ -32,7 +31,10 @@ In both, the six hosts boot at the same time from the same bytes, and hear nobod
 Nor does it help to let a move wait until more hosts know of it. Let all eight know, restore hosts 0 to 3, and cut those off: the present group still has two bad disks, and the four cannot tell that from a power loss that the others did not survive.
 A group of four already waits in that case, [against the second promise](whole-group-waits-for-the-fleet.md). Every such wait only moves the line, to as many restored hosts as it asks. Only never to move a guardian would close it, and dead guardians would then add up.
 
+## The bound
+Bad disks are counted among the past and present replicas of a log, and this takes three. That harmless history has nothing in doubt, so a group could abort all new work in it and still keep the second promise. [A transaction in doubt](three-bad-disks-across-reboots.md#the-argument-with-a-transaction-in-doubt) closes that gap: let its second history also move guardians.
+
 ## Tests
-`one_host_in_reach_that_knows_of_a_move_keeps_the_former_members_from_serving` passes. `two_old_disks_in_each_group_lose_nothing_while_some_hosts_have_missed_a_move` is expected to fail.
+`one_host_in_reach_that_knows_of_a_move_keeps_the_former_members_from_serving` passes. `three_old_disks_among_past_and_present_members_undo_a_move_that_nobody_in_reach_knows` plays the bound.
 
 Nor would it help to notice [restored files](three-bad-disks-across-reboots.md#restored-files).

@@ -1,8 +1,5 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  The hypervisor shows no generation, and the machine reaches only the replica that missed that commit. Four replicas or more are safe, and `init` makes fewer only with `--replicas`.
+state: fixed
 ---
 # With three replicas or one, a VM rollback can lose a commit
 
@@ -11,12 +8,16 @@ Found in the course of the other fixes. By whom was not recorded.
 
 ## How it showed
 In a fleet with three replicas or one, a machine that is reverted to a snapshot with its memory can lose a confirmed commit, if its hypervisor shows no generation and it reaches only the replica that missed that commit.
-The default of four is safe, and [so are five and more](set-back-with-five-replicas.md), but a fleet of three hosts has only three. `init` used to choose that silently. It now refuses fewer than four, names the risk, and offers a fourth small machine or `--replicas`.
+The default of four is safe, and [so are five and more](set-back-with-five-replicas.md), but a fleet of three hosts has only three. `init` used to choose that silently. Later it named the risk, and asked for `--replicas`.
 
 ## The cause
 Two majorities of three may share only the reverted machine. So it and the laggard force a second entry for one place, and neither [checksums](set-back-machine-overwrites-commits.md) nor pledges meet anybody who knows better.
 
 ## The fix
+No such fleet runs any more, unless the operator has [given the word that no machine is rolled back](../never-rolled-back.md), or it has three replicas and its machines show a VM generation. That holds for existing fleets too.
+A rollback in spite of that word is [a false word](false-word-loses-commits.md).
+
+## Why no rule could fix it
 None that bears a dead host exists without [a generation](hypervisor-generation-was-ignored.md). The ward and the laggard hold the same bits as a majority whose third replica died just after the snapshot, and promise 2 demands that those go on.
 To wait for all three would stop a fleet for every dead host, which is far commoner than this fault. With one replica nothing can save it.
 
@@ -42,7 +43,7 @@ Both machines are frozen whole here. If host 2 was only cut off, host 0's clock 
 
 ## Tests
 `init_makes_fewer_than_four_replicas_only_when_it_is_asked_to` and `no_removal_leaves_a_log_with_three_replicas` show that no fleet gets there by default.
-`a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard` and `also_if_the_entry_that_marks_its_return_never_reaches_it` are expected to fail. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.
+`a_small_fleet_serves_nothing_and_changes_nothing_before_the_word_and_then_opens_whole` and `a_vm_generation_stands_in_for_the_word_with_three_replicas_and_not_with_fewer` hold the fix. The two former expected failures are tests of a false word. `a_commit_that_three_replicas_have_replaced_is_kept_aside_and_reported` passes, and fails without the change.
 
 ## An independent check
 By reading, the proof holds, since a revert looks to the ward like a pause. It shows that with three replicas promises 1 and 2 cannot both be kept.

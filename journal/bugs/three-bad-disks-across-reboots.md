@@ -1,9 +1,6 @@
 ---
-state: open
+state: bound
 id: G5
-kind: wrong answer
-note: >
-  All three disks that hold a commit go bad at once, at least two of them by a restore from backup and a reboot, and the fourth replica has seen nothing newer than those backups. Another host may still show its part of the transaction. Six replicas lose it only if the fourth that holds it is silent too.
 ---
 # Three bad disks of four can lose a commit unnoticed
 
@@ -49,5 +46,22 @@ With six replicas, hosts 4 and 5 lose power at T, and host 3 dies for good: at T
 A second reader pointed out that restored *files* have new inodes and change times, which a start could notice. But those show a copy, and not a loss.
 In A, let the three directories be copied to new disks during the hour, as in a planned move. The files are then as new as in B, no disk lacks anything, and the group must still open.
 
+## The argument with a transaction in doubt
+A later reader found a gap in the two histories above. Nothing is in doubt in the harmless one, so a group could abort all new work there and still keep the second promise.
+To close it, take six replicas. At T, transaction X of host 0 is prepared on host 4. Hosts 4 and 5 then lose power.
+
+| | A: a power loss | B: the loss |
+| --- | --- | --- |
+| at T | hosts 0 to 3 lose power | the disks of 0 to 2 are imaged |
+| then | host 3 dies for good | hosts 0 to 3 commit X, and its owner is told. Host 3 dies, and 0 to 2 get their images back |
+| later | five hosts boot | the same five boot, from the same bytes |
+
+In A a majority runs on sound disks, so the second promise demands a decision. No disk has a commit, and the owner may never have asked for one, so X aborts. In B that breaks the first promise.
+More replicas only raise the number of disks. A wait for other hosts fails if they are dead in A.
+
+## The bound
+A log keeps every commit while at most two of its past and present replicas have bad disks at once. [The guarantees](../../docs/guarantees.md#the-bound-on-bad-disks) state it.
+Others promise less: TigerBeetle's manual warns that one replica on a newly formatted file can lose commits, and etcd gives restored members new identities.
+
 ## Tests
-`a_group_does_not_open_on_three_old_disks_whose_machines_have_rebooted` is expected to fail. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.
+`three_old_disks_whose_machines_have_rebooted_pass_for_a_power_loss` plays both sides of the bound: two old disks lose nothing, and three lose the commit. `one_old_disk_and_a_guardian_that_rested_need_no_operator_after_a_power_loss` is the harmless history.

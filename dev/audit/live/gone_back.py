@@ -45,7 +45,7 @@ async def expect_it_or_nothing(cluster):
 
 def at_rest(seed, hosts, harm):
     """The load rests from before the harm, which returns an outage and the snapshots that are true."""
-    trace = Trace(seed, hosts, LONG_ENOUGH, services=IN_RUST, needs={"commits": 10})
+    trace = Trace(seed, hosts, LONG_ENOUGH, services=IN_RUST, replicas=hosts, needs={"commits": 10})
     strangers(trace, 20)
 
     async def script(cluster):
@@ -69,15 +69,15 @@ async def all_as_they_are(cluster, outage, down):
 
 
 def goes_back(seed, hosts, old, wiped, reboots):
-    """The last host misses the commit. Those that have it and are neither old nor wiped stay down."""
+    """As many of the last hosts miss the commit as can. Those that have it and are neither old nor wiped stay down."""
 
     async def harm(cluster):
-        behind = hosts - 1
-        outage = await lose_power(cluster, [behind], reboots=False)
+        behind = list(range(hosts // 2 + 1, hosts))
+        outage = await lose_power(cluster, behind, reboots=False)
         images = {host: await snapshot(cluster, host) for host in old}
         await confirm(cluster)
-        truth = await all_as_they_are(cluster, outage, [behind])
-        for host in (*old, *wiped, behind):
+        truth = await all_as_they_are(cluster, outage, behind)
+        for host in (*old, *wiped, *behind):
             machine = cluster.machines[host]
             machine.memory.boot = shutil.copytree(machine.memory.boot, machine.memory.home / "later")
         for host, image in images.items():
@@ -86,7 +86,7 @@ def goes_back(seed, hosts, old, wiped, reboots):
                 cluster.machines[host].memory.lose()
         for host in wiped:
             harms.wipe(cluster.machines[host])
-        outage.start([*old, *wiped, behind])
+        outage.start([*old, *wiped, *behind])
         await expect_it_or_nothing(cluster)
         return outage, truth
 
@@ -101,6 +101,12 @@ def three_backups_start_after_reboots(seed):
 @hazard
 def a_machine_goes_back_beside_an_empty_disk(seed):
     return goes_back(seed, 4, old=[0], wiped=[1], reboots=False)
+
+
+@hazard
+def a_machine_of_six_goes_back_beside_an_empty_disk(seed):
+    """Six replicas bear it."""
+    return goes_back(seed, 6, old=[0], wiped=[1], reboots=False)
 
 
 @hazard

@@ -412,14 +412,15 @@ fn a_host_that_reaches_only_removed_keys_does_not_stop_on_their_roster() {
     cluster.deposit(6, &[6]);
 }
 
-// Known issue: journal/bugs/stale-host-believes-removed-keys.md
+// Bound: journal/bugs/stale-host-believes-removed-keys.md
 #[test]
-#[should_panic(expected = "it has believed the removed keys")]
-fn a_host_that_reaches_only_removed_keys_does_not_act_on_their_word() {
-    let (cluster, _) = deceive_host_6(6, 6);
+fn a_stale_host_believes_the_removed_keys_of_a_majority_of_its_group() {
+    let (cluster, bring_the_rest_back) = deceive_host_6(6, 6);
     let counters = cluster.status(6).unwrap().counters;
     let is_loss = |it: &String| it == "replicas_dropped" || it.starts_with("copies_set_aside");
-    assert!(!counters.keys().any(is_loss), "it has believed the removed keys");
+    assert!(counters.keys().any(is_loss), "it has told a thief from its guardians");
+    bring_the_rest_back(&cluster);
+    assert_eq!(cluster.balance(0), 1);
 }
 
 #[test]

@@ -125,6 +125,34 @@ fn a_machine_that_goes_back_with_its_marker_misleads_no_empty_disk_among_six() {
     assert_eq!(world.records_of_host_0(), Some(100));
 }
 
+/// Hosts 4 and 5 miss the commit. Of the four that have it, one goes back with its marker, one has a bad disk, and the
+/// other two are away at first.
+#[test]
+fn six_replicas_keep_every_commit_beside_any_reverted_machine_and_any_bad_disk() {
+    let pairs = (0..4).flat_map(|reverted| (0..4).map(move |bad| (reverted, bad)));
+    for (seed, (reverted, bad)) in (0..).zip(pairs.filter(|(reverted, bad)| reverted != bad)) {
+        for is_empty in [false, true] {
+            let mut world = open(seed, 6);
+            let disks = Vec::from_iter((0..4).map(|host| world.process(host).storage.clone()));
+            let marker = world.process(reverted).replicas.marker();
+            world.weather.cuts.extend([(0, 4), (0, 5)]);
+            world.force(100);
+            (0..4).for_each(|host| world.kill(world.runs[host]));
+            world.pass(ms(10));
+            world.weather.cuts.clear();
+
+            world.markers.insert(reverted, marker);
+            world.start_from(reverted, disks[reverted as usize].clone());
+            let disk = if is_empty { MemoryStorage::new() } else { disks[bad as usize].clone() };
+            world.start_from(bad, disk);
+            world.pass(ms(5000));
+            (0..4).filter(|it| ![reverted, bad].contains(it)).for_each(|host| world.start(host));
+            world.reopen().unwrap();
+            assert_eq!(world.records_of_host_0(), Some(100), "{reverted}, {bad}, {is_empty}");
+        }
+    }
+}
+
 #[test]
 fn a_lost_disk_beside_two_dead_hosts_is_rebuilt_on_the_operators_word() {
     let mut world = open(0, 6);

@@ -131,12 +131,11 @@ fn a_ward_that_leads_a_working_group_refuses_the_last_resort() {
     assert!(!world.agrees_when_asked_twice(0));
 }
 
-// Known issue: journal/bugs/false-word-loses-commits.md
+// Bound: journal/bugs/false-word-loses-commits.md
 #[test]
-#[should_panic(expected = "it agrees to give up a log that works")]
-fn a_survivor_that_is_cut_off_with_the_operator_refuses_the_last_resort() {
+fn a_survivor_that_is_cut_off_with_the_operator_cannot_tell_that_its_log_still_works() {
     let mut world = working(0);
     world.cut_off(3);
     world.force(1);
-    assert!(!world.agrees_when_asked_twice(3), "it agrees to give up a log that works");
+    assert!(world.agrees_when_asked_twice(3), "it would refuse after three machines had burnt");
 }

@@ -113,10 +113,9 @@ fn former_members_with_old_or_empty_disks_wait_for_the_fleet_and_revive_nothing(
     }
 }
 
-// Known issue: journal/bugs/old-disks-undo-a-move.md
+// Bound: journal/bugs/old-disks-undo-a-move.md
 #[test]
-#[should_panic(expected = "a confirmed commit is missing")]
-fn two_old_disks_in_each_group_lose_nothing_while_some_hosts_have_missed_a_move() {
+fn three_old_disks_among_past_and_present_members_undo_a_move_that_nobody_in_reach_knows() {
     let mut stage = Stage::new(8);
     let backups = [0, 1, 2].map(|host| stage.backup(host));
     stage.lose(|from, to, _| (3..6).contains(&from) != (3..6).contains(&to));
@@ -132,10 +131,9 @@ fn two_old_disks_in_each_group_lose_nothing_while_some_hosts_have_missed_a_move(
     (0..3).for_each(|host| stage.crash(host));
     (0..).zip(backups).for_each(|(host, disk)| stage.swap_disk(host, disk));
     stage.pass_ms(5000);
-    if stage.status(0).open {
-        let server = stage.server(0, "stock");
-        assert_eq!(stage.records(server).len(), 1, "a confirmed commit is missing");
-    }
+    assert!(stage.status(0).open, "it waits after what looks like a power loss");
+    let server = stage.server(0, "stock");
+    assert!(stage.records(server).is_empty());
 }
 
 #[test]
@@ -261,10 +259,9 @@ fn former_members_that_start_again_as_init_made_them_revive_nothing() {
     assert_eq!(stage.outcome(0, txn), Outcome::Committed);
 }
 
-// Known issue: journal/bugs/epoch-revived-without-a-census.md
+// Bound: journal/bugs/epoch-revived-without-a-census.md
 #[test]
-#[should_panic(expected = "it serves from an epoch that has ended")]
-fn backups_from_before_the_fleet_grew_revive_nothing() {
+fn three_backups_from_before_the_fleet_grew_pass_for_the_whole_fleet() {
     let mut stage = Stage::new(4);
     let (map, backups) = (stage.config(0).placement.clone(), [0, 1, 2].map(|it| stage.backup(it)));
     stage.crash(3);
@@ -283,7 +280,8 @@ fn backups_from_before_the_fleet_grew_revive_nothing() {
         stage.restore_directory(host, disk, map.clone());
     }
     stage.pass_ms(5000);
-    assert!(!stage.status(0).open, "it serves from an epoch that has ended");
+    assert!(stage.status(0).open, "it waits after what looks like a power loss");
+    assert_eq!(stage.host(0).replicas().guardians(0), [1, 2, 3]);
 }
 
 /// Three former members are restored, two have missed the moves, and gossip has yet to pick host 6.

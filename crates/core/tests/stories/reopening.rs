@@ -602,11 +602,10 @@ fn a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_members_th
     assert!(!forces_with_those_left_out(true));
 }
 
-// Known issue: journal/bugs/false-word-loses-commits.md
+// Bound: journal/bugs/false-word-loses-commits.md
 #[test]
-#[should_panic(expected = "it commits in an epoch that has ended")]
-fn a_ward_that_is_set_back_to_before_a_reopening_commits_nothing_with_those_left_out() {
-    assert!(!forces_with_those_left_out(false), "it commits in an epoch that has ended");
+fn a_false_word_that_members_are_off_lets_a_ward_that_is_set_back_commit_with_them() {
+    assert!(forces_with_those_left_out(false));
 }
 
 #[test]

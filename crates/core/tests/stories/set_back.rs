@@ -1000,10 +1000,9 @@ fn assert_not_told_to_undo(stage: &mut Stage, server: Process) {
     assert!(!is_told, "it is told to undo its part of a commit");
 }
 
-// Known issue: journal/bugs/set-back-with-an-odd-number-of-replicas.md
+// Bound: journal/bugs/false-word-loses-commits.md
 #[test]
-#[should_panic(expected = "a second record is forced in the place of the first")]
-fn a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard() {
+fn a_ward_of_three_replicas_that_is_set_back_against_the_word_forces_with_a_laggard() {
     let [(mut stage, server), (snapshot, _)] = [(); 2].map(|()| {
         let mut stage = Stage::with(6, |config| config.placement = Placement::ring(6, 3));
         let server = stage.server(0, "s");
@@ -1017,7 +1016,7 @@ fn a_ward_of_three_replicas_that_is_set_back_forces_nothing_with_a_laggard() {
     write(&mut stage, server, 0..1, FALSE);
     stage.pass_ms(1000);
     let is_forced = matches!(stage.next(server), Some(Notice::Forced(_)));
-    assert!(!is_forced, "a second record is forced in the place of the first");
+    assert!(is_forced, "two of three replicas wait for a dead host");
 }
 
 /// A group of so many, and a snapshot.
@@ -1212,7 +1211,7 @@ fn a_ward_of_three_takes_no_record_from_the_branch_that_has_lost() {
 }
 
 /// Host 1 is away for long before the snapshot. It returns in the history that is lost, and commits one entry.
-fn assert_kept_by_a_guardian_that_had_been_away(is_cut_at_once: bool) {
+fn is_kept_by_a_guardian_that_had_been_away(is_cut_at_once: bool) -> bool {
     let [(mut stage, server), (snapshot, _)] = [(); 2].map(|()| {
         let mut stage = Stage::with(10, |config| config.placement = Placement::ring(10, 3));
         let server = stage.server(0, "s");
@@ -1245,19 +1244,18 @@ fn assert_kept_by_a_guardian_that_had_been_away(is_cut_at_once: bool) {
     let server = stage.server(0, "s");
     assert_eq!(stage.records(server)[200][0], FALSE);
     let copies = stage.host(1).replicas().copies_aside();
-    assert!(copies.iter().any(|it| it.excess.is_some()), "a branch is dropped in silence");
+    copies.iter().any(|it| it.excess.is_some())
 }
 
 #[test]
 fn a_guardian_of_three_that_had_long_been_away_keeps_its_branch_too() {
-    assert_kept_by_a_guardian_that_had_been_away(false);
+    assert!(is_kept_by_a_guardian_that_had_been_away(false), "a branch is dropped in silence");
 }
 
-// Known issue: journal/bugs/set-back-with-an-odd-number-of-replicas.md
+// Bound: journal/bugs/false-word-loses-commits.md
 #[test]
-#[should_panic(expected = "a branch is dropped in silence")]
-fn also_if_the_entry_that_marks_its_return_never_reaches_it() {
-    assert_kept_by_a_guardian_that_had_been_away(true);
+fn a_rollback_against_the_word_goes_unreported_if_a_guardian_of_three_had_only_just_returned() {
+    assert!(!is_kept_by_a_guardian_that_had_been_away(true));
 }
 
 #[test]
