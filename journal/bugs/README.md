@@ -11,15 +11,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
 |  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | open |
 |  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | open |
-|  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | open |
 |  | [A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host](comparing-host-holds-up-a-fence.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
 | H1 | [Deadlocks stand far longer than 3 s while a burst overloads the CPUs](cycles-in-a-rush.md) | open |
 |  | [With four replicas, the log of a dead host replaces no guardian that dies later](dead-ward-and-dead-guardian.md) | open |
 |  | [A host that hears nothing but sends much is called overloaded, so work aborts as `overload` in place of `failure`](deaf-host-passes-for-overloaded.md) | open |
 |  | [A server that writes faster than the disks delays its host's decisions](decision-waits-behind-a-servers-records.md) | open |
-|  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | open |
-|  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | open |
 |  | [A force can wait for its host's one slow disk although the other three replicas are quick](force-waits-for-one-slow-disk.md) | open |
 |  | [A newly named service that has never opened can stay closed if a standby is listed ahead of its first host](founder-and-standby-refuse-each-other.md) | open |
 |  | [A host that is silent for a second, on a full network or short of CPU, counts as down, and its work aborts as `failure`](full-network-makes-a-host-count-as-down.md) | open |
@@ -42,7 +39,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | open |
 |  | [Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool](job-that-reads-through-a-job-loses-an-update.md) | open |
 | H9 | [A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | open |
-|  | [After `fleet refound` has lost a named service's newest copy, the service opens by itself with an older one if another host has kept that](last-resort-serves-a-superseded-copy.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
 |  | [On overloaded machines, decisions took just over 5 s beside a hung disk, two calls through a newly added host hung for 6 to 8 s, a few locks and proofs were late, and three tries failed after a hung disk was back](late-on-overloaded-machines.md) | open |
 |  | [If a birth host is cut from two of its five guardians while a third's disk hangs, its commits stay undecided, with their locks, until one of those faults ends](leader-that-cannot-force-keeps-the-lead.md) | open |
@@ -56,8 +52,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
 |  | [The PostgreSQL proxy, its link to the database and the gateway have no TLS](no-tls-for-the-proxy-or-the-gateway.md) | open |
-|  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | open |
-|  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | open |
 |  | [A lock serves waiters that are older than the head of its queue in order of arrival, so the oldest can come last](older-waiter-is-served-after-a-younger.md) | open |
 |  | [If a transaction aborts before a request's response, the PostgreSQL proxy refuses that process's unmarked writes: for 10 s, or until it ends if the request's `COMMIT` had succeeded](one-abort-refuses-a-programs-other-writes.md) | open |
 |  | [After a power loss, one group without a majority keeps the stores of all busy hosts closed](one-dead-group-closes-all-stores.md) | open |
@@ -86,7 +80,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a power loss, hosts can open over 5 s late, since they ask a dead host's guardians only once a dial has failed](roll-call-waits-for-a-failed-dial.md) | open |
 |  | [Another host's rollback can restart a store, and calls to it fail meanwhile](rollback-elsewhere-restarts-a-store.md) | open |
 |  | [After a VM rollback, `outcome` can call a transaction committed that only shares the id of one that was](rollback-repeats-an-id.md) | open |
-|  | [With three replicas or one, a VM rollback can lose a commit](set-back-with-an-odd-number-of-replicas.md) | open |
 |  | [A helper of a Python server that looks shared, such as a queue's worker or a thread that loops, can change its state after an abort](shared-helper-writes-after-an-abort.md) | open |
 |  | [Beside a dead guardian and one whose flushes take over about half a second, a restarted host can stay closed for a minute or more](slow-guardian-keeps-a-restarted-ward-closed.md) | open |
 | H21 | [A deadlock through a host whose answers are over 700 ms later than the others' can stand for over 3 s](slow-hosts-delay-their-cycles.md) | open |
@@ -94,10 +87,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [If busy hosts get SIGTERM more than a second apart, a store may stay closed until another group is back](slow-shutdown-leaves-a-store-closed.md) | open |
 |  | [A host with a small disk can stay full, and refuse work, after the load has ended](small-disk-can-stay-full-at-rest.md) | open |
 |  | [Six simulated hosts whose load takes over 80% of their network commit only about three quarters of it](small-fleet-recovers-slowly-from-a-full-network.md) | open |
-| S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | open |
 |  | [A service of 1 GB can take over 5 s to fail over if its standby has fallen behind](standby-that-is-behind-takes-over-late.md) | open |
 |  | [Wiping a survivor just after `fleet reopen` can stall the group](survivor-wiped-in-the-next-epoch.md) | open |
-| G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | open |
 |  | [A group of five decides nothing while two of its hosts are down](three-of-five-replicas-wait.md) | open |
 |  | [A disk that suddenly has no more room can keep its host closed, if the log's ledgers are larger than its spares](trim-was-skipped-or-too-short.md) | open |
 |  | [A sound log counts as lost if you put it back after starting the daemon on an old copy](true-log-after-a-backup.md) | open |
@@ -108,6 +99,13 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [After a slow spell, the backlog of the hottest keys can last for tens of seconds](wide-fleet-jams-on-slow-machines.md) | open |
 |  | [400 daemons that share four cores need 10 to 19 s to open after a reboot of all](wide-reboot-on-few-cores.md) | open |
 |  | [A host whose clock is behind has its transactions pass others for a while, and be spared in deadlocks](wrong-clock-passes-others-at-first.md) | open |
+|  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
+|  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | bound |
+|  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
+|  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
+|  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
+| S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
+| G5 | [Three bad disks of four can lose a commit unnoticed](three-bad-disks-across-reboots.md) | bound |
 | S5 | [A server that lied about its own callers could keep their cycle at other servers standing](a-called-server-can-shield-a-cycle.md) | fixed |
 |  | [A Rust client that gives an HTTP response up between its head and its body aborts nothing, so its retry commits the request twice.](abandoned-body-commits-twice.md) | fixed |
 |  | [`retire` after an interrupted restore left the name dead](abandoned-restore-blocks-its-name.md) | fixed |
@@ -469,6 +467,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`fleet refound` said "copying" while its new members waited for the operator](last-resort-hangs-on-hosts-replaced-earlier.md) | fixed |
 |  | [The last resort went ahead on a log that worked](last-resort-on-a-working-log.md) | fixed |
 |  | [After the last resort, a named service that had never moved opened empty by itself](last-resort-opens-a-service-empty.md) | fixed |
+|  | [After `fleet refound` has lost a named service's newest copy, the service opens by itself with an older one if another host has kept that](last-resort-serves-a-superseded-copy.md) | fixed |
 |  | [After the last resort has lost a commit, no backup can be taken while that log's host is dead](last-resort-stops-all-backups.md) | fixed |
 |  | [The last resort went ahead if the survivor missed only its leader, or its cut had just healed](last-resort-took-silence-for-no-majority.md) | fixed |
 |  | [The word of a last resort spared a replacement on a full disk from being heard by all](last-resort-vouches-for-a-replacement.md) | fixed |
@@ -921,6 +920,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A machine that was set back could have a server undo a vote that it had offered and prepared elsewhere](set-back-host-undoes-an-unread-offer.md) | fixed |
 |  | [A machine that was set back could forget a read that it had sent on with a token, and the bearer was then shown a mix](set-back-issuer-forgets-what-it-sent.md) | fixed |
 | G3 | [A machine that was set back to a snapshot with its memory lost commits for good](set-back-machine-overwrites-commits.md) | fixed |
+|  | [With three replicas or one, a VM rollback can lose a commit](set-back-with-an-odd-number-of-replicas.md) | fixed |
 |  | [With five or seven replicas, a machine that was set back could replace a commit](set-back-with-five-replicas.md) | fixed |
 |  | [One call's `SET CONSTRAINTS ALL IMMEDIATE` outlives its `COMMIT`, and fails another client's sound call.](set-constraints-reaches-later-calls.md) | fixed |
 |  | [SET TRANSACTION as a Java transaction's first statement fails on PostgreSQL if it has a query timeout, or says DEFERRABLE.](set-transaction-fails-as-a-first-statement.md) | fixed |

@@ -40,9 +40,9 @@ class Cluster:
         self._children: list[subprocess.Popen[bytes]] = []
         self._services: dict[tuple[int, str], subprocess.Popen[bytes]] = {}
         self._listeners: dict[tuple[int, str], socket.socket] = {}
-        self.command(
-            "init", "--hosts", str(HOSTS), "--replicas", str(HOSTS), "--dir", str(directory)
-        )
+        size = ["--hosts", str(HOSTS), "--replicas", str(HOSTS)]
+        word = ["--set", "machines_are_never_rolled_back=true"] if HOSTS < 4 else []
+        self.command("init", *size, *word, "--dir", str(directory))
         for host in range(HOSTS):
             text = self._config(host).read_text()
             lines = "".join(f"{name} = {value}\n" for name, value in settings.items())
