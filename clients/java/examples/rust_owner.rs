@@ -21,7 +21,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         while Instant::now() < end {
             let draw = f64::from(getrandom::u32().unwrap_or(0)) / 2f64.powi(32);
             let request = &format!("add {prefix}{} 1", (draw * draw * KEYS) as u32);
-            host.transact(|txn| async move {
+            host.transact(|mut txn| async move {
                 txn.call(1, "inventory", request.clone()).await?;
                 txn.call(2, "inventory", request.clone()).await
             })

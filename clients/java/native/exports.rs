@@ -183,8 +183,8 @@ export! {
         let (service, request) = (text(env, &service)?, env.convert_byte_array(&request)?);
         let caller = &OWNERS.get(owner)?.caller;
         let reply = match host.try_into() {
-            Ok(host) => wait(caller.call(host, &service, request))?,
-            Err(_) => wait(caller.call_service(&service, request))?,
+            Ok(host) => wait(caller.shared().call(host, &service, request))?,
+            Err(_) => wait(caller.shared().call_service(&service, request))?,
         };
         Ok(env.byte_array_from_slice(&reply)?.into_raw())
     }

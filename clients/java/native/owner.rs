@@ -34,7 +34,7 @@ struct Active {
 
 impl Owner {
     pub fn new(host: Host, txn: Transaction) -> Self {
-        let (caller, (sender, prepares)) = (Caller::clone(&txn), mpsc::unbounded_channel());
+        let (caller, (sender, prepares)) = (txn.shared(), mpsc::unbounded_channel());
         Self {
             caller,
             host,
@@ -49,7 +49,7 @@ impl Owner {
     /// while the owner's first statements run.
     pub fn enlist(&self, resource: Arc<Resource>) -> Result<String> {
         let (mut active, mut resources) = (self.active.lock(), self.resources.lock());
-        let (active, txn) = (active.as_mut().ok_or_else(has_ended)?, self.caller.clone());
+        let (active, mut txn) = (active.as_mut().ok_or_else(has_ended)?, self.caller.clone());
         let global_id = resource.add_part(Part {
             txn: txn.clone(),
             since: Instant::now(),

@@ -45,7 +45,7 @@ impl Suspensions {
     /// Also gives the call. None while its server is not connected.
     pub fn report(
         &self,
-        outer: Caller,
+        mut outer: Caller,
         inner: TxnId,
         is_guess: bool,
     ) -> Option<(Arc<Report>, JoinHandle<Result<()>>)> {
@@ -70,7 +70,7 @@ impl Suspensions {
             Ok(())
         };
         // An abort dooms the transaction, and nothing else need fail its commit.
-        let call = tokio::spawn(async move { door.join(&outer, stay).await.or(Ok(())) });
+        let call = tokio::spawn(async move { door.join(&mut outer, stay).await.or(Ok(())) });
         Some((report, call))
     }
 }

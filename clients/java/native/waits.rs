@@ -99,7 +99,7 @@ impl Watch {
                 _ = is_ending.wait_for(|&it| it) => Ok(()),
             }
         };
-        tokio::spawn(async move { door.join(&part.txn, stay).await });
+        tokio::spawn(async move { door.join(&mut part.txn.shared(), stay).await });
         let visit = entered.await.ok()?;
         let waiting = self.waits.begin(&visit, &wait.lock, Blockers::All(blockers));
         if wait.lock.starts_with(GUESS) {

@@ -114,7 +114,7 @@ async fn backups() -> Result<()> {
         let cluster = LocalCluster::start(Spec { hosts, ..spec(&new) })?;
         let host = Host::connect(cluster.socket(LADEN)).await?;
         let read =
-            |txn: amalgam::Caller| async move { txn.call(LADEN, "files", "read 9 1000").await };
+            |mut txn: amalgam::Caller| async move { txn.call(LADEN, "files", "read 9 1000").await };
         ensure!(host.transact(read).await?.starts_with(&[7]), "the data is gone");
         println!("  a restore   {written:.1?}; the data is served after {:.1?}", start.elapsed());
         drop(cluster);
@@ -157,7 +157,7 @@ async fn failovers(rows: u32, row_bytes: usize) -> Result<()> {
         Ok(())
     };
     let read = async || {
-        let call = |txn: amalgam::Caller| async move {
+        let call = |mut txn: amalgam::Caller| async move {
             txn.call_service("table", (rows - 1).to_string()).await
         };
         // Without a pause that grows, which would be in the figure.
@@ -198,7 +198,7 @@ async fn failovers(rows: u32, row_bytes: usize) -> Result<()> {
 }
 
 /// `FIRST BYTES` writes a run of rows, scattered over the keys. `ROW` reads one.
-async fn rows(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
+async fn rows(mut txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
     let key = |row: u32| u64::from(row).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
     let request = String::from_utf8_lossy(&request);
     let mut numbers = request.split(' ').map_while(|it| it.parse::<u32>().ok());
@@ -230,7 +230,7 @@ impl Bench {
 
     async fn fill(&self, rows: u32, row_bytes: usize) -> Result<()> {
         for first in (0..rows).step_by(ROWS_PER_CALL as usize) {
-            let fill = |txn: amalgam::Caller| async move {
+            let fill = |mut txn: amalgam::Caller| async move {
                 txn.call(LADEN, "rows", format!("{first} {row_bytes}")).await
             };
             self.host.transact(fill).await?;
@@ -241,7 +241,8 @@ impl Bench {
     async fn upload_files(&self) -> Result<()> {
         let content = &vec![7; FILE_BYTES];
         for name in &(0..FILES).map(|file| file.to_string()).collect::<Vec<_>>() {
-            let upload = |txn| async move { files::upload(&txn, LADEN, name, content).await };
+            let upload =
+                |mut txn| async move { files::upload(&mut txn, LADEN, name, content).await };
             self.host.transact(upload).await?;
         }
         Ok(())
@@ -255,7 +256,7 @@ impl Bench {
             let comeback = async {
                 let cluster = self.cluster.clone();
                 spawn_blocking(move || cluster.heal(applied)).await??;
-                let read = |txn: amalgam::Caller| async move {
+                let read = |mut txn: amalgam::Caller| async move {
                     txn.call(LADEN, service, request.to_owned()).await
                 };
                 ensure!(!self.host.transact(read).await?.is_empty(), "the data is gone");
@@ -325,7 +326,7 @@ impl Bench {
             let (host, request) = (self.host.clone(), format!("add {} 1", commits.len() % 1000));
             commits.push(tokio::spawn(async move {
                 let request = &request;
-                let add = |txn: amalgam::Caller| async move {
+                let add = |mut txn: amalgam::Caller| async move {
                     txn.call(target, "inventory", request.clone()).await
                 };
                 host.transact(add).await.map(|_| due.elapsed())

@@ -142,7 +142,7 @@ async fn through_amalgam(
     let start = Instant::now();
     let transact = async |id: i32| {
         let request = &format!("{id} {}", workload.statement);
-        host.transact(|txn: Caller| async move { txn.call(1, service, request.clone()).await })
+        host.transact(|mut txn: Caller| async move { txn.call(1, service, request.clone()).await })
             .await?;
         Ok(())
     };
@@ -170,7 +170,7 @@ async fn through_proxy(
                 Ok(client.batch_execute("COMMIT").await?)
             };
             host.transact(
-                |txn: Caller| async move { txn.carry(send, |sent, _| sent.is_ok()).await },
+                |mut txn: Caller| async move { txn.carry(send, |sent, _| sent.is_ok()).await },
             )
             .await?
         };
@@ -244,7 +244,7 @@ fn parse(request: &[u8]) -> (i32, &str) {
     (id.parse().expect("a number"), statement)
 }
 
-async fn handle(txn: Sql, request: Bytes) -> amalgam::Result<Bytes> {
+async fn handle(mut txn: Sql, request: Bytes) -> amalgam::Result<Bytes> {
     let (id, statement) = parse(&request);
     if !statement.is_empty() {
         assert_eq!(txn.execute(statement, &[&id]).await?, 1);
@@ -304,7 +304,7 @@ async fn main() -> Result<()> {
         ))
     });
     let host = Host::connect(cluster.socket(0)).await?;
-    let up = || host.transact(|txn| async move { txn.call(1, "db", "0 SELECT $1::int").await });
+    let up = || host.transact(|mut txn| async move { txn.call(1, "db", "0 SELECT $1::int").await });
     // A call is rejected until the service has first started.
     while let Err(error) = up().await {
         ensure!(!service.is_finished(), error);

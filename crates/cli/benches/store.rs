@@ -48,7 +48,7 @@ asyncio.run(main())
 ";
 
 /// Adds one to a key, or else sums up all.
-async fn stock(txn: Access, key: Bytes) -> amalgam::Result<Bytes> {
+async fn stock(mut txn: Access, key: Bytes) -> amalgam::Result<Bytes> {
     if key.is_empty() {
         let (mut scan, mut sum) = (txn.scan_prefix(""), 0);
         while let Some((_, count)) = scan.next().await? {
@@ -61,7 +61,7 @@ async fn stock(txn: Access, key: Bytes) -> amalgam::Result<Bytes> {
 }
 
 /// The design that lost to the bindings. See `journal/python-store.md`.
-async fn store_server(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
+async fn store_server(mut txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
     match str::from_utf8(&request).unwrap().split_once('=') {
         _ if request.is_empty() => stock(txn, request).await,
         Some((key, value)) => txn.put(key, value).await.map(|()| Bytes::new()),
@@ -69,7 +69,7 @@ async fn store_server(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
     }
 }
 
-async fn rows(txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
+async fn rows(mut txn: Access, request: Bytes) -> amalgam::Result<Bytes> {
     match &request[..] {
         b"" => {}
         b"append" => txn.append("large", vec![7; 1 << 20]).await?,
@@ -135,7 +135,7 @@ async fn sizes(cluster: &LocalCluster, host: &Host) -> Result<()> {
             .sum::<Result<u64>>()
     };
     let (start, before) = (Instant::now(), logged()?);
-    let txn = host.begin().await?;
+    let mut txn = host.begin().await?;
     for _ in 0..LARGE_MIB {
         txn.call(1, "large", "append").await?;
     }
@@ -195,7 +195,8 @@ async fn await_server(host: &Host, name: &str) {
 }
 
 async fn call(host: &Host, name: &str, request: &str) -> amalgam::Result<Bytes> {
-    host.transact(|txn: Caller| async move { txn.call(1, name, request.to_owned()).await }).await
+    host.transact(|mut txn: Caller| async move { txn.call(1, name, request.to_owned()).await })
+        .await
 }
 
 fn proc_field(file: &str, name: &str) -> Result<u64> {

@@ -37,14 +37,14 @@ async fn main() -> Result<(), BoxError> {
     }
 }
 
-async fn handle(State(next): State<String>, txn: Extension<Caller>, body: String) -> Response {
-    pass_on(&txn, &next, body).await.unwrap_or_else(|error| {
+async fn handle(State(next): State<String>, mut txn: Extension<Caller>, body: String) -> Response {
+    pass_on(&mut txn, &next, body).await.unwrap_or_else(|error| {
         let error = cause(&*error).unwrap_or_else(|| Error::veto(error));
         (StatusCode::CONFLICT, Extension(error)).into_response()
     })
 }
 
-async fn pass_on(txn: &Caller, url: &str, body: String) -> Result<Response, BoxError> {
+async fn pass_on(txn: &mut Caller, url: &str, body: String) -> Result<Response, BoxError> {
     txn.call(2, "inventory", "add tea 1").await?;
     let client = Client::builder(TokioExecutor::new()).build_http();
     let request = Request::post(url).body(Body::from(body))?;

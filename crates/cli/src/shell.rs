@@ -178,14 +178,14 @@ impl Shell {
 
     async fn call(&mut self, host: Option<HostId>, service: &str, request: &str) -> Result<Bytes> {
         self.ensure_none_lost()?;
-        let call = |txn: Caller| async move {
+        let call = |mut txn: Caller| async move {
             match host {
                 Some(host) => txn.call(host, service, request.to_owned()).await,
                 None => txn.call_service(service, request.to_owned()).await,
             }
         };
         let result = match &self.open {
-            Some(txn) => call(Caller::clone(txn)).await,
+            Some(txn) => call(txn.shared()).await,
             None => self.host.with_patience(Duration::from_secs(5)).transact(call).await,
         };
         if let Err(Error::Aborted(abort)) = &result {

@@ -64,7 +64,7 @@ impl Service {
                 door.serve(socket, name, Style::Stateless, start).await
             }
             Entrance::Store(door, durability) => {
-                let handle = |txn: Access, it| self.handle(Caller::clone(&txn), Some(txn), it);
+                let handle = |txn: Access, it| self.handle(Caller::shared(&txn), Some(txn), it);
                 door.serve(socket, name, *durability, handle).await
             }
         }
@@ -108,7 +108,7 @@ impl Service {
                     door.enter(&token, |txn| work(Caller::clone(&txn), None)).await
                 }
                 Entrance::Store(door, _) => {
-                    door.enter(&token, |txn| work(Caller::clone(&txn), Some(txn))).await
+                    door.enter(&token, |txn| work(Caller::shared(&txn), Some(txn))).await
                 }
             };
             _ = visiting

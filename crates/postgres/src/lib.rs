@@ -82,7 +82,10 @@ use amalgam::{Bytes, Error, Result, Style, TxnId, server};
 pub use tokio_postgres::{self, Row};
 
 use self::adapter::Handler;
-pub use self::{adapter::Postgres, sql::Sql};
+pub use self::{
+    adapter::Postgres,
+    sql::{Sql, Unlocked},
+};
 
 /// A database, and how to use it.
 #[derive(Clone, Debug)]

@@ -385,7 +385,7 @@ impl Part {
         // Locks are given up only after it has closed, so none is left behind.
         let granted = match &*lock(&self.state) {
             State { is_closed: true, .. } => return Err(Error::veto("it has voted or ended")),
-            _ => adapter.watch.waits().lock(call, name),
+            _ => adapter.watch.waits().lock(&mut call.shared(), name),
         };
         let mut has_ended = self.has_ended.subscribe();
         tokio::select! {

@@ -1,6 +1,10 @@
 //! What a handler sees.
 
-use std::{ops::Deref, sync::Arc};
+use std::{
+    marker::PhantomData,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
 
 use amalgam::{Abort, Caller, Error, Reason, Result};
 use tokio_postgres::{Row, types::ToSql};
@@ -16,7 +20,7 @@ use crate::{
 const RESERVED: [&str; 9] =
     ["abort", "begin", "commit", "copy", "deallocate", "end", "prepare", "rollback", "start"];
 
-/// A handler's way to its transaction's connection. It is also a [`Caller`].
+/// A handler's way to its transaction's connection. It is also a [`Caller`], and one flow as that is.
 ///
 /// Each method runs one statement, with `$1` and so on for its parameters. Any error aborts the
 /// transaction, as it does in PostgreSQL, and so does dropping a statement that has begun.
@@ -43,37 +47,62 @@ impl Sql {
     /// Use it for a statement whose result need fit nothing else. For its gain, and why it is not
     /// the default, see [`crate::Database::with_unlocked_reads`] and
     /// `journal/bugs/postgres-reads-show-a-mix.md`.
-    pub fn unlocked(&self) -> Self {
-        Self { locks_reads: false, ..self.clone() }
+    pub fn unlocked(&mut self) -> Unlocked<'_> {
+        Unlocked { sql: Self { locks_reads: false, ..self.shared() }, _flow: PhantomData }
+    }
+
+    /// See [`Caller::shared`].
+    pub fn shared(&self) -> Self {
+        Self { caller: self.caller.shared(), ..self.clone() }
     }
 
     /// Returns the number of rows that it changed.
-    pub async fn execute(&self, text: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<u64> {
-        Ok(self.run(text, parameters).await?.count)
+    pub fn execute<'a>(
+        &mut self,
+        text: &'a str,
+        parameters: &'a [&'a (dyn ToSql + Sync)],
+    ) -> impl Future<Output = Result<u64>> + use<'a> {
+        let sql = self.shared();
+        async move { Ok(sql.run(text, parameters).await?.count) }
     }
 
     /// Returns all rows.
-    pub async fn query(&self, text: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>> {
-        Ok(self.run(text, parameters).await?.rows)
+    pub fn query<'a>(
+        &mut self,
+        text: &'a str,
+        parameters: &'a [&'a (dyn ToSql + Sync)],
+    ) -> impl Future<Output = Result<Vec<Row>>> + use<'a> {
+        let sql = self.shared();
+        async move { Ok(sql.run(text, parameters).await?.rows) }
     }
 
     /// Returns the only row. None, or several, are an error.
-    pub async fn query_one(&self, text: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row> {
-        let row = self.query_opt(text, parameters).await?;
-        row.ok_or_else(|| self.veto("a query for one row returned none"))
+    pub fn query_one<'a>(
+        &mut self,
+        text: &'a str,
+        parameters: &'a [&'a (dyn ToSql + Sync)],
+    ) -> impl Future<Output = Result<Row>> + use<'a> {
+        let mut sql = self.shared();
+        async move {
+            let row = sql.query_opt(text, parameters).await?;
+            row.ok_or_else(|| sql.veto("a query for one row returned none"))
+        }
     }
 
     /// Returns the row, if there is one. Several are an error.
-    pub async fn query_opt(
-        &self,
-        text: &str,
-        parameters: &[&(dyn ToSql + Sync)],
-    ) -> Result<Option<Row>> {
-        let mut rows = self.query(text, parameters).await?;
-        if rows.len() > 1 {
-            return Err(self.veto("a query for one row returned several"));
+    pub fn query_opt<'a>(
+        &mut self,
+        text: &'a str,
+        parameters: &'a [&'a (dyn ToSql + Sync)],
+    ) -> impl Future<Output = Result<Option<Row>>> + use<'a> {
+        let sql = self.shared();
+        async move {
+            let mut rows = sql.run(text, parameters).await?.rows;
+            if rows.len() > 1 {
+                return Err(sql.veto("a query for one row returned several"));
+            }
+            Ok(rows.pop())
         }
-        Ok(rows.pop())
     }
 
     /// Waits until this transaction alone has `name`, which it then keeps until it ends. Do that before the
@@ -114,11 +143,43 @@ impl Sql {
     }
 }
 
+/// What [`Sql::unlocked`] returns. It is the same flow as the `Sql` that it borrows.
+pub struct Unlocked<'a> {
+    sql: Sql,
+    _flow: PhantomData<&'a mut Sql>,
+}
+
+impl Deref for Unlocked<'_> {
+    type Target = Sql;
+
+    fn deref(&self) -> &Sql {
+        &self.sql
+    }
+}
+
+impl DerefMut for Unlocked<'_> {
+    fn deref_mut(&mut self) -> &mut Sql {
+        &mut self.sql
+    }
+}
+
 impl Deref for Sql {
     type Target = Caller;
 
     fn deref(&self) -> &Caller {
         &self.caller
+    }
+}
+
+impl DerefMut for Sql {
+    fn deref_mut(&mut self) -> &mut Caller {
+        &mut self.caller
+    }
+}
+
+impl AsMut<Caller> for Sql {
+    fn as_mut(&mut self) -> &mut Caller {
+        self
     }
 }
 

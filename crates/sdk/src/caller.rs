@@ -20,6 +20,7 @@ use tokio::{
 
 use crate::{
     Error, Result,
+    flows::Handle,
     link::{Link, lock, unexpected},
     owner::Deadline,
     store::escape,
@@ -32,7 +33,11 @@ const CALLS_MAX: u32 = 256;
 const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// Makes calls for one transaction. An owner has one until it commits, and a server's handler until
-/// it returns. Clones are cheap.
+/// it returns.
+///
+/// Each handle is one *flow*, and so is each clone. No flow may change what another flow of the
+/// transaction has read or written. Calls borrow the handle only while they are created, so one flow
+/// can fan out with `try_join!`, but two async blocks need a clone each, or [`Self::shared`].
 #[derive(Clone)]
 pub struct Caller {
     pub(crate) link: Link,
@@ -54,6 +59,7 @@ pub struct Caller {
     deadline: Option<Deadline>,
     outstanding: Arc<Semaphore>,
     progress: Arc<Mutex<Progress>>,
+    handle: Handle,
 }
 
 /// What the clones of a caller have come to, on whichever threads.
@@ -75,6 +81,8 @@ struct Progress {
     digest: Option<Bytes>,
     /// For calls that go one by one.
     turn: Option<Arc<Semaphore>>,
+    /// How many have a number.
+    flows: u32,
 }
 
 /// A call that the daemon has yet to answer, whether or not anybody still listens.
@@ -131,6 +139,7 @@ impl Caller {
             deadline: None,
             outstanding,
             progress: Arc::default(),
+            handle: Handle::default(),
         }
     }
 
@@ -170,6 +179,26 @@ impl Caller {
     /// its own spans.
     pub fn traceparent(&self) -> Option<&str> {
         self.traceparent.as_deref()
+    }
+
+    /// A handle for the same flow as this one, whose clones are that flow too. Nothing keeps its users
+    /// from losing each other's updates, so you must order their work yourself.
+    pub fn shared(&self) -> Self {
+        Self { handle: Handle::shared(self.flow()), ..self.clone() }
+    }
+
+    /// For work that runs in this handle's stead. Its clones are new flows.
+    pub(crate) fn lend(&self) -> Self {
+        Self { handle: Handle::of(self.flow()), ..self.clone() }
+    }
+
+    /// The number of its flow, among those of its owner or handler. The first to be used has 0.
+    pub fn flow(&self) -> u32 {
+        self.handle.flow(|| {
+            let mut progress = lock(&self.progress);
+            progress.flows += 1;
+            progress.flows - 1
+        })
     }
 
     /// The transaction.
@@ -243,31 +272,37 @@ impl Caller {
     /// Calls a server, which thereby joins the transaction. Calls may run in parallel. Dropping
     /// the future does not recall the call: what it does is still part of the transaction. If it is
     /// then rejected, the transaction is vetoed, since nobody knows that a part is missing.
-    pub async fn call(
-        &self,
+    pub fn call<R: Into<Bytes>>(
+        &mut self,
         host: HostId,
         service: &str,
-        request: impl Into<Bytes>,
-    ) -> Result<Bytes> {
-        self.call_unchecked(Some(host), service, escape(request.into())).await
+        request: R,
+    ) -> impl Future<Output = Result<Bytes>> + Send + use<R> {
+        self.call_unchecked(Some(host), service, escape(request.into()))
     }
 
     /// Like [`Self::call`], by a name from `amalgam service add`. The daemon finds the host that
     /// runs the service now.
-    pub async fn call_service(&self, name: &str, request: impl Into<Bytes>) -> Result<Bytes> {
-        self.call_unchecked(None, name, escape(request.into())).await
+    pub fn call_service<R: Into<Bytes>>(
+        &mut self,
+        name: &str,
+        request: R,
+    ) -> impl Future<Output = Result<Bytes>> + Send + use<R> {
+        self.call_unchecked(None, name, escape(request.into()))
     }
 
-    pub(crate) async fn call_unchecked(
+    pub(crate) fn call_unchecked(
         &self,
         host: Option<HostId>,
         service: &str,
         request: Bytes,
-    ) -> Result<Bytes> {
-        let payload = within_limit(request)?;
-        let (txn, within, service) = (self.txn, self.within, service.to_owned());
-        self.call_by(|tag, tasks| Call { tag, txn, host, service, payload, within, tasks }, true)
-            .await
+    ) -> impl Future<Output = Result<Bytes>> + Send + use<> {
+        let (caller, service) = (self.shared(), service.to_owned());
+        async move {
+            let (txn, within, payload) = (caller.txn, caller.within, within_limit(request)?);
+            let call = |tag, tasks| Call { tag, txn, host, service, payload, within, tasks };
+            caller.call_by(call, true).await
+        }
     }
 
     /// Makes sure, as a commit would, that the transaction's locks still stand, and that no reply so
@@ -456,6 +491,12 @@ impl Caller {
 
 impl AsRef<Self> for Caller {
     fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
+impl AsMut<Self> for Caller {
+    fn as_mut(&mut self) -> &mut Self {
         self
     }
 }

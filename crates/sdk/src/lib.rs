@@ -7,7 +7,7 @@
 //! ```no_run
 //! # async fn example() -> amalgam::Result<()> {
 //! let host = amalgam::Host::connect("/run/amalgam/socket").await?;
-//! host.transact(|txn| async move {
+//! host.transact(|mut txn| async move {
 //!     txn.call(1, "inventory", "take tea 3").await?;
 //!     txn.call(2, "inventory", "add tea 3").await
 //! })
@@ -23,6 +23,7 @@ extern crate amalgam_planted;
 mod backoff;
 mod caller;
 mod error;
+mod flows;
 mod link;
 pub mod locks;
 mod owner;

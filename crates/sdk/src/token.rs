@@ -45,12 +45,16 @@ impl Caller {
     ///
     /// A handler runs again if its machine is rolled back to a snapshot. So the door [confirms](Self::confirm)
     /// before it lets a response go, which no second run can. [`Self::carry_with_digest`] saves that time.
-    pub async fn carry<F: Future>(
-        &self,
-        send: impl FnOnce(String) -> F,
-        has_receipt: impl FnOnce(&F::Output, &str) -> bool,
-    ) -> Result<F::Output> {
-        self.carry_comparing(send, has_receipt, None::<fn(&F::Output) -> String>).await
+    pub fn carry<F: Future, S, R>(
+        &mut self,
+        send: S,
+        has_receipt: R,
+    ) -> impl Future<Output = Result<F::Output>> + use<F, S, R>
+    where
+        S: FnOnce(String) -> F,
+        R: FnOnce(&F::Output, &str) -> bool,
+    {
+        self.shared().carry_comparing(send, has_receipt, None::<fn(&F::Output) -> String>)
     }
 
     /// Like [`Self::carry`], but a digest shows that the response is from the run of the handler whose work
@@ -58,13 +62,18 @@ impl Caller {
     ///
     /// `digest` takes from a response what its handler got from [`Self::digest_response`], or an empty
     /// string if there is none. The transaction aborts if the run that counts gave another.
-    pub async fn carry_with_digest<F: Future>(
-        &self,
-        send: impl FnOnce(String) -> F,
-        has_receipt: impl FnOnce(&F::Output, &str) -> bool,
-        digest: impl FnOnce(&F::Output) -> String,
-    ) -> Result<F::Output> {
-        self.carry_comparing(send, has_receipt, Some(digest)).await
+    pub fn carry_with_digest<F: Future, S, R, D>(
+        &mut self,
+        send: S,
+        has_receipt: R,
+        digest: D,
+    ) -> impl Future<Output = Result<F::Output>> + use<F, S, R, D>
+    where
+        S: FnOnce(String) -> F,
+        R: FnOnce(&F::Output, &str) -> bool,
+        D: FnOnce(&F::Output) -> String,
+    {
+        self.shared().carry_comparing(send, has_receipt, Some(digest))
     }
 
     /// For work behind a [`crate::Door`], once its response is complete, be that a rejection. Returns a short
@@ -79,7 +88,7 @@ impl Caller {
     }
 
     async fn carry_comparing<F: Future>(
-        &self,
+        self,
         send: impl FnOnce(String) -> F,
         has_receipt: impl FnOnce(&F::Output, &str) -> bool,
         digest: Option<impl FnOnce(&F::Output) -> String>,
@@ -95,7 +104,7 @@ impl Caller {
             let recall = Recall { txn, secret: secret.clone(), has_receipt: false };
             let issued =
                 self.link.ask(|tag| Issue { tag, returned_tag, txn, secret, within, tasks });
-            let mut recalling = Recalling { issuer: self, recall, is_under_way: false };
+            let mut recalling = Recalling { issuer: &self, recall, is_under_way: false };
             let token = match issued.await {
                 Ok(Notice::Issued(issued)) => issued.token,
                 Ok(other) => return Err(unexpected(other)),
@@ -119,7 +128,7 @@ impl Caller {
             {
                 _ = received.0.set(digest(&response));
             }
-            let mut undelivered = Undelivered(recalling.recall.has_receipt.then_some(self));
+            let mut undelivered = Undelivered(recalling.recall.has_receipt.then_some(&self));
             drop(recalling);
             let returned = returned.await;
             undelivered.0 = None;

@@ -22,16 +22,17 @@ use crate::{CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_st
 /// has run and none ever will. The same goes for an error of the transport. In every other case the
 /// transaction aborts, and the error is an [`Error`], which [`cause`] finds.
 #[derive(Clone)]
-pub struct Carry<S> {
+pub struct Carry<S, T = Caller> {
     client: S,
-    txn: Caller,
+    txn: T,
     stream_bytes_max: usize,
 }
 
-impl<S> Carry<S> {
+impl<S, T: AsMut<Caller>> Carry<S, T> {
+    /// Pass `&mut txn`. For a client that is cloned or kept, pass a flow of its own or [a shared one](Caller::shared).
     /// Retries belong outside of this, where each gets a token of its own.
-    pub fn new(client: S, txn: &Caller) -> Self {
-        Self { client, txn: txn.clone(), stream_bytes_max: STREAM_BYTES_MAX }
+    pub fn new(client: S, txn: T) -> Self {
+        Self { client, txn, stream_bytes_max: STREAM_BYTES_MAX }
     }
 
     /// Changes the limit on a streamed body. A longer request is refused, and a longer response vetoes.
@@ -40,8 +41,9 @@ impl<S> Carry<S> {
     }
 }
 
-impl<S, B, R> Service<Request<B>> for Carry<S>
+impl<S, T, B, R> Service<Request<B>> for Carry<S, T>
 where
+    T: AsMut<Caller>,
     S: Service<Request<B>, Response = Response<R>> + Clone + Send + 'static,
     S::Error: Into<BoxError>,
     S::Future: Send,
@@ -58,8 +60,9 @@ where
 
     fn call(&mut self, request: Request<B>) -> Self::Future {
         // The one that was polled is the one that is ready.
-        let spare = self.clone();
-        let Self { mut client, txn, stream_bytes_max } = std::mem::replace(self, spare);
+        let spare = self.client.clone();
+        let mut client = std::mem::replace(&mut self.client, spare);
+        let (mut txn, stream_bytes_max) = (self.txn.as_mut().shared(), self.stream_bytes_max);
         let send = move |token: String, mut request: Request<B>, txn: Caller| async move {
             let mut token = HeaderValue::try_from(token)?;
             token.set_sensitive(true);
@@ -95,7 +98,8 @@ where
                 let digest = response.as_ref().ok().and_then(|it| it.headers().get(DIGEST_HEADER));
                 digest.and_then(|it| it.to_str().ok()).unwrap_or_default().to_owned()
             };
-            let send = |token| send(token, request, txn.clone());
+            let sender = txn.clone();
+            let send = |token| send(token, request, sender);
             let mut response = txn.carry_with_digest(send, has_receipt, digest).await??;
             if !is_handlers && !is_turned_away(&response) {
                 // No retry, since a service outside of the transaction may have done the work.

@@ -17,13 +17,13 @@ pub async fn serve(socket: &Path) -> Result<Infallible> {
     store::serve(socket, "billing", Durability::Recoverable, handle).await
 }
 
-async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(mut txn: Access, request: Bytes) -> Result<Bytes> {
     let balance = match words(&request)?[..] {
         ["balance", account] => stored(txn.get(account).await?)?,
-        ["deposit", account, dollars] => deposit(&txn, account, number(dollars)?).await?,
+        ["deposit", account, dollars] => deposit(&mut txn, account, number(dollars)?).await?,
         ["pay", account, dollars, host, payee] => {
             let host: HostId = host.parse().map_err(Error::rejected)?;
-            let balance = withdraw(&txn, account, number(dollars)?).await?;
+            let balance = withdraw(&mut txn, account, number(dollars)?).await?;
             txn.call(host, "billing", format!("deposit {payee} {dollars}")).await?;
             balance
         }
@@ -32,14 +32,14 @@ async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
     Ok(balance.to_string().into())
 }
 
-async fn deposit(txn: &Access, account: &str, dollars: u64) -> Result<u64> {
+async fn deposit(txn: &mut Access, account: &str, dollars: u64) -> Result<u64> {
     let old = stored(txn.get_for_update(account).await?)?;
     let new = old.checked_add(dollars).ok_or_else(|| Error::rejected("nobody is that rich"))?;
     txn.put(account, new.to_string()).await?;
     Ok(new)
 }
 
-async fn withdraw(txn: &Access, account: &str, dollars: u64) -> Result<u64> {
+async fn withdraw(txn: &mut Access, account: &str, dollars: u64) -> Result<u64> {
     let old = stored(txn.get_for_update(account).await?)?;
     let new =
         old.checked_sub(dollars).ok_or_else(|| Error::veto(format!("{account} has ${old}")))?;

@@ -24,8 +24,8 @@ pub async fn ship_all(host: &Host, bookmark: &Path, orders: &[Order<'_>]) -> Res
         Some((index, _)) => index,
     };
     for (index, order) in orders.iter().enumerate().skip(first) {
-        host.transact(|txn| async move {
-            ship(&txn, &[host.id()], order).await?;
+        host.transact(|mut txn| async move {
+            ship(&mut txn, &[host.id()], order).await?;
             save(bookmark, index, txn.id()).map_err(Error::veto)
         })
         .await?;

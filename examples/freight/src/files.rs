@@ -21,7 +21,7 @@ pub async fn serve(socket: &Path) -> Result<Infallible> {
     store::serve(socket, "files", Durability::Recoverable, handle).await
 }
 
-async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(mut txn: Access, request: Bytes) -> Result<Bytes> {
     let mut parts = request.splitn(3, |&byte| byte == b' ');
     let [verb, name, rest] = [(); 3].map(|()| parts.next().unwrap_or_default());
     if name.is_empty() {
@@ -56,7 +56,7 @@ fn piece_key(name: &str, piece: u64) -> String {
 }
 
 /// Creates or replaces a file, whose name is one word.
-pub async fn upload(txn: &Caller, host: HostId, name: &str, content: &[u8]) -> Result<()> {
+pub async fn upload(txn: &mut Caller, host: HostId, name: &str, content: &[u8]) -> Result<()> {
     let name = word(name)?;
     txn.call(host, "files", format!("remove {name}")).await?;
     let append = format!("append {name} ");
@@ -67,7 +67,7 @@ pub async fn upload(txn: &Caller, host: HostId, name: &str, content: &[u8]) -> R
 }
 
 /// Reads a file; one that does not exist is empty.
-pub async fn download(txn: &Caller, host: HostId, name: &str) -> Result<Vec<u8>> {
+pub async fn download(txn: &mut Caller, host: HostId, name: &str) -> Result<Vec<u8>> {
     let (name, mut content) = (word(name)?, Vec::new());
     for piece in 0..number(txn.call(host, "files", format!("pieces {name}")).await?)? {
         content.extend_from_slice(&txn.call(host, "files", format!("read {name} {piece}")).await?);

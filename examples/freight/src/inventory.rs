@@ -20,19 +20,24 @@ pub async fn serve(socket: &Path) -> Result<Infallible> {
     store::serve(socket, "inventory", Durability::Recoverable, handle).await
 }
 
-async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(mut txn: Access, request: Bytes) -> Result<Bytes> {
     let stock = match words(&request)?[..] {
         ["count", sku] => stored(txn.get(sku).await?)?,
-        ["add", sku, crates] => adjust(&txn, sku, number(crates)?, u64::checked_add).await?,
-        ["take", sku, crates] => adjust(&txn, sku, number(crates)?, u64::checked_sub).await?,
-        ["load", sku, crates] => return shift(&txn, sku, -signed(crates)?).await,
-        ["unload", sku, crates] => return shift(&txn, sku, signed(crates)?).await,
+        ["add", sku, crates] => adjust(&mut txn, sku, number(crates)?, u64::checked_add).await?,
+        ["take", sku, crates] => adjust(&mut txn, sku, number(crates)?, u64::checked_sub).await?,
+        ["load", sku, crates] => return shift(&mut txn, sku, -signed(crates)?).await,
+        ["unload", sku, crates] => return shift(&mut txn, sku, signed(crates)?).await,
         _ => return Err(Error::rejected(USAGE)),
     };
     Ok(stock.to_string().into())
 }
 
-async fn adjust(txn: &Access, sku: &str, by: u64, how: fn(u64, u64) -> Option<u64>) -> Result<u64> {
+async fn adjust(
+    txn: &mut Access,
+    sku: &str,
+    by: u64,
+    how: fn(u64, u64) -> Option<u64>,
+) -> Result<u64> {
     let old = stored(txn.get_for_update(sku).await?)?;
     let new =
         how(old, by).ok_or_else(|| Error::rejected(format!("{old} of {sku} are in stock")))?;
@@ -40,7 +45,7 @@ async fn adjust(txn: &Access, sku: &str, by: u64, how: fn(u64, u64) -> Option<u6
     Ok(new)
 }
 
-async fn shift(txn: &Access, sku: &str, crates: i64) -> Result<Bytes> {
+async fn shift(txn: &mut Access, sku: &str, crates: i64) -> Result<Bytes> {
     match txn.add(sku, crates, 0..).await? {
         true => Ok("done".into()),
         false => Err(Error::rejected(format!("{} of {sku} are in stock", txn.count(sku).await?))),

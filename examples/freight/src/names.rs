@@ -18,7 +18,7 @@ pub async fn serve(socket: &Path) -> Result<Infallible> {
     store::serve(socket, "names", Durability::Volatile, handle).await
 }
 
-async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(mut txn: Access, request: Bytes) -> Result<Bytes> {
     match words(&request)?[..] {
         ["bind", name, value] => txn.put(name, value).await.map(|()| Bytes::new()),
         ["lookup", name] => Ok(txn.get(name).await?.unwrap_or_default()),
@@ -27,14 +27,14 @@ async fn handle(txn: Access, request: Bytes) -> Result<Bytes> {
 }
 
 /// Says on every copy that `host` serves `name`.
-pub async fn bind(txn: &Caller, copies: &[HostId], name: &str, host: HostId) -> Result<()> {
+pub async fn bind(txn: &mut Caller, copies: &[HostId], name: &str, host: HostId) -> Result<()> {
     let name = word(name)?;
     let bind = |&copy| txn.call(copy, "names", format!("bind {name} {host}"));
     try_join_all(copies.iter().map(bind)).await.map(drop)
 }
 
 /// The host that serves `name`, from the first copy that knows.
-pub async fn lookup(txn: &Caller, copies: &[HostId], name: &str) -> Result<HostId> {
+pub async fn lookup(txn: &mut Caller, copies: &[HostId], name: &str) -> Result<HostId> {
     let name = word(name)?;
     for &copy in copies {
         let reply = txn.call(copy, "names", format!("lookup {name}")).await?;

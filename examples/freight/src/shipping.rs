@@ -33,11 +33,13 @@ pub struct Order<'a> {
 
 /// Ships an order through seven servers on up to three hosts. `directory` lists copies of the name
 /// server, nearest first.
-pub async fn ship(txn: &Caller, directory: &[HostId], order: &Order<'_>) -> Result<()> {
+pub async fn ship(txn: &mut Caller, directory: &[HostId], order: &Order<'_>) -> Result<()> {
     let Order { number: order_number, customer, sku, crates, from, to } = order;
     let (customer, sku) = (word(customer)?, word(sku)?);
+    // Two functions that run side by side need a flow each.
+    let mut beside = txn.clone();
     let (origin, destination) =
-        try_join!(names::lookup(txn, directory, from), names::lookup(txn, directory, to))?;
+        try_join!(names::lookup(txn, directory, from), names::lookup(&mut beside, directory, to))?;
     let dollars = crates * DOLLARS_PER_CRATE;
     let bill = format!("{crates} {sku} from {from} to {to} for {customer}");
     try_join!(
@@ -50,12 +52,22 @@ pub async fn ship(txn: &Caller, directory: &[HostId], order: &Order<'_>) -> Resu
     Ok(())
 }
 
-/// The crates of one kind at one host.
-pub async fn stock(txn: &Caller, host: HostId, sku: &str) -> Result<u64> {
-    number(txn.call(host, "inventory", format!("count {}", word(sku)?)).await?)
+/// The crates of one kind at one host. The call is created at once, so several can run side by side.
+pub fn stock(
+    txn: &mut Caller,
+    host: HostId,
+    sku: &str,
+) -> impl Future<Output = Result<u64>> + use<> {
+    let count = word(sku).map(|sku| txn.call(host, "inventory", format!("count {sku}")));
+    async { number(count?.await?) }
 }
 
 /// The dollars in one account at one host.
-pub async fn balance(txn: &Caller, host: HostId, account: &str) -> Result<u64> {
-    number(txn.call(host, "billing", format!("balance {}", word(account)?)).await?)
+pub fn balance(
+    txn: &mut Caller,
+    host: HostId,
+    account: &str,
+) -> impl Future<Output = Result<u64>> + use<> {
+    let balance = word(account).map(|it| txn.call(host, "billing", format!("balance {it}")));
+    async { number(balance?.await?) }
 }

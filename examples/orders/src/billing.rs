@@ -24,21 +24,21 @@ pub async fn serve(socket: &Path, address: &str, home: HostId) -> Result<Infalli
     amalgam_postgres::serve(socket, "billing", database, handle).await
 }
 
-async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
+async fn handle(mut txn: Sql, request: Bytes) -> Result<Bytes> {
     let request = String::from_utf8_lossy(&request);
     let whole = |word: &str| word.parse::<i64>().map_err(Error::rejected);
     let reply = match request.split(' ').collect::<Vec<_>>()[..] {
         ["charge", number, customer, sku, crates] => {
-            charge(&txn, whole(number)?, customer, sku, whole(crates)?).await?.to_string()
+            charge(&mut txn, whole(number)?, customer, sku, whole(crates)?).await?.to_string()
         }
-        ["invoices", number] => invoices(&txn, whole(number)?).await?.to_string(),
-        ["totals"] => totals(&txn).await?,
+        ["invoices", number] => invoices(&mut txn, whole(number)?).await?.to_string(),
+        ["totals"] => totals(&mut txn).await?,
         _ => return Err(Error::rejected("try: charge, invoices, totals")),
     };
     Ok(reply.into())
 }
 
-async fn charge(txn: &Sql, number: i64, customer: &str, sku: &str, crates: i64) -> Result<i64> {
+async fn charge(txn: &mut Sql, number: i64, customer: &str, sku: &str, crates: i64) -> Result<i64> {
     let debit = "UPDATE accounts SET balance = balance - $2 WHERE customer = $1 RETURNING balance";
     let account = txn.query_opt(debit, &[&customer, &crates.saturating_mul(PRICE)]).await?;
     let account = account.ok_or_else(|| Error::rejected("there is no such customer"))?;
@@ -48,14 +48,14 @@ async fn charge(txn: &Sql, number: i64, customer: &str, sku: &str, crates: i64) 
 }
 
 /// This locks both tables until the transaction votes, so its figures fit those of other hosts.
-async fn totals(txn: &Sql) -> Result<String> {
+async fn totals(txn: &mut Sql) -> Result<String> {
     let totals = "SELECT (SELECT sum(balance) FROM accounts) || ' ' || coalesce(sum(crates), 0)
                   FROM invoices";
     Ok(txn.query_one(totals, &[]).await?.get(0))
 }
 
 /// This figure need fit no other, so it is not worth stopping those who write invoices.
-async fn invoices(txn: &Sql, number: i64) -> Result<i64> {
+async fn invoices(txn: &mut Sql, number: i64) -> Result<i64> {
     let count = "SELECT count(*) FROM invoices WHERE number = $1";
     Ok(txn.unlocked().query_one(count, &[&number]).await?.get(0))
 }

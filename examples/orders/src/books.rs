@@ -26,7 +26,7 @@ pub async fn open_accounts(bank: &Config) -> Result<()> {
 }
 
 pub async fn stock_warehouses(owner: &Host) -> Result<()> {
-    let stock = |txn: Caller| async move {
+    let stock = |mut txn: Caller| async move {
         for (host, sku) in (0..owner.hosts()).flat_map(|host| SKUS.map(|sku| (host, sku))) {
             txn.call(host, "inventory", format!("add {sku} {CRATES_EACH}")).await?;
         }
@@ -45,14 +45,14 @@ pub struct Totals {
 
 impl Totals {
     pub async fn read(owner: &Host) -> amalgam::Result<Self> {
-        let read = |txn: Caller| async move {
+        let read = |mut txn: Caller| async move {
             let mut totals = Self::default();
             for host in 0..owner.hosts() {
-                let bank = ask(&txn, host, "billing", "totals".into()).await?;
+                let bank = ask(&mut txn, host, "billing", "totals".into()).await?;
                 totals.paid_for += (ACCOUNTS as i64 * BALANCE_EACH - bank[0]) / PRICE;
                 totals.invoiced += bank[1];
                 for sku in SKUS {
-                    let stock = ask(&txn, host, "inventory", format!("count {sku}")).await?;
+                    let stock = ask(&mut txn, host, "inventory", format!("count {sku}")).await?;
                     totals.shipped += CRATES_EACH - stock[0];
                 }
             }
@@ -71,7 +71,8 @@ impl Totals {
 /// How many invoices a new transaction finds for an order.
 pub async fn invoices(owner: &Host, order: &Order) -> amalgam::Result<i64> {
     let request = &format!("invoices {}", order.id);
-    let count = |txn| async move { ask(&txn, order.bank, "billing", request.clone()).await };
+    let count =
+        |mut txn| async move { ask(&mut txn, order.bank, "billing", request.clone()).await };
     Ok(owner.transact(count).await?[0])
 }
 
@@ -104,7 +105,7 @@ pub async fn count_prepared(banks: &[Config]) -> Result<usize> {
 }
 
 async fn ask(
-    txn: &Caller,
+    txn: &mut Caller,
     host: HostId,
     service: &str,
     request: String,

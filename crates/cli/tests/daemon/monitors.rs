@@ -142,7 +142,7 @@ async fn traced(cluster: &Fixture, trace: u8, flags: &str) -> Host {
 }
 
 async fn carry_a_token(cluster: &Fixture, host: Host) {
-    let (txn, mut bearer) = (host.begin().await.unwrap(), cluster.probe(1));
+    let (mut txn, mut bearer) = (host.begin().await.unwrap(), cluster.probe(1));
     let send = async |token: String| {
         let Ok(Notice::Invoke(invoke)) = bearer.ask(Redeem { tag: 1, token }) else { panic!() };
         let result = Answer::Reply(Default::default()).into();
@@ -202,7 +202,8 @@ async fn jaeger_shows_a_transaction_on_all_its_hosts_under_the_callers_span() {
     let micros = || UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
     let began = micros();
     for (trace, flags, dollars) in [(1, "00", 0), (2, "01", 1), (3, "01", 1000)] {
-        let txn = traced(&cluster, trace, flags).await.with_label("rent").begin().await.unwrap();
+        let mut txn =
+            traced(&cluster, trace, flags).await.with_label("rent").begin().await.unwrap();
         let paid = txn.call(1, "billing", format!("pay acme {dollars} 2 bolt")).await;
         assert_eq!(paid.and(txn.commit().await).is_ok(), dollars <= 1);
     }
@@ -232,7 +233,9 @@ async fn a_collector_that_never_answers_loses_spans_and_no_commit() {
     });
     let host = traced(&cluster, 1, "01").await;
     for _ in 0..100 {
-        host.transact(async |txn| txn.call(1, "billing", "deposit acme 1").await).await.unwrap();
+        host.transact(async |mut txn| txn.call(1, "billing", "deposit acme 1").await)
+            .await
+            .unwrap();
     }
     assert_eq!(cluster.balance(1), 101);
     eventually(|| {

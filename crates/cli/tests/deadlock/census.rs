@@ -55,7 +55,7 @@ impl Drop for Waiter {
     }
 }
 
-async fn lock(truth: Arc<Mutex<Truth>>, txn: Access, key: Bytes) -> Result<Bytes> {
+async fn lock(truth: Arc<Mutex<Truth>>, mut txn: Access, key: Bytes) -> Result<Bytes> {
     let mut put = pin!(txn.put(key.clone(), ""));
     match poll!(&mut put) {
         std::task::Poll::Ready(done) => done?,
@@ -87,7 +87,7 @@ async fn census(owners: u64, keys: usize, think_ms: u64) -> BTreeMap<String, Vec
         while Instant::now() < until {
             let keys = index::sample(&mut random, keys, 3).into_iter();
             let plan: Vec<_> = keys.map(|key| (key, random.random_range(0..=think_ms))).collect();
-            let work = async |txn: Caller| {
+            let work = async |mut txn: Caller| {
                 for &(key, think_ms) in &plan {
                     if think_ms > 0 {
                         tokio::time::sleep(Duration::from_millis(think_ms)).await;

@@ -147,11 +147,11 @@ async fn pass_on(caller: &amalgam::Caller, call: &str) -> Result<Bytes> {
     let [host, server, request] = call.splitn(3, ' ').collect::<Vec<_>>()[..] else {
         panic!("not a call: {call}");
     };
-    caller.call(host.parse().unwrap(), server, request.to_owned()).await
+    caller.shared().call(host.parse().unwrap(), server, request.to_owned()).await
 }
 
 /// Takes `read KEY`, `write KEY` or `via CALL`.
-async fn obey(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn obey(mut txn: Access, request: Bytes) -> Result<Bytes> {
     match str::from_utf8(&request).unwrap().split_once(' ').unwrap() {
         ("read", key) => txn.get(key).await.map(Option::unwrap_or_default),
         ("write", key) => txn.put(key, "").await.map(|()| Bytes::new()),

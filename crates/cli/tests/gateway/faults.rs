@@ -100,7 +100,7 @@ async fn swap(fleet: &Fleet, gateway: &Gateway, store: &str, value: &str) -> ser
 async fn reply_before_a_pending_write_vetoes_the_transaction() {
     let (fleet, gateway) = start(&["--store", "berths", "--idle-ms", "3600000"]).await;
     let host = fleet.hosts[1].with_timeout(Duration::from_hours(1));
-    let (holder, txn) = (host.begin().await.unwrap(), host.begin().await.unwrap());
+    let (mut holder, mut txn) = (host.begin().await.unwrap(), host.begin().await.unwrap());
     let entry = json!({"key": "contested", "value": "1"});
     tokio::spawn(async move { holder.call(0, "berths", "").await });
     gateway.next_call("berths").await.ok("put", entry.clone()).await;
@@ -219,7 +219,7 @@ async fn nothing_commits_if_a_client_has_had_answers_that_the_gateway_does_not_r
     }
     assert_eq!(fleet.call(1, "cells", "get k").await, "1");
 
-    let txn = fleet.hosts[1].begin().await.unwrap();
+    let mut txn = fleet.hosts[1].begin().await.unwrap();
     let handle = async {
         let call = gateway.next_call("berths").await;
         call.ok("put", json!({"key": "k", "value": "half"})).await;

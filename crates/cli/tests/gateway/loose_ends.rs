@@ -113,7 +113,7 @@ async fn a_hang_up_aborts_at_once_after_a_blank_line_and_in_a_handlers_own_call(
     hang_up_in_a_call(&gateway, &begin(&gateway).await, "\r\n").await;
     fleet.settle().await;
 
-    let txn = fleet.hosts[2].with_timeout(crate::fleet::LIMIT).begin().await.unwrap();
+    let mut txn = fleet.hosts[2].with_timeout(crate::fleet::LIMIT).begin().await.unwrap();
     let handle =
         async { hang_up_in_a_call(&gateway, &gateway.next_call("berths").await, "").await };
     let (returned, ()) = tokio::join!(txn.call(0, "berths", ""), handle);

@@ -26,7 +26,7 @@ async fn issued_token_commits_only_if_its_own_response_was_received() {
     ] {
         let txn = gateway.begin(json!({})).await;
         let token = &txn.ok("issue-token", json!({})).await["token"];
-        let work = move |it: Access| async move {
+        let work = move |mut it: Access| async move {
             it.put(key, "1").await.map(|()| it.digest_response(key))
         };
         let digest = door.enter(token.as_str().unwrap(), work).await.unwrap();
@@ -55,7 +55,7 @@ async fn client_joins_the_transaction_of_a_rust_owner_once() {
         (json!({"abort": {"reason": "conflict", "message": ""}}), Some(Reason::Conflict), ""),
         (json!({"reply": "done"}), None, "1"),
     ] {
-        let txn = fleet.hosts[2].begin().await.unwrap();
+        let mut txn = fleet.hosts[2].begin().await.unwrap();
         let send = async |token: String| {
             let joined = gateway.handle(&gateway.ok("/v1/join", json!({"token": token})).await);
             assert_eq!(
@@ -81,6 +81,6 @@ async fn response_of_a_client_that_has_joined_does_not_overtake_its_veto() {
         let joined = gateway.handle(&gateway.ok("/v1/join", json!({"token": token})).await);
         joined.ok("reply", json!({"abort": {"reason": "vetoed", "message": ""}})).await
     };
-    let txn = fleet.hosts[2].with_timeout(LIMIT).begin().await.unwrap();
+    let mut txn = fleet.hosts[2].with_timeout(LIMIT).begin().await.unwrap();
     assert_eq!(txn.carry(send, |_, _| false).await.unwrap_err().reason(), Some(Reason::Vetoed));
 }

@@ -117,7 +117,7 @@ async fn a_successor_ends_what_it_inherited_even_if_that_transaction_has_called_
     let status = async |fleet: &Fleet, host: usize| fleet.hosts[host].status().await.unwrap();
     eventually(async || status(&fleet, 3).await.servers.len() == 2).await;
 
-    let txn = fleet.begin().await;
+    let mut txn = fleet.begin().await;
     sql(&txn, 1, &bump(0)).await.unwrap();
     txn.call(3, "straggler", "").await.unwrap();
     let commit = tokio::spawn(txn.commit());

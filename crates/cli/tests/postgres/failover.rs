@@ -626,7 +626,7 @@ async fn the_commits_of_the_first_version_are_finished_and_not_missed() {
     for (cell, role, commits) in
         [(0, "clerk", true), (1, "tenant", true), (2, "clerk", false), (3, "clerk", true)]
     {
-        let txn = fleet.begin().await;
+        let mut txn = fleet.begin().await;
         let gid = format!("amalgam:{identity}:0:{cell}:db@3:{}", txn.id());
         let prepare =
             format!("BEGIN; SET LOCAL ROLE {role}; {}; PREPARE TRANSACTION '{gid}'", bump(cell));

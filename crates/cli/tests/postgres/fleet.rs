@@ -275,14 +275,16 @@ pub async fn connect(address: &str) -> Client {
 /// Runs each line as a statement, and replies with the last text that one returned. A line may also
 /// be `reject`, `lock` a name, or start with `ignoring` its error or `dropping` it while it runs, or
 /// with `carrying` a token meanwhile, or with `unlocked`.
-pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
+pub async fn obey(mut txn: Sql, request: Bytes) -> Result<Bytes> {
     let mut reply = String::new();
     for line in str::from_utf8(&request).unwrap().lines() {
         match line.split_once(' ').unwrap_or((line, "")) {
             ("reject", _) => return Err(Error::rejected("as you wish")),
             ("lock", name) => txn.lock(name).await?,
             ("ignoring", rest) => _ = txn.execute(rest, &[]).await,
-            ("carrying", rest) => _ = txn.carry(|_| txn.execute(rest, &[]), |_, _| false).await??,
+            ("carrying", rest) => {
+                _ = txn.shared().carry(|_| txn.execute(rest, &[]), |_, _| false).await??
+            }
             ("dropping", rest) => {
                 _ = timeout(Duration::from_millis(50), txn.execute(rest, &[])).await
             }
@@ -299,7 +301,7 @@ pub async fn obey(txn: Sql, request: Bytes) -> Result<Bytes> {
 }
 
 pub async fn sql(txn: &Caller, bank: HostId, lines: &str) -> Result<String> {
-    let reply = txn.call(bank, "db", lines.to_owned()).await?;
+    let reply = txn.shared().call(bank, "db", lines.to_owned()).await?;
     Ok(String::from_utf8(reply.into()).unwrap())
 }
 
@@ -324,7 +326,7 @@ pub fn signal(name: &str, pid: &str) {
 }
 
 pub async fn tea(txn: &Caller) -> Result<()> {
-    txn.call(3, "inventory", "add tea 1").await.map(drop)
+    txn.shared().call(3, "inventory", "add tea 1").await.map(drop)
 }
 
 /// Closes a cycle with these two waits, and says why and when the first of them was aborted.

@@ -48,7 +48,7 @@ async fn handle(Extension(visit): Extension<Visit<Postgres>>, lines: Bytes) -> R
 }
 
 async fn post(txn: &Caller, url: &str, lines: &str) -> Result<Bytes> {
-    let client = Carry::new(Client::builder(TokioExecutor::new()).build_http(), txn);
+    let client = Carry::new(Client::builder(TokioExecutor::new()).build_http(), txn.shared());
     let request = Request::post(url).body(Body::from(lines.to_owned())).unwrap();
     let response = client.oneshot(request).await.map_err(|error| cause(&*error).unwrap())?;
     match response.status() {
@@ -103,8 +103,8 @@ async fn a_cycle_through_a_request_is_a_deadlock() {
 async fn a_visit_that_outlives_its_transaction_runs_no_sql() {
     let mut fleet = Fleet::start(2).await;
     let (door, url) = serve(&mut fleet).await;
-    let txn = fleet.begin().await;
-    let kept = door.join(&txn, async |visit| Ok(visit)).await.unwrap();
+    let mut txn = fleet.begin().await;
+    let kept = door.join(&mut txn, async |visit| Ok(visit)).await.unwrap();
     txn.commit().await.unwrap();
     Sql::from(kept).execute(&bump(0), &[]).await.unwrap_err();
     post(&*fleet.begin().await, &url, &bump(0)).await.unwrap();
@@ -116,7 +116,7 @@ async fn work_after_the_response_does_not_commit_in_part() {
     let mut fleet = Fleet::start(2).await;
     fleet.bypass(1).await.batch_execute("UPDATE cells SET n = 100 WHERE id = 0").await.unwrap();
     let transfer = async |Extension(visit): Extension<Visit<Postgres>>| {
-        let txn = Sql::from(visit);
+        let mut txn = Sql::from(visit);
         tokio::spawn(async move {
             sleep(Duration::from_millis(100)).await;
             txn.execute("UPDATE cells SET n = n - 5 WHERE id = 0", &[]).await?;
@@ -138,7 +138,7 @@ async fn work_after_the_response_does_not_commit_in_part() {
 async fn a_statement_that_is_still_running_when_its_call_returns_aborts() {
     let mut fleet = Fleet::start(2).await;
     let (door, url) = serve(&mut fleet).await;
-    let (holder, txn) = (fleet.begin().await, fleet.begin().await);
+    let (holder, mut txn) = (fleet.begin().await, fleet.begin().await);
     post(&holder, &url, &bump(0)).await.unwrap();
     let watcher = fleet.bypass(1).await;
     let work = async move |visit| {
@@ -147,7 +147,7 @@ async fn a_statement_that_is_still_running_when_its_call_returns_aborts() {
         while watcher.query(blocked, &[]).await.unwrap().is_empty() {}
         Ok(())
     };
-    _ = door.join(&txn, work).await;
+    _ = door.join(&mut txn, work).await;
     fleet.wait_until_blocked(1, 0).await;
     assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Vetoed));
 }
@@ -157,7 +157,7 @@ async fn a_statement_that_is_still_running_when_its_call_returns_aborts() {
 async fn a_statement_that_waited_for_the_pool_does_not_run_after_its_abort() {
     let mut fleet = Fleet::start(2).await;
     let (door, _) = serve(&mut fleet).await;
-    let (holder, sitter, quitter) =
+    let (mut holder, mut sitter, mut quitter) =
         (fleet.begin_briefly().await, fleet.begin_briefly().await, fleet.begin_briefly().await);
     holder.call(0, "web", bump(9)).await.unwrap();
     sitter.call(0, "web", "SELECT 1").await.unwrap();
@@ -166,7 +166,7 @@ async fn a_statement_that_waited_for_the_pool_does_not_run_after_its_abort() {
         let all = "unlocked UPDATE cells SET n = n + 1";
         tokio::spawn(obey(Sql::from(visit), all.into())).await.unwrap()
     };
-    timeout(Duration::from_millis(300), door.join(&quitter, work)).await.unwrap_err();
+    timeout(Duration::from_millis(300), door.join(&mut quitter, work)).await.unwrap_err();
     quitter.abort();
     sleep(Duration::from_millis(300)).await;
     sitter.abort();
@@ -209,14 +209,14 @@ async fn a_full_queue_for_a_name_is_overload_whatever_the_handler_answers() {
 async fn a_visit_is_one_call_however_often_it_is_turned_into_sql() {
     let mut fleet = Fleet::start(2).await;
     let (door, _) = serve(&mut fleet).await;
-    let txn = fleet.begin().await;
-    let owner = Caller::clone(&txn);
+    let mut txn = fleet.begin().await;
+    let mut owner = Caller::clone(&txn);
     let work = async move |visit: Visit<Postgres>| {
         Sql::from(visit.clone()).query(&get(0), &[]).await?;
         owner.call(0, "web", bump(0)).await?;
         Sql::from(visit).execute("UPDATE cells SET n = 1 WHERE id = 0", &[]).await
     };
-    let error = door.join(&txn, work).await.unwrap_err().to_string();
+    let error = door.join(&mut txn, work).await.unwrap_err().to_string();
     assert!(error.contains("changed since it was read"), "{error}");
 }
 
@@ -230,12 +230,12 @@ async fn a_caller_may_write_what_its_nested_call_wrote_once_it_has_read_that_aga
         ("SELECT n FROM cells WHERE id = 0 AND n < 0", false),
     ] {
         let work = async move |visit: Visit<Postgres>| {
-            let txn = Sql::from(visit);
+            let mut txn = Sql::from(visit);
             txn.query(&get(0), &[]).await?;
             txn.call(0, "web", format!("{}\n{}", get(0), bump(0))).await?;
             txn.query(again, &[]).await?;
             txn.execute("UPDATE cells SET n = 2 WHERE id = 0", &[]).await
         };
-        assert_eq!(door.join(&*fleet.begin().await, work).await.is_ok(), is_fresh, "{again}");
+        assert_eq!(door.join(&mut *fleet.begin().await, work).await.is_ok(), is_fresh, "{again}");
     }
 }

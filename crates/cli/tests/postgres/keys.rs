@@ -308,7 +308,7 @@ async fn no_reader_sees_a_key_in_one_database_alone() {
     fleet.settle().await;
 }
 
-async fn look_up_parameters(txn: Sql, _: Bytes) -> Result<Bytes> {
+async fn look_up_parameters(mut txn: Sql, _: Bytes) -> Result<Bytes> {
     let ids = vec![Some(0), None, Some(99)];
     txn.query("SELECT n FROM cells WHERE id = ANY($1)", &[&ids]).await?;
     txn.query("SELECT n FROM cells WHERE id = $1::bigint LIMIT $2", &[&(1_i64 << 40), &1_i64])

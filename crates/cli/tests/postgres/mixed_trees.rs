@@ -20,7 +20,7 @@ const SERVICES: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python/tests/services.py");
 
 /// Counts the requests that are not empty, and makes the calls in them: `HOST SERVICE REQUEST | ...`.
-async fn relay(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn relay(mut txn: Access, request: Bytes) -> Result<Bytes> {
     let count = txn.get_for_update("count").await?.unwrap_or("0".into());
     if !request.is_empty() {
         txn.put("count", (number(&count) + 1).to_string()).await?;
@@ -45,7 +45,7 @@ fn trees(statement: &str) -> [(HostId, &'static str, String); 2] {
     ]
 }
 
-async fn counts(txn: Caller) -> Result<[u64; 3]> {
+async fn counts(mut txn: Caller) -> Result<[u64; 3]> {
     let in_python = txn.call(PYTHON_HOST, "bank", "count count").await?;
     let in_rust = txn.call(RUST, "relay", "").await?;
     let in_postgres = sql(&txn, POSTGRES, &get(0)).await?;
@@ -66,11 +66,13 @@ async fn all_three_commit_or_abort_together_whichever_host_then_loses_its_disk()
     let mut commits = 0;
     for victim in [PYTHON_HOST, RUST, POSTGRES, 0] {
         for (host, service, request) in &trees("UPDATE cells SET n = -1 WHERE id = 0") {
-            let call = |txn: Caller| async move { txn.call(*host, service, request.clone()).await };
+            let call =
+                |mut txn: Caller| async move { txn.call(*host, service, request.clone()).await };
             assert_eq!(owner.transact(call).await.unwrap_err().reason(), Some(Reason::Vetoed));
         }
         for (host, service, request) in &trees(&bump(0)) {
-            let call = |txn: Caller| async move { txn.call(*host, service, request.clone()).await };
+            let call =
+                |mut txn: Caller| async move { txn.call(*host, service, request.clone()).await };
             owner.transact(call).await.unwrap();
             commits += 1;
             fleet.cluster.heal(fleet.cluster.apply(Fault::Wipe, &[victim]).unwrap()).unwrap();
@@ -90,7 +92,7 @@ async fn all_three_commit_or_abort_together_whichever_host_then_loses_its_disk()
     };
     let before = from_memory(POSTGRES).await;
     for (host, service, request) in trees(&bump(0)).iter().cycle().take(6) {
-        let call = |txn: Caller| async move { txn.call(*host, service, request.clone()).await };
+        let call = |mut txn: Caller| async move { txn.call(*host, service, request.clone()).await };
         owner.transact(call).await.unwrap();
     }
     assert!(from_memory(PYTHON_HOST).await > 0 && from_memory(RUST).await > 0);

@@ -47,8 +47,11 @@ impl Relay {
 }
 
 async fn both(txn: &Caller, [one, other]: &[String; 2]) -> Result<()> {
-    tokio::try_join!(txn.call(3, "relay", one.clone()), txn.call(3, "relay", other.clone()))
-        .map(drop)
+    tokio::try_join!(
+        txn.shared().call(3, "relay", one.clone()),
+        txn.shared().call(3, "relay", other.clone())
+    )
+    .map(drop)
 }
 
 #[tokio::test]

@@ -74,7 +74,7 @@ async fn a_database_that_is_recovered_to_its_restore_point_agrees_with_the_resto
     let new = LocalCluster::start(spec.service("inventory", ["freight", "inventory"])).unwrap();
     let service = amalgam_postgres::serve(new.socket(1), "db", fleet.database(1), obey);
     let host = Host::connect(new.socket(0)).await.unwrap().with_patience(LIMIT);
-    let read = |txn: Caller| async move {
+    let read = |mut txn: Caller| async move {
         Ok((sql(&txn, 1, &get(0)).await?, txn.call(3, "inventory", "count tea").await?))
     };
     tokio::select! {

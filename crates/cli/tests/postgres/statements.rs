@@ -13,7 +13,7 @@ use crate::fleet::{BANKS, Fleet, bump, eventually, get, index, obey, sql, tenure
 async fn two_databases_and_a_store_commit_or_abort_together() {
     let fleet = Fleet::start(2).await;
     for commits in [false, true, false] {
-        let txn = fleet.begin().await;
+        let mut txn = fleet.begin().await;
         for bank in BANKS {
             sql(&txn, bank, &bump(0)).await.unwrap();
         }
@@ -151,8 +151,8 @@ async fn work_that_comes_by_a_token_keeps_the_same_rules() {
     tokio::spawn(async move { serve_with(&behind, socket, "web", database, obey).await });
     eventually(async || door.is_open()).await;
     for (lines, commits) in [(bump(0), true), (format!("{}\nreject", bump(0)), false)] {
-        let txn = fleet.begin().await;
-        _ = door.join(&txn, |visit| obey(Sql::from(visit), lines.into())).await;
+        let mut txn = fleet.begin().await;
+        _ = door.join(&mut txn, |visit| obey(Sql::from(visit), lines.into())).await;
         assert_eq!(txn.commit().await.is_ok(), commits);
     }
     eventually(async || fleet.prepared(1).await.is_empty()).await;

@@ -19,7 +19,10 @@ type Step<'a> = (HostId, &'a str);
 const TEA: Step = (3, "add tea 1");
 
 async fn take(txn: &Caller, (host, request): Step<'_>) -> Result<()> {
-    txn.call(host, if host == 3 { "inventory" } else { "db" }, request.to_owned()).await.map(drop)
+    txn.shared()
+        .call(host, if host == 3 { "inventory" } else { "db" }, request.to_owned())
+        .await
+        .map(drop)
 }
 
 /// Each member takes its first step, and then all take their second. Exactly one must be told of a

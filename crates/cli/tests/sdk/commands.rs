@@ -110,7 +110,7 @@ async fn the_shell_passes_requests_and_replies_as_written() {
         assert_eq!(fleet.call(1, "files", &format!("read {name} 0")).await, data);
     }
 
-    let append = |txn: amalgam::Caller| async move {
+    let append = |mut txn: amalgam::Caller| async move {
         txn.call(1, "files", &b"append binary \xff\xfe"[..]).await
     };
     fleet.hosts[0].transact(append).await.unwrap();

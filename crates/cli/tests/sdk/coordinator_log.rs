@@ -56,8 +56,9 @@ impl Stage {
     /// In a transaction that needs no host outside the participant's copyset.
     async fn call_nearby(&self, store: &str, request: &str) -> String {
         let host = self.participant;
-        let call =
-            |txn: amalgam::Caller| async move { txn.call(host, store, request.to_owned()).await };
+        let call = |mut txn: amalgam::Caller| async move {
+            txn.call(host, store, request.to_owned()).await
+        };
         let reply = self.fleet.hosts[guardians(&self.fleet, host)[0] as usize].transact(call).await;
         String::from_utf8(reply.unwrap().into()).unwrap()
     }
@@ -162,7 +163,7 @@ async fn a_commit_whose_redo_only_its_birth_group_has_outlives_the_participant()
         fleet.call(participant, "plain", "put other 1").await;
         fleet.settle().await;
 
-        let txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
+        let mut txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
         let (id, write) = (txn.id(), stage.wire.hold("Write"));
         let hang_disks = async {
             let write = write.await;
@@ -204,7 +205,7 @@ async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_gro
     let until = format!("{participant} logged the groups of host 0 answer");
     let parts = ["1 waiting", "waits for the groups of host 0", &until, "without a majority"];
     assert_eq!(stage.status_says(&parts).await, 1);
-    let txn = fleet.hosts[participant as usize].begin().await.unwrap();
+    let mut txn = fleet.hosts[participant as usize].begin().await.unwrap();
     let refusal = txn.call(participant, "logged", "get key").await.unwrap_err();
     assert_eq!(refusal.reason(), Some(Reason::Failure));
     drop(txn);
@@ -237,14 +238,14 @@ async fn closed_stores_open_once_an_operator_reopens_the_birth_group_as_status_s
 async fn a_store_that_has_lost_a_read_lock_stays_closed_until_that_transaction_ends() {
     let stage = Stage::new(|spec| spec.settings.patience_ms = Some(60_000)).await;
     let (fleet, participant) = (&stage.fleet, stage.participant);
-    let txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
+    let mut txn = fleet.hosts[BIRTH as usize].begin().await.unwrap();
     txn.call(participant, "logged", "put other 1 get key").await.unwrap();
     // Its vote stands, and the root cannot hear that it should abort.
     let mut birth_group = guardians(fleet, BIRTH);
     birth_group.push(BIRTH);
     let paused = fleet.cluster.apply(Fault::Pause, &birth_group).unwrap();
     let invoke = stage.wire.hold("Invoke");
-    let other = fleet.hosts[participant as usize].begin().await.unwrap();
+    let mut other = fleet.hosts[participant as usize].begin().await.unwrap();
     let (lost, ()) = tokio::join!(other.call(participant, "logged", "get key"), async {
         drop(invoke.await);
     });
@@ -332,7 +333,7 @@ async fn a_server_that_decodes_every_record_starts_again_after_a_crash() {
     let serving =
         tokio::spawn(server::serve(fleet.cluster.socket(1), "meter", Style::TwoPhase, recover));
     let unload = async || {
-        let txn = fleet.hosts[0].begin().await?;
+        let mut txn = fleet.hosts[0].begin().await?;
         txn.call(1, "meter", vec![5; 8]).await.map(|_| txn)
     };
     for kills in 0..4 {

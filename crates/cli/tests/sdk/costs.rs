@@ -38,7 +38,7 @@ async fn cost_of_steps(fleet: &Fleet, steps: &[&[(HostId, &str, &str)]]) -> Cost
     let mut cost = Cost::default();
     eventually(async || {
         let (before, earlier_mishaps) = spent(fleet).await;
-        let txn = fleet.hosts[0].begin().await.unwrap();
+        let mut txn = fleet.hosts[0].begin().await.unwrap();
         for step in steps {
             let calls = step.iter().map(|&(host, name, it)| txn.call(host, name, it.to_owned()));
             try_join_all(calls).await.unwrap();
@@ -192,7 +192,7 @@ async fn only_a_server_that_prepares_when_asked_hears_of_an_abort_that_cannot_be
     tokio::spawn(server::serve(socket, "declared", style, recover));
     fleet.wait_for_server(0, "declared").await;
     let silent = Probe::default().start(&fleet, 0, "silent", style).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     for service in ["declared", "silent"] {
         txn.call(0, service, "get a").await.unwrap();
     }

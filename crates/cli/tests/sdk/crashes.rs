@@ -200,8 +200,8 @@ impl Stage {
 
     async fn check(&mut self, id: Option<TxnId>) -> bool {
         let reader = &self.fleet.hosts[3];
-        let read = |txn| async move {
-            tokio::try_join!(stock(&txn, SOURCE, "tea"), stock(&txn, SINK, "tea"))
+        let read = |mut txn| async move {
+            tokio::try_join!(stock(&mut txn, SOURCE, "tea"), stock(&mut txn, SINK, "tea"))
         };
         let stocks = reader.transact(read).await.unwrap();
         let committed = match id {
@@ -321,7 +321,7 @@ async fn crash_at_every_step_of_a_checkpoint(path: Path) {
             let mut held = Box::pin(stage.wires[SOURCE as usize].hold(step));
             let held = loop {
                 let sku = &skus[added % skus.len()];
-                let txn = stage.fleet.hosts[0].begin().await.unwrap();
+                let mut txn = stage.fleet.hosts[0].begin().await.unwrap();
                 let id = txn.id();
                 let add = async {
                     txn.call(SOURCE, "inventory", format!("add {sku} 1")).await?;

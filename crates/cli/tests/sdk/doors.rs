@@ -10,7 +10,7 @@ use crate::{
     slow_socket::slow_way_to,
 };
 
-async fn end_in_a_veto(txn: Access, way: &str) -> Result<()> {
+async fn end_in_a_veto(mut txn: Access, way: &str) -> Result<()> {
     txn.put("k", "1").await?;
     match way {
         "rejection" => Err(Error::rejected("no")),
@@ -27,7 +27,7 @@ async fn a_response_without_a_receipt_does_not_overtake_its_veto() {
     tokio::spawn(async move { behind.serve(slow, "kv", Durability::Recoverable, obey).await });
     eventually(async || door.is_open()).await;
     for way in ["veto", "rejection", "doom", "panic"] {
-        let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+        let mut txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
         let send = async |token: String| door.enter(&token, move |it| end_in_a_veto(it, way)).await;
         let carried = txn.carry(send, |_, _| false).await;
         assert_eq!(carried.unwrap_err().reason(), Some(Reason::Vetoed), "{way}");

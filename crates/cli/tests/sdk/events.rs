@@ -17,7 +17,7 @@ use tokio::{
 use crate::fleet::{ALL, Fleet, amalgam, eventually};
 
 /// Takes a topic and then events, with spaces between them.
-async fn news(txn: Access, request: Bytes) -> Result<Bytes> {
+async fn news(mut txn: Access, request: Bytes) -> Result<Bytes> {
     let (topic, events) = str::from_utf8(&request).unwrap().split_once(' ').unwrap();
     for event in events.split(' ') {
         txn.publish(topic, event).await?;
@@ -47,7 +47,7 @@ async fn drain(fleet: &Fleet, args: &[&str]) -> Result<String, String> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_event_is_delivered_if_and_only_if_it_commits_even_if_it_commits_late() {
     let fleet = start().await;
-    let (slow, aborted) =
+    let (mut slow, mut aborted) =
         (fleet.hosts[0].begin().await.unwrap(), fleet.hosts[3].begin().await.unwrap());
     slow.call(1, "news", "orders slow").await.unwrap();
     aborted.call(1, "news", "orders aborted").await.unwrap();
@@ -277,7 +277,7 @@ async fn a_delivery_that_takes_too_long_leaves_no_process_behind() {
 async fn a_fetch_finds_an_event_whose_commit_has_yet_to_reach_the_store() {
     let fleet = start().await;
     fleet.add_store(3, "cells", Durability::Recoverable).await;
-    let txn = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
+    let mut txn = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
     txn.call(3, "cells", "via 1 news orders a").await.unwrap();
     let _paused = fleet.cluster.apply(Fault::Pause, &[3]).unwrap();
     txn.commit().await.unwrap();
@@ -288,7 +288,7 @@ async fn a_fetch_finds_an_event_whose_commit_has_yet_to_reach_the_store() {
 async fn no_event_passes_one_whose_commit_has_yet_to_reach_the_store() {
     let fleet = start().await;
     fleet.add_store(3, "cells", Durability::Recoverable).await;
-    let txn = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
+    let mut txn = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
     txn.call(3, "cells", "via 1 news orders a").await.unwrap();
     let _paused = fleet.cluster.apply(Fault::Pause, &[3]).unwrap();
     txn.commit().await.unwrap();

@@ -28,9 +28,9 @@ async fn open_ports(fleet: &Fleet) {
 }
 
 async fn bind_ports(fleet: &Fleet) {
-    let bind = |txn| async move {
-        names::bind(&txn, &ALL, "port-0", 1).await?;
-        names::bind(&txn, &ALL, "port-1", 2).await
+    let bind = |mut txn| async move {
+        names::bind(&mut txn, &ALL, "port-0", 1).await?;
+        names::bind(&mut txn, &ALL, "port-1", 2).await
     };
     fleet.hosts[0].transact(bind).await.unwrap();
 }
@@ -96,11 +96,11 @@ async fn names_outlive_a_copy_and_copies_change_together() {
     bind_ports(&fleet).await;
     fleet.bounce(Fault::Kill, &[1]);
     assert_eq!(fleet.call(1, "names", "lookup port-1").await, "");
-    let lookup = |txn| async move { names::lookup(&txn, &[1, 2], "port-1").await };
+    let lookup = |mut txn| async move { names::lookup(&mut txn, &[1, 2], "port-1").await };
     assert_eq!(fleet.hosts[0].transact(lookup).await, Ok(2));
 
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    names::bind(&txn, &[2, 3], "port-1", 0).await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
+    names::bind(&mut txn, &[2, 3], "port-1", 0).await.unwrap();
     let failures = fleet.counter(0, "aborts_failure").await;
     fleet.bounce(Fault::KillService(0), &[3]);
     // The server has offered its vote, so the transaction could commit until its root has heard of the loss.
@@ -120,10 +120,10 @@ async fn a_big_file_is_whole_or_absent_and_small_commits_pass_it() {
     let mut content = vec![0; 100_000_000];
     SmallRng::seed_from_u64(1).fill_bytes(&mut content);
     let patient = fleet.hosts[0].with_timeout(5 * crate::fleet::LIMIT);
-    let (txn, cut_short) = (patient.begin().await.unwrap(), patient.begin().await.unwrap());
+    let (mut txn, mut cut_short) = (patient.begin().await.unwrap(), patient.begin().await.unwrap());
     let before = fleet.counter(1, "log_bytes").await;
-    files::upload(&txn, 1, "chart", &content).await.unwrap();
-    files::upload(&cut_short, 1, "draft", &content[..3_000_000]).await.unwrap();
+    files::upload(&mut txn, 1, "chart", &content).await.unwrap();
+    files::upload(&mut cut_short, 1, "draft", &content[..3_000_000]).await.unwrap();
     assert!(fleet.counter(1, "log_bytes").await - before > 100_000_000, "saved up for the vote");
     fleet.call(1, "inventory", "add tea 1").await;
     fleet.call(1, "files", "append note hello").await;
@@ -131,7 +131,7 @@ async fn a_big_file_is_whole_or_absent_and_small_commits_pass_it() {
 
     fleet.bounce(Fault::Kill, &[1]);
     for (name, expected) in [("chart", &content[..]), ("draft", b""), ("note", b"hello")] {
-        let download = |txn| async move { files::download(&txn, 1, name).await };
+        let download = |mut txn| async move { files::download(&mut txn, 1, name).await };
         assert!(patient.transact(download).await.unwrap() == expected, "{name} differs");
     }
 }
@@ -155,7 +155,8 @@ async fn under_steady_load_the_log_and_the_memory_stop_growing() {
     let rewrite = async |file: u32| {
         let name = &format!("file-{file}");
         for _ in 0..128 {
-            let upload = |txn| async move { files::upload(&txn, 1, name, &[7; 8 << 10]).await };
+            let upload =
+                |mut txn| async move { files::upload(&mut txn, 1, name, &[7; 8 << 10]).await };
             fleet.hosts[0].transact(upload).await.unwrap();
         }
     };
@@ -175,19 +176,20 @@ async fn under_steady_load_the_log_and_the_memory_stop_growing() {
 async fn an_upload_leaves_other_files_alone() {
     let fleet = Fleet::start(&["files"]).await;
     let upload = async |name, text: &'static str| {
-        let work =
-            |txn| async move { freight::files::upload(&txn, 1, name, text.as_bytes()).await };
+        let work = |mut txn| async move {
+            freight::files::upload(&mut txn, 1, name, text.as_bytes()).await
+        };
         fleet.hosts[0].transact(work).await
     };
     upload("manifest", "forty crates of tea").await.unwrap();
     for name in ["manifest 2", "manifest ", "manifest\t", "\nmanifest", ""] {
         assert!(upload(name, "ten of rum").await.is_err(), "{name:?}");
     }
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     for request in ["remove manifest 2", "help"] {
         let error = txn.call(1, "files", request).await.unwrap_err();
         assert!(error.to_string().contains("try: append"), "{error}");
     }
-    let text = freight::files::download(&txn, 1, "manifest").await.unwrap();
+    let text = freight::files::download(&mut txn, 1, "manifest").await.unwrap();
     assert_eq!(text, b"forty crates of tea");
 }

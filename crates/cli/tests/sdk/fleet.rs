@@ -89,8 +89,9 @@ impl Fleet {
 
     /// One call in a transaction of its own, born on host 0.
     pub async fn call(&self, host: HostId, service: &str, request: &str) -> Bytes {
-        let call =
-            |txn: amalgam::Caller| async move { txn.call(host, service, request.to_owned()).await };
+        let call = |mut txn: amalgam::Caller| async move {
+            txn.call(host, service, request.to_owned()).await
+        };
         self.hosts[0].transact(call).await.unwrap()
     }
 
@@ -106,7 +107,7 @@ impl Fleet {
 }
 
 /// Runs any number of `put KEY VALUE`, and then `get KEY`, `reject`, or `via HOST SERVICE ...`.
-pub async fn obey(txn: Access, request: Bytes) -> Result<Bytes> {
+pub async fn obey(mut txn: Access, request: Bytes) -> Result<Bytes> {
     let words: Vec<_> = str::from_utf8(&request).unwrap().split(' ').collect();
     let mut rest = &words[..];
     while let ["put", key, value, more @ ..] = rest {

@@ -24,12 +24,12 @@ use crate::fleet::{Fleet, obey};
 /// A handler spreads its work over four threads, and returns when the first of them has finished.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_write_that_a_commit_shows_survives_a_restart() {
-    async fn count(txn: Access, request: Bytes) -> Result<Bytes> {
+    async fn count(mut txn: Access, request: Bytes) -> Result<Bytes> {
         if let Some(key) = request.strip_prefix(b"get ") {
             return Ok(txn.get(key).await?.unwrap_or_default());
         }
         let tasks = (1..=4).map(|task| {
-            let (txn, key, runtime) = (txn.clone(), request.clone(), Handle::current());
+            let (mut txn, key, runtime) = (txn.clone(), request.clone(), Handle::current());
             let work = async move {
                 for count in 0..task * 500 {
                     txn.put(&key, format!("{task}:{count}")).await?;
@@ -60,7 +60,7 @@ async fn a_write_that_a_commit_shows_survives_a_restart() {
 /// Leaves a task that asks for the lock which "hold" takes, and reports how that ends.
 async fn start_spawner(fleet: &Fleet) -> mpsc::UnboundedReceiver<Result<()>> {
     let (ended, ends) = mpsc::unbounded_channel();
-    let handler = move |txn: Access, request: Bytes| {
+    let handler = move |mut txn: Access, request: Bytes| {
         let ended = ended.clone();
         async move {
             if request == "hold" {
@@ -88,9 +88,9 @@ async fn assert_refused(ends: &mut mpsc::UnboundedReceiver<Result<()>>) {
 async fn a_task_that_waits_for_a_lock_is_woken_when_its_transaction_aborts() {
     let fleet = Fleet::start(&["inventory"]).await;
     let mut ends = start_spawner(&fleet).await;
-    let holder = fleet.hosts[0].begin().await.unwrap();
+    let mut holder = fleet.hosts[0].begin().await.unwrap();
     holder.call(1, "spawner", "hold").await.unwrap();
-    let hasty = fleet.hosts[2].with_timeout(Duration::from_secs(1)).begin().await.unwrap();
+    let mut hasty = fleet.hosts[2].with_timeout(Duration::from_secs(1)).begin().await.unwrap();
     let error = hasty.call(1, "spawner", "await").await.unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Timeout));
     assert_refused(&mut ends).await;
@@ -100,7 +100,7 @@ async fn a_task_that_waits_for_a_lock_is_woken_when_its_transaction_aborts() {
 /// `is_called`, the service has another call of the younger in hand all the while.
 async fn assert_no_victim(fleet: &Fleet, service: &str, is_called: bool) {
     let host = fleet.hosts[0].with_timeout(Duration::from_secs(30));
-    let (older, younger) = (host.begin().await.unwrap(), host.begin().await.unwrap());
+    let (mut older, mut younger) = (host.begin().await.unwrap(), host.begin().await.unwrap());
     older.call(1, service, "hold").await.unwrap();
     younger.call(2, "inventory", "add tea 1").await.unwrap();
     if is_called {
@@ -132,12 +132,13 @@ async fn the_waits_of_a_server_with_its_own_state_end_with_their_call_too() {
             true
         }
 
-        async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
+        async fn handle(&self, mut txn: Caller, request: Bytes) -> Result<Bytes> {
             if request == "idle" {
                 sleep(Duration::from_secs(5)).await;
                 return Ok(Bytes::new());
             }
-            let (locked, holder) = (self.0.lock(&txn, b"bridge"), *self.1.get_or_init(|| txn.id()));
+            let (locked, holder) =
+                (self.0.lock(&mut txn, b"bridge"), *self.1.get_or_init(|| txn.id()));
             if request == "hold" {
                 return locked.await.map(|()| Bytes::new());
             }
@@ -162,7 +163,7 @@ async fn the_waits_of_a_server_with_its_own_state_end_with_their_call_too() {
 }
 
 /// Makes the calls that follow each `;`, as `HOST SERVICE REQUEST`. It does not wait for one with `&`.
-async fn relay(txn: Caller, request: Bytes) -> Result<Bytes> {
+async fn relay(mut txn: Caller, request: Bytes) -> Result<Bytes> {
     for call in str::from_utf8(&request).unwrap().split("; ") {
         let [host, service, request] = call.splitn(3, ' ').collect::<Vec<_>>()[..] else {
             return Err(Error::rejected("as you wish"));
@@ -200,7 +201,7 @@ async fn a_rejection_after_a_nested_write_aborts_and_one_after_a_nested_read_doe
     fleet.wait_for(1, |status| status.servers.len() == 3).await;
     for service in ["store", "relay"] {
         for (request, goes_on) in cases {
-            let txn = fleet.hosts[0].begin().await.unwrap();
+            let mut txn = fleet.hosts[0].begin().await.unwrap();
             let error = txn.call(1, service, request).await.unwrap_err();
             let expected = (!goes_on).then_some(Reason::Vetoed);
             assert_eq!(error.reason(), expected, "{service} {request}: {error}");
@@ -221,7 +222,7 @@ async fn a_handler_that_panics_vetoes_and_costs_a_volatile_store_nothing() {
     fleet.wait_for_server(1, "cache").await;
     fleet.call(1, "cache", "put a 1").await;
     for request in [&b"put a 2 via nowhere x"[..], b"panic before there is a future"] {
-        let txn = fleet.hosts[0].begin().await.unwrap();
+        let mut txn = fleet.hosts[0].begin().await.unwrap();
         let error = txn.call(1, "cache", request).await.unwrap_err();
         assert_eq!(error.reason(), Some(Reason::Vetoed), "{error}");
         assert_eq!(fleet.call(1, "cache", "get a").await, "1");
@@ -234,7 +235,7 @@ async fn a_slow_handler_is_not_shown_what_was_written_after_a_lock_was_lost() {
     let fleet = Fleet::start_with(4, &[], |spec| spec.settings.patience_ms = Some(10_000)).await;
     let (seen, mut shown) = mpsc::unbounded_channel();
     let (go, may_go) = tokio::sync::watch::channel(false);
-    let compare = move |txn: Access, request: Bytes| {
+    let compare = move |mut txn: Access, request: Bytes| {
         let (seen, mut may_go) = (seen.clone(), may_go.clone());
         async move {
             if request != "compare" {
@@ -254,7 +255,7 @@ async fn a_slow_handler_is_not_shown_what_was_written_after_a_lock_was_lost() {
     fleet.wait_for_server(1, "x").await;
     fleet.wait_for_server(2, "y").await;
 
-    let reader = fleet.hosts[0].begin().await.unwrap();
+    let mut reader = fleet.hosts[0].begin().await.unwrap();
     assert_eq!(reader.call(1, "x", "get x").await.unwrap(), "");
     let meanwhile = async {
         let outcome = shown.recv().await.unwrap();
@@ -263,7 +264,7 @@ async fn a_slow_handler_is_not_shown_what_was_written_after_a_lock_was_lost() {
         fleet.wait_for(1, |status| status.servers.is_empty()).await;
         serve_x();
         fleet.wait_for_server(1, "x").await;
-        let write = |txn: Caller| async move {
+        let write = |mut txn: Caller| async move {
             txn.call(1, "x", "put x new").await?;
             txn.call(2, "y", "put y new").await
         };

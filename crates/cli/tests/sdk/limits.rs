@@ -36,7 +36,7 @@ async fn an_owner_can_commit_after_its_token_was_refused() {
     let fleet = Fleet::start(&[]).await;
     // A token counts twice while it is being issued.
     set_limits(&fleet, "connection.requests = 1").await;
-    let txn = fleet.hosts[1].begin().await.unwrap();
+    let mut txn = fleet.hosts[1].begin().await.unwrap();
     let carried = txn.carry(|_| ready(()), |_, _| false).await;
     assert!(matches!(carried, Err(Error::Refused(_))), "{carried:?}");
     assert_eq!(txn.commit().await, Ok(()));
@@ -61,7 +61,7 @@ async fn a_rejection_that_cannot_be_confirmed_is_not_passed_on() {
     let arrived = add_hung_store(&fleet).await;
     set_limits(&fleet, "connection.requests = 1").await;
     let host = fleet.hosts[1].with_patience(Duration::ZERO);
-    let other = host.with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
+    let mut other = host.with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
     tokio::spawn(async move { other.call(0, "hung", "").await });
     arrived.notified().await;
     let ended = host.transact(|_| ready(Err::<(), _>(Error::rejected("it may be stale")))).await;
@@ -71,7 +71,7 @@ async fn a_rejection_that_cannot_be_confirmed_is_not_passed_on() {
 #[tokio::test]
 async fn a_handler_whose_token_finds_no_room_is_aborted_as_overload_and_answers() {
     static ANSWERED: AtomicUsize = AtomicUsize::new(0);
-    async fn gateway(txn: Access, _: Bytes) -> Result<Bytes> {
+    async fn gateway(mut txn: Access, _: Bytes) -> Result<Bytes> {
         let carried = txn.carry(|_| ready(()), |_, _| false).await;
         ANSWERED.fetch_add(carried.is_ok().into(), Relaxed);
         carried.map(|()| Bytes::new())
@@ -81,7 +81,7 @@ async fn a_handler_whose_token_finds_no_room_is_aborted_as_overload_and_answers(
     tokio::spawn(store::serve(fleet.cluster.socket(1), "gateway", Durability::Volatile, gateway));
     fleet.wait_for_server(1, "gateway").await;
     set_limits(&fleet, "connection.requests = 1").await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     assert_eq!(txn.call(1, "gateway", "").await.unwrap_err().reason(), Some(Reason::Overload));
     // Nothing of the refused token is left on the server's account.
     set_limits(&fleet, "connection.requests = 2").await;
@@ -97,23 +97,26 @@ async fn a_good_token_that_finds_no_room_gets_503_and_not_403() {
     eventually(async || door.is_open()).await;
     let service = service_fn(async |request: Request<String>| {
         if request.body() == "hang" {
-            request.extensions().get::<Caller>().unwrap().call(0, "hung", "").await?;
+            request.extensions().get::<Caller>().unwrap().shared().call(0, "hung", "").await?;
         }
         Ok::<_, BoxError>(Response::new(String::new()))
     });
     let service = JoinLayer::new(&door).layer(service);
     let arrived = add_hung_store(&fleet).await;
     let other = fleet.hosts[0].with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
-    tokio::spawn(Carry::new(service.clone(), &other).oneshot(Request::new("hang".to_owned())));
+    tokio::spawn(
+        Carry::new(service.clone(), other.shared()).oneshot(Request::new("hang".to_owned())),
+    );
     arrived.notified().await;
     set_limits(&fleet, "connection.requests = 1").await;
     let txn = fleet.hosts[0].begin().await.unwrap();
-    let response = Carry::new(service, &txn).oneshot(Request::new(String::new())).await.unwrap();
+    let response =
+        Carry::new(service, txn.shared()).oneshot(Request::new(String::new())).await.unwrap();
     assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
 }
 
 async fn try_once(fleet: &Fleet, service: &str, request: String) -> Result<Bytes> {
-    let txn = fleet.hosts[0].begin().await?;
+    let mut txn = fleet.hosts[0].begin().await?;
     let reply = txn.call(1, service, request).await?;
     txn.commit().await.map(|()| reply)
 }
@@ -124,7 +127,7 @@ async fn an_idle_transaction_cannot_hold_a_store_at_its_log_limit() {
     let fleet = Fleet::start(&[]).await;
     set_limits(&fleet, "log_mib = 8").await;
     fleet.add_store(1, "disk", Durability::Recoverable).await;
-    let idle = fleet.hosts[2].with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
+    let mut idle = fleet.hosts[2].with_timeout(Duration::from_secs(3600)).begin().await.unwrap();
     idle.call(1, "disk", "put other 1").await.unwrap();
     let value = |round: usize| round.to_string().repeat(50_000);
     for (round, key) in (10..25).flat_map(|round| (0..10).map(move |key| (round, key))) {

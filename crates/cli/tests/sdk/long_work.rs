@@ -27,14 +27,14 @@ async fn move_tea(host: &Host, loads: u32) -> Result<Transaction> {
 
 /// In the first process, which may then exit.
 async fn start_order(host: &Host) -> Result<String> {
-    let txn = host.begin().await?;
+    let mut txn = host.begin().await?;
     txn.call(1, "inventory", "take tea 1").await?;
     txn.hand_over().await
 }
 
 /// In another process of the same host.
 async fn finish_order(host: &Host, token: &str) -> Result<()> {
-    let txn = host.take_over(token).await?;
+    let mut txn = host.take_over(token).await?;
     txn.call(2, "inventory", "add tea 1").await?;
     txn.commit().await
 }
@@ -87,7 +87,7 @@ async fn tea(fleet: &Fleet) -> [String; 2] {
 }
 
 async fn is_locked(fleet: &Fleet, host: HostId, request: &str) -> bool {
-    let txn = fleet.hosts[3].with_timeout(Duration::from_millis(300)).begin().await.unwrap();
+    let mut txn = fleet.hosts[3].with_timeout(Duration::from_millis(300)).begin().await.unwrap();
     let error = txn.call(host, "inventory", request.to_owned()).await.err();
     error.is_some_and(|error| error.reason() == Some(Reason::Timeout))
 }
@@ -95,7 +95,7 @@ async fn is_locked(fleet: &Fleet, host: HostId, request: &str) -> bool {
 #[tokio::test]
 async fn an_abort_undoes_only_what_came_after_the_checkpoint() {
     let fleet = stocked().await;
-    let txn = move_tea(&fleet.hosts[0], 3).await.unwrap();
+    let mut txn = move_tea(&fleet.hosts[0], 3).await.unwrap();
     txn.call(1, "inventory", "take tea 10").await.unwrap();
     assert!(is_locked(&fleet, 2, "count tea").await);
     txn.abort();
@@ -106,13 +106,13 @@ async fn an_abort_undoes_only_what_came_after_the_checkpoint() {
 #[tokio::test]
 async fn a_waiter_does_not_get_in_between_and_read_locks_are_kept_too() {
     let fleet = stocked().await;
-    let first = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
+    let mut first = fleet.hosts[0].with_timeout(Duration::from_secs(60)).begin().await.unwrap();
     first.call(1, "inventory", "take tea 1").await.unwrap();
     first.call(2, "inventory", "count rum").await.unwrap();
     let (id, age) = (first.id(), first.age());
     let work = async {
         assert!(is_locked(&fleet, 1, "count tea").await);
-        let txn = first.checkpoint().await.unwrap().checkpoint().await.unwrap();
+        let mut txn = first.checkpoint().await.unwrap().checkpoint().await.unwrap();
         assert_eq!(fleet.hosts[2].resolve(id).await, Ok(true));
         assert_eq!(fleet.hosts[0].outcome(txn.id()).await, Ok(Outcome::Undecided));
         assert_eq!(txn.age(), age);
@@ -131,7 +131,7 @@ async fn after_any_kill_the_checkpoint_stays_and_an_heir_without_its_locks_abort
     let kills = [(Fault::KillService(0), 2), (Fault::KillManager, 2), (Fault::Kill, 0)];
     for (done, (fault, host)) in (1..).zip(kills) {
         fleet.settle().await;
-        let txn = move_tea(&fleet.hosts[0], 1).await.unwrap();
+        let mut txn = move_tea(&fleet.hosts[0], 1).await.unwrap();
         txn.call(1, "inventory", "take tea 1").await.unwrap();
         fleet.bounce(fault, &[host]);
         fleet.wait_for_server(host, "inventory").await;
@@ -143,9 +143,9 @@ async fn after_any_kill_the_checkpoint_stays_and_an_heir_without_its_locks_abort
 #[tokio::test]
 async fn a_deadlock_through_an_inherited_lock_kills_the_younger() {
     let fleet = stocked().await;
-    let first = fleet.hosts[0].begin().await.unwrap();
+    let mut first = fleet.hosts[0].begin().await.unwrap();
     first.call(1, "inventory", "take tea 1").await.unwrap();
-    let younger = fleet.hosts[0].begin().await.unwrap();
+    let mut younger = fleet.hosts[0].begin().await.unwrap();
     younger.call(2, "inventory", "add tea 1").await.unwrap();
     let older = async { first.checkpoint().await?.call(2, "inventory", "add tea 1").await };
     let (victim, survivor) = tokio::join!(younger.call(1, "inventory", "count tea"), older);
@@ -159,7 +159,8 @@ async fn a_server_bequeaths_a_lock_of_its_own() {
     let recover = |_| async { Ok(Drawbridge::default()) };
     tokio::spawn(server::serve(fleet.cluster.socket(1), "bridge", Style::TwoPhase, recover));
     fleet.wait_for_server(1, "bridge").await;
-    let (txn, other) = tokio::try_join!(fleet.hosts[0].begin(), fleet.hosts[2].begin()).unwrap();
+    let (mut txn, mut other) =
+        tokio::try_join!(fleet.hosts[0].begin(), fleet.hosts[2].begin()).unwrap();
     txn.call(1, "bridge", "").await.unwrap();
     let heir = txn.checkpoint().await.unwrap().checkpoint().await.unwrap();
     let crossing = Error::rejected(format!("{} is crossing", heir.id()));
@@ -172,7 +173,7 @@ async fn a_server_bequeaths_a_lock_of_its_own() {
 async fn a_voter_that_cannot_keep_its_locks_aborts_the_checkpoint() {
     let fleet = stocked().await;
     let probe = Probe::voting(Vote::Volatile).start(&fleet, 2, "own", Style::TwoPhase).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     txn.call(1, "inventory", "take tea 1").await.unwrap();
     txn.call(2, "own", "").await.unwrap();
     let error = txn.checkpoint().await.err().unwrap();

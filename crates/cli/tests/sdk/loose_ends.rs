@@ -69,7 +69,7 @@ async fn a_rejection_is_a_veto_unless_the_server_allows_it_and_has_logged_nothin
     for (host, request, reason) in
         [(1, "only reject", None), (1, "log and reject", vetoed), (2, "only reject", vetoed)]
     {
-        let txn = fleet.hosts[0].begin().await.unwrap();
+        let mut txn = fleet.hosts[0].begin().await.unwrap();
         txn.call(host, "books", "an earlier call").await.unwrap();
         assert_eq!(txn.call(host, "books", request).await.unwrap_err().reason(), reason);
         assert_eq!(txn.commit().await.is_ok(), reason.is_none());
@@ -92,7 +92,7 @@ async fn recovery_is_shown_no_aborted_record() {
 #[tokio::test]
 async fn a_rejection_that_nobody_has_waited_for_vetoes_the_commit() {
     let fleet = Fleet::start(&["inventory"]).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     assert!(txn.call(1, "inventory", "take tea 1").now_or_never().is_none());
     txn.call(2, "inventory", "add tea 1").await.unwrap();
     assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Vetoed));
@@ -115,7 +115,7 @@ async fn an_operators_abort_is_still_a_veto_after_the_deadline() {
 #[tokio::test]
 async fn the_abort_from_a_door_that_is_not_open_stands() {
     let fleet = Fleet::start(&[]).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    let abort = amalgam::Door::<Caller>::new().join(&txn, async |_| Ok(())).await.unwrap_err();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
+    let abort = amalgam::Door::<Caller>::new().join(&mut txn, async |_| Ok(())).await.unwrap_err();
     assert_eq!(txn.commit().await, Err(abort));
 }

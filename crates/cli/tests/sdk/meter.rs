@@ -98,15 +98,15 @@ async fn the_guides_meter_checkpoints_while_transactions_are_open() {
     let (door, socket) =
         (amalgam::Door::<amalgam::server::Visit<Meter>>::new(), fleet.cluster.socket(1));
     let unload = async |tons: u64| {
-        let txn = fleet.hosts[1].with_timeout(crate::fleet::LIMIT).begin().await.unwrap();
+        let mut txn = fleet.hosts[1].with_timeout(crate::fleet::LIMIT).begin().await.unwrap();
         txn.call(1, "meter", tons.to_le_bytes().to_vec()).await.map(|_| txn).unwrap()
     };
     let work = async {
         fleet.wait_for_server(1, "meter").await;
         unload(1).await.commit().await.unwrap();
-        let (late, aborted) = (unload(10).await, unload(100).await);
+        let (mut late, aborted) = (unload(10).await, unload(100).await);
         unload(1000).await.commit().await.unwrap();
-        door.join(&late, async |visit| visit.server.checkpoint().await).await.unwrap();
+        door.join(&mut late, async |visit| visit.server.checkpoint().await).await.unwrap();
         aborted.abort();
         late.commit().await.unwrap();
         fleet.settle().await;

@@ -15,7 +15,7 @@ use crate::fleet::{ALL, Fleet};
 const AT: (u32, &str) = (1, "inventory");
 
 async fn restock(host: &Host, once: Once) -> Result<Bytes> {
-    host.transact_once(&once, |txn| async move { txn.call(2, "inventory", "add tea 1").await })
+    host.transact_once(&once, |mut txn| async move { txn.call(2, "inventory", "add tea 1").await })
         .await
 }
 
@@ -89,7 +89,7 @@ async fn misuse_of_a_key_gets_a_clear_error_and_changes_nothing() {
         assert!(error.to_string().contains(why), "{error}");
         assert!(matches!(error.reason(), None | Some(Reason::Vetoed)));
     }
-    let huge = |txn: Caller| async move {
+    let huge = |mut txn: Caller| async move {
         txn.call(2, "inventory", "add tea 1").await.map(|_| vec![0; 300_000].into())
     };
     assert!(matches!(host.transact_once(&Once::new("l", AT), huge).await, Err(Error::Rejected(_))));

@@ -10,7 +10,7 @@ use crate::fleet::Fleet;
 #[tokio::test]
 async fn a_long_name_or_a_long_error_costs_a_volatile_store_nothing() {
     let fleet = Fleet::start(&[]).await;
-    let handle = |txn: Access, request: Bytes| async move {
+    let handle = |mut txn: Access, request: Bytes| async move {
         let long = "x".repeat(9 << 20);
         match &request[..] {
             b"put" => txn.put("key", "value").await.map(|()| Bytes::new()),
@@ -24,7 +24,7 @@ async fn a_long_name_or_a_long_error_costs_a_volatile_store_nothing() {
     fleet.wait_for_server(0, "cache").await;
     fleet.call(0, "cache", "put").await;
     for request in ["call", "reject", "veto"] {
-        let txn = fleet.hosts[1].begin().await.unwrap();
+        let mut txn = fleet.hosts[1].begin().await.unwrap();
         let error = txn.call(0, "cache", request).await.unwrap_err();
         assert!(!error.is_transient(), "{error}");
         assert_eq!(fleet.call(0, "cache", "get").await, "value");

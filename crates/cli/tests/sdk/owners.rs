@@ -15,7 +15,7 @@ async fn many_tasks_share_a_connection_and_no_update_is_lost() {
     let tasks = (0..40).map(|task| {
         let host = fleet.hosts[0].clone();
         tokio::spawn(async move {
-            host.transact(|txn| async move {
+            host.transact(|mut txn| async move {
                 txn.call(1 + task % 2, "inventory", "add tea 1").await?;
                 txn.call(2 - task % 2, "inventory", "add tea 1").await
             })
@@ -32,7 +32,7 @@ async fn many_tasks_share_a_connection_and_no_update_is_lost() {
 async fn a_wrong_call_spoils_nothing_but_half_a_call_aborts() {
     let fleet = Fleet::start(&[]).await;
     fleet.add_store(1, "disk", Durability::Recoverable).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     txn.call(1, "disk", "put a 1").await.unwrap();
     assert!(matches!(txn.call(1, "disk", "reject").await, Err(Error::Rejected(_))));
     assert!(matches!(txn.call(1, "nobody", "").await, Err(Error::Rejected(_))));
@@ -43,7 +43,7 @@ async fn a_wrong_call_spoils_nothing_but_half_a_call_aborts() {
     txn.commit().await.unwrap();
     assert_eq!(fleet.hosts[3].outcome(id).await, Ok(Outcome::Committed));
 
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     let error = txn.call(1, "disk", "put a 2 reject").await.unwrap_err();
     assert_eq!((error.reason(), txn.commit().await), (Some(Reason::Vetoed), Err(error)));
     assert_eq!(fleet.call(1, "disk", "get a").await, "1");
@@ -54,7 +54,7 @@ async fn a_rejection_is_passed_on_only_if_what_was_read_still_stands() {
     let fleet = &Fleet::start(&["inventory"]).await;
     let mut tries = 0;
     let rejected: Result<(), _> = fleet.hosts[0]
-        .transact(|txn| {
+        .transact(|mut txn| {
             tries += 1;
             async move {
                 txn.call(1, "inventory", "count tea").await?;
@@ -73,7 +73,7 @@ async fn dropped_futures_strand_nothing() {
     let fleet = Fleet::start(&[]).await;
     fleet.add_store(1, "disk", Durability::Recoverable).await;
     assert!(fleet.hosts[0].begin().now_or_never().is_none());
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     assert!(txn.call(1, "disk", "put a 1").now_or_never().is_none());
     txn.commit().await.unwrap();
     assert_eq!(fleet.call(1, "disk", "get a").await, "1");
@@ -84,9 +84,9 @@ async fn dropped_futures_strand_nothing() {
 async fn a_deadline_ends_a_wait_for_a_lock() {
     let fleet = Fleet::start(&[]).await;
     fleet.add_store(1, "disk", Durability::Recoverable).await;
-    let holder = fleet.hosts[0].begin().await.unwrap();
+    let mut holder = fleet.hosts[0].begin().await.unwrap();
     holder.call(1, "disk", "put a 1").await.unwrap();
-    let hasty = fleet.hosts[2].with_timeout(Duration::from_millis(100)).begin().await.unwrap();
+    let mut hasty = fleet.hosts[2].with_timeout(Duration::from_millis(100)).begin().await.unwrap();
     let error = hasty.call(1, "disk", "put b 2 put a 2").await.unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Timeout));
     holder.commit().await.unwrap();
@@ -98,7 +98,7 @@ async fn a_deadline_ends_a_wait_for_a_lock() {
 async fn requests_fail_while_the_daemon_is_away_and_work_when_it_is_back() {
     let fleet = Fleet::start(&["inventory"]).await;
     let host = &fleet.hosts[0];
-    let txn = host.begin().await.unwrap();
+    let mut txn = host.begin().await.unwrap();
     txn.call(1, "inventory", "add tea 1").await.unwrap();
     let killed = fleet.cluster.apply(Fault::KillManager, &[0]).unwrap();
     crate::fleet::eventually(async || host.status().await.is_err()).await;
@@ -112,7 +112,7 @@ async fn requests_fail_while_the_daemon_is_away_and_work_when_it_is_back() {
 async fn deadlines_hold_while_the_daemon_stands_still() {
     let fleet = Fleet::start(&["inventory"]).await;
     let host = fleet.hosts[0].with_timeout(Duration::from_secs(3));
-    let (calling, committing) = (host.begin().await.unwrap(), host.begin().await.unwrap());
+    let (mut calling, mut committing) = (host.begin().await.unwrap(), host.begin().await.unwrap());
     committing.call(1, "inventory", "add tea 1").await.unwrap();
     let id = committing.id();
     let paused = fleet.cluster.apply(Fault::Pause, &[0]).unwrap();
@@ -181,12 +181,13 @@ async fn transact_has_sent_its_abort_when_it_returns() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let host = runtime.block_on(amalgam::Host::connect(socket)).unwrap();
         let host = host.with_timeout(Duration::from_secs(3600));
-        let take = host.transact(|txn| async move { txn.call(1, "inventory", "take tea 1").await });
+        let take =
+            host.transact(|mut txn| async move { txn.call(1, "inventory", "take tea 1").await });
         assert!(matches!(runtime.block_on(take), Err(Error::Rejected(_))));
         (runtime, host)
     });
     let (runtime, _host) = blocking.await.unwrap();
-    let reader = fleet.hosts[2].begin().await.unwrap();
+    let mut reader = fleet.hosts[2].begin().await.unwrap();
     let count = reader.call(1, "inventory", "count tea").await;
     runtime.shutdown_background();
     assert_eq!(count, Ok("0".into()));

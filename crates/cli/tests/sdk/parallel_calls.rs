@@ -21,8 +21,8 @@ use crate::fleet::{Fleet, LIMIT};
 struct Tally(Waits, AtomicU64);
 
 impl Server for Tally {
-    async fn handle(&self, txn: Caller, _: Bytes) -> Result<Bytes> {
-        self.0.lock(&txn, b"count").await?;
+    async fn handle(&self, mut txn: Caller, _: Bytes) -> Result<Bytes> {
+        self.0.lock(&mut txn, b"count").await?;
         let count = self.1.load(Relaxed) + 1;
         tokio::time::sleep(Duration::from_millis(50)).await;
         self.1.store(count, Relaxed);
@@ -37,28 +37,28 @@ async fn parallel_calls_take_turns_at_a_lock_and_one_that_comes_back_by_a_token_
     let recover = |start: Start| ready(Ok(Tally(start.waits, 0.into())));
     tokio::spawn(async move { behind.serve(socket, "tally", Style::Standard, recover).await });
     fleet.wait_for_server(1, "tally").await;
-    let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
+    let mut txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
     tokio::try_join!(txn.call(1, "tally", ""), txn.call(1, "tally", "")).unwrap();
     let again = door.clone();
-    let outer = async move |it: Visit<Tally>| {
-        it.server.0.lock(&it, b"count").await?;
-        again.join(&it, async |inner: Visit<Tally>| inner.call(1, "tally", "").await).await
+    let outer = async move |mut it: Visit<Tally>| {
+        it.server.clone().0.lock(&mut it, b"count").await?;
+        again.join(&mut it, async |mut inner: Visit<Tally>| inner.call(1, "tally", "").await).await
     };
-    assert_eq!(door.join(&txn, outer).await.unwrap(), "3");
+    assert_eq!(door.join(&mut txn, outer).await.unwrap(), "3");
 }
 
 /// The store `cell` gets or sets a number. The store `up` counts that up by two calls, and the first two of its
 /// handlers have both read before either writes.
 async fn fleet_with_a_cell() -> Fleet {
     let fleet = Fleet::start(&[]).await;
-    let cell = async |it: Access, value: Bytes| {
+    let cell = async |mut it: Access, value: Bytes| {
         if !value.is_empty() {
             it.put("n", value).await?;
         }
         Ok(it.get_for_update("n").await?.unwrap_or("0".into()))
     };
     let shared = Arc::new((AtomicU64::new(0), Barrier::new(2)));
-    let up = move |it: Access, request: Bytes| {
+    let up = move |mut it: Access, request: Bytes| {
         let shared = shared.clone();
         async move {
             if request == "both" {
@@ -79,13 +79,14 @@ async fn fleet_with_a_cell() -> Fleet {
 }
 
 async fn next_count(txn: &Caller) -> Result<Bytes> {
-    Ok(vec![txn.call(2, "cell", "").await?[0] + 1].into())
+    Ok(vec![txn.shared().call(2, "cell", "").await?[0] + 1].into())
 }
 
 #[tokio::test]
 async fn transact_makes_calls_that_have_raced_one_by_one() {
     let fleet = fleet_with_a_cell().await;
-    let both = async |txn: Caller| tokio::try_join!(txn.call(1, "up", ""), txn.call(1, "up", ""));
+    let both =
+        async |mut txn: Caller| tokio::try_join!(txn.call(1, "up", ""), txn.call(1, "up", ""));
     fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap();
     assert_eq!(fleet.call(2, "cell", "").await, "2");
 }
@@ -93,7 +94,7 @@ async fn transact_makes_calls_that_have_raced_one_by_one() {
 #[tokio::test]
 async fn a_handlers_calls_that_have_raced_go_one_by_one_in_the_retry() {
     let fleet = fleet_with_a_cell().await;
-    let both = async |txn: Caller| txn.call(1, "up", "both").await;
+    let both = async |mut txn: Caller| txn.call(1, "up", "both").await;
     fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap();
     assert_eq!(fleet.call(2, "cell", "").await, "2");
 }
@@ -102,7 +103,8 @@ async fn a_handlers_calls_that_have_raced_go_one_by_one_in_the_retry() {
 async fn futures_whose_reads_overlap_lose_no_update() {
     let fleet = fleet_with_a_cell().await;
     let txn = fleet.hosts[0].with_timeout(LIMIT).begin().await.unwrap();
-    let count_up = async || txn.call(2, "cell", txn.call(1, "up", "peek").await?).await;
+    let count_up =
+        async || txn.shared().call(2, "cell", txn.shared().call(1, "up", "peek").await?).await;
     let error = tokio::try_join!(count_up(), count_up()).unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Vetoed));
 }
@@ -111,7 +113,8 @@ async fn futures_whose_reads_overlap_lose_no_update() {
 async fn futures_whose_reads_overlap_lose_no_update_in_the_retry_of_transact() {
     let fleet = fleet_with_a_cell().await;
     let both = async |txn: Caller| {
-        let count_up = async || txn.call(2, "cell", txn.call(1, "up", "peek").await?).await;
+        let count_up =
+            async || txn.shared().call(2, "cell", txn.shared().call(1, "up", "peek").await?).await;
         tokio::try_join!(count_up(), count_up())
     };
     let error = fleet.hosts[0].with_timeout(LIMIT).transact(both).await.unwrap_err();
@@ -130,11 +133,11 @@ async fn futures_whose_calls_do_not_overlap_lose_no_update() {
         let next = next_count(&txn).await?;
         step.wait().await;
         step.wait().await;
-        txn.call(2, "cell", next).await
+        txn.shared().call(2, "cell", next).await
     };
     let quick = async {
         step.wait().await;
-        txn.call(2, "cell", next_count(&txn).await?).await?;
+        txn.shared().call(2, "cell", next_count(&txn).await?).await?;
         Ok(step.wait().await)
     };
     assert!(tokio::try_join!(slow, quick).is_err(), "an update is lost");

@@ -64,7 +64,7 @@ impl Server for Probe {
         Ok(request)
     }
 
-    async fn vote(&self, txn: Caller) -> Vote {
+    async fn vote(&self, mut txn: Caller) -> Vote {
         self.note("vote");
         if let Some((host, service, request)) = self.calls_when_voting {
             _ = txn.call(host, service, request).await;

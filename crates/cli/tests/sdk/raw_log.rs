@@ -56,7 +56,7 @@ async fn a_server_gets_its_own_records_back_even_from_an_empty_disk() {
     other_logs.recv().await.unwrap().write(None, "not yours").unwrap();
     let old = logs.recv().await.unwrap();
     assert_eq!([old.write(None, "garbage"), old.write(None, "plain")], [Ok(0), Ok(1)]);
-    let [kept, lost] =
+    let [mut kept, mut lost] =
         [fleet.hosts[0].begin().await.unwrap(), fleet.hosts[0].begin().await.unwrap()];
     let id = kept.id();
     lost.call(1, "scribe", "lost").await.unwrap();

@@ -36,7 +36,7 @@ fn assert_no_part(notice: Notice) {
 #[tokio::test]
 async fn a_guessed_id_neither_joins_nor_ends_a_transaction() {
     let fleet = Fleet::start(&["inventory"]).await;
-    let honest = fleet.hosts[0].begin().await.unwrap();
+    let mut honest = fleet.hosts[0].begin().await.unwrap();
     honest.call(0, "inventory", "add tea 1").await.unwrap();
     let (mut probe, txn, tag) = (intruder(&fleet), honest.id(), 2);
     let secret = Bytes::from_static(&[7; 16]);

@@ -12,8 +12,8 @@ use crate::fleet::{ALL, Fleet};
 const BERTHS: usize = 5;
 
 /// `list PREFIX`, `fill COUNT`, `put KEY`, and `moor PREFIX SHIP`, which needs a free berth.
-async fn quays(txn: Access, request: Bytes) -> Result<Bytes> {
-    let list = async |prefix: String| {
+async fn quays(mut txn: Access, request: Bytes) -> Result<Bytes> {
+    let mut list = async |prefix: String| {
         let (mut scan, mut keys) = (txn.scan_prefix(prefix), Vec::new());
         while let Some((key, _)) = scan.next().await? {
             keys.push(key);
@@ -64,7 +64,7 @@ async fn a_scan_of_many_pages_is_in_order_before_and_after_a_crash() {
 async fn ships_that_count_the_free_berths_at_once_never_overfill_a_quay() {
     let fleet = start().await;
     let moorings = (0..40).map(|ship| {
-        fleet.hosts[ship % 4].transact(move |txn: Caller| async move {
+        fleet.hosts[ship % 4].transact(move |mut txn: Caller| async move {
             txn.call(1, "quays", "list east/").await?;
             txn.call(1, "quays", format!("moor east/ {ship}")).await
         })
@@ -80,8 +80,8 @@ async fn ships_that_count_the_free_berths_at_once_never_overfill_a_quay() {
 async fn a_cycle_through_ranges_on_two_hosts_has_one_victim_and_is_called_a_deadlock() {
     let fleet = start().await;
     for [first, second] in [["list a", "put a1"], ["put b1", "list b"]] {
-        let older = fleet.hosts[0].begin().await.unwrap();
-        let younger = fleet.hosts[3].begin().await.unwrap();
+        let mut older = fleet.hosts[0].begin().await.unwrap();
+        let mut younger = fleet.hosts[3].begin().await.unwrap();
         older.call(1, "quays", first).await.unwrap();
         younger.call(2, "quays", first).await.unwrap();
         let (survivor, victim) =

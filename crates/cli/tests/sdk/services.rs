@@ -38,7 +38,7 @@ impl Fleet {
     }
 
     async fn stock(&self, from: HostId, request: &str) -> String {
-        let call = |txn: amalgam::Caller| async move {
+        let call = |mut txn: amalgam::Caller| async move {
             txn.call_service("stock", request.to_owned()).await
         };
         let reply = self.hosts[from as usize].transact(call).await.unwrap();
@@ -50,7 +50,7 @@ impl Fleet {
 async fn a_named_service_is_called_without_its_host() {
     let fleet = Fleet::start(&["inventory"]).await;
     fleet.call(1, "inventory", "add tea 5").await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     let early = txn.call_service("stock", "count tea").await;
     assert!(matches!(early, Err(Error::Refused(why)) if why.contains("no service is named")));
     drop(txn);
@@ -154,7 +154,7 @@ async fn a_standby_takes_over_with_every_commit_and_nothing_else() {
     fleet.service("add stock --is inventory@1 --standby 2").await;
     for (dead, crates) in [(1, "5"), (2, "10"), (1, "15")] {
         assert_eq!(fleet.stock(0, "add tea 5").await, crates);
-        let unfinished = fleet.hosts[3].begin().await.unwrap();
+        let mut unfinished = fleet.hosts[3].begin().await.unwrap();
         unfinished.call_service("stock", "add tea 100").await.unwrap();
         let killed = fleet.cluster.apply(Fault::Kill, &[dead]).unwrap();
         assert_eq!(fleet.call(1, "inventory", "count tea").await, crates);

@@ -33,7 +33,7 @@ async fn each_style_hears_what_it_asked_for_and_no_more() {
         for host in [0, 1] {
             let probe = Probe::voting(vote).start(&fleet, host, name, style).await;
             for commit in [true, false] {
-                let txn = fleet.hosts[0].begin().await.unwrap();
+                let mut txn = fleet.hosts[0].begin().await.unwrap();
                 assert_eq!(txn.call(host, name, "echo").await.unwrap(), "echo");
                 if commit {
                     txn.commit().await.unwrap()
@@ -43,7 +43,7 @@ async fn each_style_hears_what_it_asked_for_and_no_more() {
                 fleet.settle().await;
             }
             // Anything more would have reached it before this last call.
-            let last = fleet.hosts[0].begin().await.unwrap();
+            let mut last = fleet.hosts[0].begin().await.unwrap();
             last.call(host, name, "").await.unwrap();
             let call = &["call"][..];
             assert_eq!(probe.heard(), [call, of_commit, call, of_abort, call].concat(), "{name}");
@@ -55,7 +55,7 @@ async fn each_style_hears_what_it_asked_for_and_no_more() {
 async fn the_one_phase_styles_hear_before_with_and_after_the_others() {
     let fleet = Fleet::start(&[]).await;
     let mut probes = Vec::new();
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     for (name, style, ..) in &CASES[1..4] {
         probes.push(Probe::default().start(&fleet, 0, name, *style).await);
         txn.call(0, name, "").await.unwrap();
@@ -80,7 +80,7 @@ async fn one_vote_against_undoes_everybody() {
     fleet.add_store(1, "disk", Durability::Recoverable).await;
     fleet.add_store(2, "memory", Durability::Volatile).await;
     Probe::voting(Vote::Abort).start(&fleet, 3, "contrary", Style::TwoPhase).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     txn.call(1, "disk", "put a 1 via 2 memory put a 1 via 3 contrary hello").await.unwrap();
     assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Vetoed));
     assert_eq!(fleet.call(2, "memory", "get a").await, "");
@@ -92,7 +92,7 @@ async fn one_vote_against_undoes_everybody() {
 async fn an_abort_stops_a_running_handler() {
     let fleet = Fleet::start(&[]).await;
     let probe = Probe::default().start(&fleet, 1, "slow", Style::Standard).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     tokio::select! {
         reply = txn.call(1, "slow", "hang") => panic!("{reply:?}"),
         () = probe.expect(&["call"]) => {}
@@ -108,7 +108,7 @@ async fn a_volatile_store_starts_from_nothing_with_its_daemon() {
     fleet.add_store(1, "memory", Durability::Volatile).await;
     fleet.call(1, "memory", "put a 1").await;
     assert_eq!(fleet.call(1, "memory", "get a").await, "1");
-    let holder = fleet.hosts[0].begin().await.unwrap();
+    let mut holder = fleet.hosts[0].begin().await.unwrap();
     holder.call(1, "memory", "put a 2").await.unwrap();
     fleet.bounce(Fault::KillManager, &[1]);
     assert_eq!(fleet.call(1, "memory", "get a").await, "");
@@ -150,9 +150,9 @@ async fn a_deadlock_through_a_servers_own_lock_is_found() {
     fleet.wait_for_server(1, "bridge").await;
     fleet.add_store(2, "disk", Durability::Recoverable).await;
 
-    let older = fleet.hosts[0].begin().await.unwrap();
+    let mut older = fleet.hosts[0].begin().await.unwrap();
     older.call(1, "bridge", "").await.unwrap();
-    let younger = fleet.hosts[3].begin().await.unwrap();
+    let mut younger = fleet.hosts[3].begin().await.unwrap();
     younger.call(2, "disk", "put a 1").await.unwrap();
     let (read, crossed) =
         tokio::join!(older.call(2, "disk", "get a"), younger.call(1, "bridge", ""));

@@ -37,7 +37,7 @@ async fn a_chain_that_passes_every_host_three_times_commits_or_aborts_whole() {
     for (value, commit) in [("kept", true), ("lost", false)] {
         let hop = |hop: u32| format!("put k{} {value} via {} disk ", hop / 4, (hop + 1) % 4);
         let chain = (0..12).map(hop).collect::<String>() + "get k0";
-        let txn = fleet.hosts[1].begin().await.unwrap();
+        let mut txn = fleet.hosts[1].begin().await.unwrap();
         assert_eq!(txn.call(0, "disk", chain).await.unwrap(), value);
         if commit { txn.commit().await.unwrap() } else { txn.abort() }
     }
@@ -48,7 +48,7 @@ async fn a_chain_that_passes_every_host_three_times_commits_or_aborts_whole() {
 #[tokio::test]
 async fn one_server_is_reached_by_three_paths_at_once() {
     let fleet = with_stores().await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     tokio::try_join!(
         txn.call(1, "disk", "via 3 disk put a 1 put same x"),
         txn.call(2, "disk", "via 3 disk put b 2 put same x"),
@@ -66,7 +66,7 @@ async fn commit_with_late_call(
 ) -> amalgam::Result<()> {
     let voter = Probe { calls_when_voting: Some(call), ..Probe::voting(Vote::ReadOnly) };
     voter.start(fleet, 1, "voter", Style::TwoPhase).await;
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     txn.call(2, "disk", "put a early").await.unwrap();
     txn.call(1, "voter", "").await.unwrap();
     txn.commit().await

@@ -37,8 +37,8 @@ impl Call {
     pub async fn make(self, txn: &Caller) -> Result<Data> {
         let request = self.request.decode()?;
         let reply = match self.host {
-            Some(host) => txn.call(host, &self.service, request).await,
-            None => txn.call_service(&self.service, request).await,
+            Some(host) => txn.shared().call(host, &self.service, request).await,
+            None => txn.shared().call_service(&self.service, request).await,
         };
         reply.map(Data::from)
     }
@@ -89,7 +89,7 @@ pub struct Token {
 async fn issue_token(handle: Handle, _: Json<Empty>) -> Response<Token> {
     let issue = async |session: Arc<Session>| {
         let ((issue, issued), (receipt, received)) = (oneshot::channel(), oneshot::channel());
-        let txn = session.caller.clone();
+        let mut txn = session.caller.clone();
         let recalled = tokio::spawn(async move {
             let send = |token| async move {
                 _ = issue.send(token);

@@ -66,7 +66,7 @@ fn too_long(len: usize) -> Error {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/get", params(InPath),
     request_body = Get, responses((status = OK, body = Found)))]
 async fn get(handle: Handle, Json(it): Json<Get>) -> Response<Found> {
-    let read = async |store: Access| match it.for_update {
+    let read = async |mut store: Access| match it.for_update {
         true => readable(store.get_for_update(it.key.decode()?).await?),
         false => readable(store.get(it.key.decode()?).await?),
     };
@@ -86,7 +86,7 @@ struct Slice {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/get-slice", params(InPath),
     request_body = Slice, responses((status = OK, body = Found)))]
 async fn get_slice(handle: Handle, Json(it): Json<Slice>) -> Response<Found> {
-    let read = async |store: Access| match it.length {
+    let read = async |mut store: Access| match it.length {
         ..=PAYLOAD_BYTES_MAX => {
             readable(store.get_slice(it.key.decode()?, it.offset, it.length).await?)
         }
@@ -107,7 +107,7 @@ struct Entry {
     request_body = Entry, responses((status = OK, body = Empty)))]
 async fn put(handle: Handle, Json(it): Json<Entry>) -> Response<Empty> {
     let (key, value) = (it.key.decode()?, it.value.decode()?);
-    handle.in_store(async |store| store.put(key, value).await.map(|()| Empty {})).await
+    handle.in_store(async |mut store| store.put(key, value).await.map(|()| Empty {})).await
 }
 
 /// Add bytes to the end of a value.
@@ -115,7 +115,7 @@ async fn put(handle: Handle, Json(it): Json<Entry>) -> Response<Empty> {
     request_body = Entry, responses((status = OK, body = Empty)))]
 async fn append(handle: Handle, Json(it): Json<Entry>) -> Response<Empty> {
     let (key, value) = (it.key.decode()?, it.value.decode()?);
-    handle.in_store(async |store| store.append(key, value).await.map(|()| Empty {})).await
+    handle.in_store(async |mut store| store.append(key, value).await.map(|()| Empty {})).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -128,7 +128,7 @@ struct Delete {
 #[utoipa::path(post, path = "/v1/transactions/{handle}/delete", params(InPath),
     request_body = Delete, responses((status = OK, body = Empty)))]
 async fn delete(handle: Handle, Json(it): Json<Delete>) -> Response<Empty> {
-    handle.in_store(async |store| store.delete(it.key.decode()?).await.map(|()| Empty {})).await
+    handle.in_store(async |mut store| store.delete(it.key.decode()?).await.map(|()| Empty {})).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -153,7 +153,9 @@ async fn add(handle: Handle, Json(it): Json<Add>) -> Response<Added> {
     let bound = |it: Option<Integer>| it.map_or(Ok(Unbounded), |it| it.decode().map(Included));
     let bounds = (bound(it.min)?, bound(it.max)?);
     let (key, delta) = (it.key.decode()?, it.delta.decode()?);
-    handle.in_store(async |store| Ok(Added { added: store.add(key, delta, bounds).await? })).await
+    handle
+        .in_store(async |mut store| Ok(Added { added: store.add(key, delta, bounds).await? }))
+        .await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -197,7 +199,7 @@ async fn scan(handle: Handle, Json(it): Json<Scan>) -> Response<Page> {
     };
     let after = it.after.map(Data::decode).transpose()?.filter(|after| *after >= prefix);
     let keys = (after.map_or(Included(prefix), Excluded), end);
-    let read = async |store: Access| {
+    let read = async |mut store: Access| {
         let (mut scan, mut entries, mut bytes) = (store.scan::<Bytes>(keys), Vec::new(), 0);
         while entries.len() < limit && bytes < PAYLOAD_BYTES_MAX {
             let Some((key, value)) = scan.next().await? else {
@@ -224,5 +226,7 @@ struct Publish {
     request_body = Publish, responses((status = OK, body = Empty)))]
 async fn publish(handle: Handle, Json(it): Json<Publish>) -> Response<Empty> {
     let event = it.event.decode()?;
-    handle.in_store(async |store| store.publish(&it.topic, event).await.map(|()| Empty {})).await
+    handle
+        .in_store(async |mut store| store.publish(&it.topic, event).await.map(|()| Empty {}))
+        .await
 }

@@ -36,8 +36,9 @@ impl Work {
     pub async fn own(proxy: &Proxy) -> Result<Self> {
         let host = proxy.owner.get_or_try_init(|| Host::connect(&proxy.socket)).await?;
         let txn = host.with_timeout(proxy.timeout).begin().await?;
-        let (door, caller) = (proxy.door.clone(), Caller::clone(&txn));
-        let work = Self::start(|handler| async move { door.join(&caller, handler).await }.boxed());
+        let (door, mut caller) = (proxy.door.clone(), Caller::clone(&txn));
+        let work =
+            Self::start(|handler| async move { door.join(&mut caller, handler).await }.boxed());
         let work = work.await?;
         work.sql.part.is_unjoined.store(true, Relaxed);
         Ok(Self { own: Some((host.clone(), txn)), ..work })
@@ -50,7 +51,7 @@ impl Work {
     async fn start(enter: impl FnOnce(Handler) -> Call) -> Result<Self> {
         let ((admit, admitted), (verdict, judged)) = (oneshot::channel(), oneshot::channel());
         let mut call = enter(Box::new(|visit| {
-            _ = admit.send(Sql::from(visit));
+            _ = admit.send(Sql::from(visit).shared());
             judged.map(|it| it.unwrap_or_else(|_| Err(client_has_gone().into()))).boxed()
         }));
         tokio::select! {

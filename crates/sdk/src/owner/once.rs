@@ -69,7 +69,7 @@ impl Host {
             if let Some(result) = found.result {
                 return Ok(result);
             }
-            let result = work(txn.clone()).await?;
+            let result = work(txn.lend()).await?;
             let keep = KeepResult {
                 request: request.clone(),
                 result: result.clone(),

@@ -1,6 +1,6 @@
 //! One transaction, in the hands of its owner.
 
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 
 use amalgam_wire::{
     Abort, Outcome, Reason, TxnId,
@@ -117,6 +117,18 @@ impl Deref for Transaction {
 
     fn deref(&self) -> &Caller {
         &self.caller
+    }
+}
+
+impl DerefMut for Transaction {
+    fn deref_mut(&mut self) -> &mut Caller {
+        &mut self.caller
+    }
+}
+
+impl AsMut<Caller> for Transaction {
+    fn as_mut(&mut self) -> &mut Caller {
+        self
     }
 }
 

@@ -146,24 +146,29 @@ impl<T> Door<T> {
 
     /// Runs `work` behind this door for a transaction that this process is already in, as its owner
     /// or as another server's handler. No message leaves the host.
-    pub async fn join<R, F>(
-        &self,
-        txn: &Caller,
-        work: impl FnOnce(T) -> F + Send + 'static,
-    ) -> Result<R>
+    pub fn join<'a, R, F, W>(
+        &'a self,
+        txn: &mut Caller,
+        work: W,
+    ) -> impl Future<Output = Result<R>> + use<'a, T, R, F, W>
     where
         R: Send + 'static,
         F: Future<Output = Result<R>> + Send + 'static,
+        W: FnOnce(T) -> F + Send + 'static,
     {
-        let enter = |token: String| async move { self.visit(&token, Confirms::Never, work).await };
-        let result = txn.carry(enter, |_, _| true).await?.map_err(Error::before_commit);
-        // If the token was never redeemed, the daemon knows of no abort.
-        if let Err(Error::Aborted(abort)) = &result
-            && !txn.doom(abort.clone())
-        {
-            return Err(call_is_over());
+        let enter =
+            move |token: String| async move { self.visit(&token, Confirms::Never, work).await };
+        let (carried, txn) = (txn.carry(enter, |_, _| true), txn.clone());
+        async move {
+            let result = carried.await?.map_err(Error::before_commit);
+            // If the token was never redeemed, the daemon knows of no abort.
+            if let Err(Error::Aborted(abort)) = &result
+                && !txn.doom(abort.clone())
+            {
+                return Err(call_is_over());
+            }
+            result
         }
-        result
     }
 
     /// The server is ready on a new connection.

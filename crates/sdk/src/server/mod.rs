@@ -13,7 +13,12 @@ mod reconnect;
 mod timer;
 mod waits;
 
-use std::{convert::Infallible, ops::Deref, path::Path, sync::Arc};
+use std::{
+    convert::Infallible,
+    ops::{Deref, DerefMut},
+    path::Path,
+    sync::Arc,
+};
 
 use amalgam_wire::{CallResult, HostId, Style, TxnId, Vote, local::Reply};
 use bytes::Bytes;
@@ -227,6 +232,13 @@ pub struct Visit<S> {
     txn: Caller,
 }
 
+impl<S> Visit<S> {
+    /// See [`Caller::shared`].
+    pub fn shared(&self) -> Self {
+        Self { server: self.server.clone(), txn: self.txn.shared() }
+    }
+}
+
 impl<S> Clone for Visit<S> {
     fn clone(&self) -> Self {
         Self { server: self.server.clone(), txn: self.txn.clone() }
@@ -238,6 +250,18 @@ impl<S> Deref for Visit<S> {
 
     fn deref(&self) -> &Caller {
         &self.txn
+    }
+}
+
+impl<S> DerefMut for Visit<S> {
+    fn deref_mut(&mut self) -> &mut Caller {
+        &mut self.txn
+    }
+}
+
+impl<S> AsMut<Caller> for Visit<S> {
+    fn as_mut(&mut self) -> &mut Caller {
+        self
     }
 }
 

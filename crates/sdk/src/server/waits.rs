@@ -139,8 +139,8 @@ impl Waits {
     ///
     /// The request is made at once, and not when the future is first polled. It is withdrawn when
     /// the call [is over](Caller::is_over).
-    pub fn lock(&self, txn: &Caller, key: &[u8]) -> impl Future<Output = Result<()>> + use<> {
-        let (waits, txn, key) = (self.clone(), txn.clone(), Bytes::copy_from_slice(key));
+    pub fn lock(&self, txn: &mut Caller, key: &[u8]) -> impl Future<Output = Result<()>> + use<> {
+        let (waits, txn, key) = (self.clone(), txn.shared(), Bytes::copy_from_slice(key));
         let queued = self.request(&txn, key.clone());
         async move {
             let locked = async {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    ops::{Deref, RangeBounds},
+    ops::{Deref, DerefMut, RangeBounds},
     sync::{Arc, Mutex},
     time::SystemTime,
 };
@@ -58,9 +58,12 @@ impl Shared {
 }
 
 /// One handler's view of the store: what is committed, and its own transaction's writes. It is
-/// also a [`Caller`].
+/// also a [`Caller`], and one flow as that is.
 #[derive(Clone)]
-pub struct Access(Arc<Handler>);
+pub struct Access {
+    caller: Caller,
+    handler: Arc<Handler>,
+}
 
 struct Handler {
     caller: Caller,
@@ -68,56 +71,85 @@ struct Handler {
     shared: Arc<Mutex<Shared>>,
 }
 
+/// What an operation keeps of its [`Access`], so that it borrows nothing.
+struct Flow {
+    handler: Arc<Handler>,
+}
+
 impl Access {
     pub(super) fn new(caller: Caller, call: u64, shared: Arc<Mutex<Shared>>) -> Self {
-        Self(Arc::new(Handler { caller, call, shared }))
+        Self { caller: caller.clone(), handler: Arc::new(Handler { caller, call, shared }) }
+    }
+
+    /// See [`Caller::shared`].
+    pub fn shared(&self) -> Self {
+        Self { caller: self.caller.shared(), handler: self.handler.clone() }
     }
 
     /// Reads under a shared lock.
-    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.read(copy(key), Mode::Shared).await
+    pub fn get<K: AsRef<[u8]>>(
+        &mut self,
+        key: K,
+    ) -> impl Future<Output = Result<Option<Bytes>>> + use<K> {
+        let key = copy(key);
+        self.in_flow().read(move |it| it.get(&key, Mode::Shared))
     }
 
     /// Reads under an exclusive lock. Two that read with [`Self::get`] and then write would
     /// deadlock; two that read with this take turns.
-    pub async fn get_for_update(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.read(copy(key), Mode::Exclusive).await
+    pub fn get_for_update<K: AsRef<[u8]>>(
+        &mut self,
+        key: K,
+    ) -> impl Future<Output = Result<Option<Bytes>>> + use<K> {
+        let key = copy(key);
+        self.in_flow().read(move |it| it.get(&key, Mode::Exclusive))
     }
 
     /// Gives a key a value. It may hold [`super::VALUE_BYTES_MAX`].
-    pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
-        self.write(copy(key), Some(copy(value))).await
+    pub fn put<K: AsRef<[u8]>, V: AsRef<[u8]>>(
+        &mut self,
+        key: K,
+        value: V,
+    ) -> impl Future<Output = Result<()>> + use<K, V> {
+        let (key, value) = (copy(key), copy(value));
+        self.in_flow().write(move |it| it.put(&key, Some(&value)))
     }
 
     /// Adds bytes to the end of a value, which starts empty. Only those bytes are logged, so a large
     /// value can arrive over many calls. The key may have 1,024 bytes.
-    pub async fn append(&self, key: impl AsRef<[u8]>, bytes: impl AsRef<[u8]>) -> Result<()> {
+    pub fn append<K: AsRef<[u8]>, V: AsRef<[u8]>>(
+        &mut self,
+        key: K,
+        bytes: V,
+    ) -> impl Future<Output = Result<()>> + use<K, V> {
         let (key, bytes) = (copy(key), copy(bytes));
-        self.run_write(|it| it.append(&key, &bytes)).await
+        self.in_flow().write(move |it| it.append(&key, &bytes))
     }
 
     /// Reads `len` bytes of a value from `offset` on, or as many as there are, under a shared lock.
-    pub async fn get_slice(
-        &self,
-        key: impl AsRef<[u8]>,
+    pub fn get_slice<K: AsRef<[u8]>>(
+        &mut self,
+        key: K,
         offset: usize,
         len: usize,
-    ) -> Result<Option<Bytes>> {
-        self.ensure_not_sending()?;
+    ) -> impl Future<Output = Result<Option<Bytes>>> + use<K> {
         let key = copy(key);
-        self.run(|it| it.get_slice(&key, offset, len)).await
+        self.in_flow().read(move |it| it.get_slice(&key, offset, len))
     }
 
     /// Reads how many bytes a value has, under a shared lock.
-    pub async fn size(&self, key: impl AsRef<[u8]>) -> Result<Option<usize>> {
-        self.ensure_not_sending()?;
+    pub fn size<K: AsRef<[u8]>>(
+        &mut self,
+        key: K,
+    ) -> impl Future<Output = Result<Option<usize>>> + use<K> {
         let key = copy(key);
-        self.run(|it| it.size(&key)).await
+        self.in_flow().read(move |it| it.size(&key))
     }
 
     /// Removes a key, if it is there.
-    pub async fn delete(&self, key: impl AsRef<[u8]>) -> Result<()> {
-        self.write(copy(key), None).await
+    pub fn delete<K: AsRef<[u8]>>(&mut self, key: K) -> impl Future<Output = Result<()>> + use<K> {
+        let key = copy(key);
+        self.in_flow().write(move |it| it.put(&key, None))
     }
 
     /// Adds to a counter, unless the result would be outside of `bounds`: `add("tea", -3, 0..)` takes three
@@ -126,57 +158,63 @@ impl Access {
     ///
     /// Adds do not wait for each other, unless the answer depends on how the others end. Reads and
     /// writes of the key wait for them. Any other value, or an overflow, is [`Error::Rejected`].
-    pub async fn add(
-        &self,
-        key: impl AsRef<[u8]>,
+    pub fn add<K: AsRef<[u8]>, B: RangeBounds<i64>>(
+        &mut self,
+        key: K,
         delta: i64,
-        bounds: impl RangeBounds<i64>,
-    ) -> Result<bool> {
-        self.ensure_not_sending()?;
+        bounds: B,
+    ) -> impl Future<Output = Result<bool>> + use<K, B> {
         let (key, bounds) =
             (copy(key), (bounds.start_bound().cloned(), bounds.end_bound().cloned()));
-        self.run(|it| it.add(&key, delta, bounds)).await
+        self.in_flow().read(move |it| it.add(&key, delta, bounds))
     }
 
     /// Reads a counter under a shared lock, which waits for the pending adds. After the transaction's
     /// own add to it the lock is exclusive, so two that both add and count would deadlock.
-    pub async fn count(&self, key: impl AsRef<[u8]>) -> Result<i64> {
+    pub fn count<K: AsRef<[u8]>>(&mut self, key: K) -> impl Future<Output = Result<i64>> + use<K> {
         let key = copy(key);
-        self.ensure_not_sending()?;
-        self.run(|it| it.count(&key)).await
+        self.in_flow().read(move |it| it.count(&key))
     }
 
     /// Reads a range of keys in order, as in `scan("a".."n")`. Nobody else can change, add or delete a key
     /// in the part that has been read, until the transaction ends.
-    pub fn scan<K: AsRef<[u8]>>(&self, keys: impl RangeBounds<K>) -> Scan {
+    pub fn scan<K: AsRef<[u8]>>(&mut self, keys: impl RangeBounds<K>) -> Scan {
         self.scan_range(KeyRange::new(keys))
     }
 
     /// Like [`Self::scan`], for the keys that begin with `prefix`.
-    pub fn scan_prefix(&self, prefix: impl AsRef<[u8]>) -> Scan {
+    pub fn scan_prefix(&mut self, prefix: impl AsRef<[u8]>) -> Scan {
         self.scan_range(KeyRange::default().with_prefix(prefix.as_ref()))
     }
 
     /// Adds an event of up to 256 KiB to a topic, if the transaction commits. Publishers do not wait for
     /// each other. The store keeps the event until `amalgam relay`, or a reader of [`super::Topic`], has taken it.
-    pub async fn publish(&self, topic: &str, event: impl AsRef<[u8]>) -> Result<()> {
-        let event = copy(event);
-        self.run(|it| it.publish(topic, &event)).await
+    pub fn publish<'a, E: AsRef<[u8]>>(
+        &mut self,
+        topic: &'a str,
+        event: E,
+    ) -> impl Future<Output = Result<()>> + use<'a, E> {
+        let (flow, event) = (self.in_flow(), copy(event));
+        async move { flow.run(|it| it.publish(topic, &event)).await }
     }
 
     fn scan_range(&self, range: KeyRange) -> Scan {
-        Scan { access: self.clone(), cursor: Cursor::new(range), page: Page::default() }
+        Scan { flow: self.in_flow(), cursor: Cursor::new(range), page: Page::default() }
+    }
+
+    fn in_flow(&self) -> Flow {
+        Flow { handler: self.handler.clone() }
     }
 
     /// Takes the place of the handler, for a request that is for the store itself.
     pub(super) async fn answer(self, request: Bytes) -> Result<Bytes> {
-        self.run(|it| it.answer(SystemTime::now(), &request)).await
+        self.in_flow().run(|it| it.answer(SystemTime::now(), &request)).await
     }
 
     /// The handler is over, so what its tasks still wait for is withdrawn, and they wake to a refusal.
     /// Taking the mutex also sees out an operation that passed its check just before.
     pub(super) fn close(&self) {
-        let (call, mut shared) = (self.0.call, lock(&self.0.shared));
+        let (call, mut shared) = (self.handler.call, lock(&self.handler.shared));
         while let Some((&(_, number), _)) =
             shared.by_call.range((call, 0)..=(call, u64::MAX)).next()
         {
@@ -186,24 +224,22 @@ impl Access {
     }
 
     pub(super) fn afterword(&self) -> Afterword {
-        let mut shared = lock(&self.0.shared);
+        let mut shared = lock(&self.handler.shared);
         let offer = shared.machine.offer(self.id());
         shared.flush(&self.link);
         Afterword { offer, live_bytes: Some(shared.machine.live_bytes()), wants_last_call: false }
     }
+}
 
-    async fn read(&self, key: Bytes, mode: Mode) -> Result<Option<Bytes>> {
-        self.ensure_not_sending()?;
-        self.run(|it| it.get(&key, mode)).await
+impl Flow {
+    async fn read<T>(self, step: impl FnMut(&mut Attempt) -> Result<T, Stop>) -> Result<T> {
+        self.handler.caller.ensure_not_sending()?;
+        self.run(step).await
     }
 
-    async fn write(&self, key: Bytes, value: Option<Bytes>) -> Result<()> {
-        self.run_write(|it| it.put(&key, value.as_ref())).await
-    }
-
-    async fn run_write(&self, write: impl Fn(&mut Attempt) -> Result<(), Stop>) -> Result<()> {
+    async fn write(self, write: impl Fn(&mut Attempt) -> Result<(), Stop>) -> Result<()> {
         let mut is_written = false;
-        self.run(|it| {
+        self.run(move |it| {
             if !is_written {
                 write(it)?;
                 is_written = true;
@@ -215,29 +251,30 @@ impl Access {
 
     /// Takes `step` again after each wait, until it is done.
     async fn run<T>(&self, mut step: impl FnMut(&mut Attempt) -> Result<T, Stop>) -> Result<T> {
+        let Handler { caller, call, shared } = &*self.handler;
         loop {
             let (number, cleared) = {
                 // Asked under the mutex, so that no write can follow the redo that goes with the reply.
-                let mut shared = lock(&self.0.shared);
-                if self.is_over() || self.link.is_closed() {
+                let mut shared = lock(shared);
+                if caller.is_over() || caller.link.is_closed() {
                     return Err(call_is_over());
                 }
                 let now = shared.clock.elapsed();
-                let mut attempt = shared.machine.attempt(now, self.id(), self.0.call);
+                let mut attempt = shared.machine.attempt(now, caller.id(), *call);
                 let step = step(&mut attempt);
                 if attempt.has_changed() {
-                    self.note_change();
+                    caller.note_change();
                 }
                 // This may be another thread than the driver's.
                 if shared.machine.needs_poll() {
-                    self.link.wake();
+                    caller.link.wake();
                 }
                 let hurdle = match step {
                     Ok(value) => return Ok(value),
                     Err(Stop::Rejected(why)) => return Err(Error::Rejected(why)),
                     Err(Stop::Aborted(abort)) => {
                         // The store's own reason counts, whatever a handler makes of it.
-                        self.doom(abort.clone());
+                        caller.doom(abort.clone());
                         return Err(abort.into());
                     }
                     Err(Stop::Wait(hurdle)) => hurdle,
@@ -245,11 +282,11 @@ impl Access {
                 shared.waits_begun += 1;
                 let (number, (waiter, cleared)) = (shared.waits_begun, oneshot::channel());
                 shared.waiters.insert((hurdle, number), waiter);
-                shared.by_call.insert((self.0.call, number), hurdle);
+                shared.by_call.insert((*call, number), hurdle);
                 (number, cleared)
             };
-            let _waiting = Waiting { handler: &self.0, number };
-            self.link.wake();
+            let _waiting = Waiting { handler: &self.handler, number };
+            caller.link.wake();
             _ = cleared.await;
         }
     }
@@ -259,7 +296,19 @@ impl Deref for Access {
     type Target = Caller;
 
     fn deref(&self) -> &Caller {
-        &self.0.caller
+        &self.caller
+    }
+}
+
+impl DerefMut for Access {
+    fn deref_mut(&mut self) -> &mut Caller {
+        &mut self.caller
+    }
+}
+
+impl AsMut<Caller> for Access {
+    fn as_mut(&mut self) -> &mut Caller {
+        self
     }
 }
 
@@ -273,7 +322,7 @@ impl AsRef<Caller> for Access {
 /// entry to 2,048. What the transaction itself writes meanwhile shows only in later pages.
 #[must_use = "a scan reads nothing until it is asked for an entry"]
 pub struct Scan {
-    access: Access,
+    flow: Flow,
     cursor: Cursor,
     page: Page,
 }
@@ -289,8 +338,8 @@ impl Scan {
             if self.cursor.is_long() {
                 tokio::task::yield_now().await;
             }
-            self.access.ensure_not_sending()?;
-            self.page = self.access.run(|it| it.scan(&mut self.cursor)).await?;
+            self.flow.handler.caller.ensure_not_sending()?;
+            self.page = self.flow.run(|it| it.scan(&mut self.cursor)).await?;
         }
     }
 }

@@ -149,7 +149,7 @@ async fn has_any_committed(asker: &Caller, txns: &[TxnId]) -> Result<bool> {
     }
     // "Undecided" is also the answer for a host that is out of reach. A call to no server aborts if it is.
     for host in deciders {
-        if let Err(error @ Error::Aborted(_)) = asker.call(host, "", "").await {
+        if let Err(error @ Error::Aborted(_)) = asker.shared().call(host, "", "").await {
             return Err(error);
         }
     }

@@ -8,7 +8,7 @@ use amalgam_wire::Answer;
 
 use crate::daemon::{Daemon, hears, id};
 
-async fn handle(store: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(mut store: Access, request: Bytes) -> Result<Bytes> {
     let answer = match &request[..] {
         b"below 3" => store.add("c", 2, ..3).await?.to_string(),
         b"below 4" => store.add("c", 2, ..4).await?.to_string(),

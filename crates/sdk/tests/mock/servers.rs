@@ -12,7 +12,7 @@ use amalgam_wire::{
 
 use crate::daemon::{Daemon, hears, id};
 
-async fn handle(store: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(mut store: Access, request: Bytes) -> Result<Bytes> {
     match request.split_first() {
         Some((b'+', key)) => store.put(key, "written").await.map(|()| Bytes::new()),
         Some((b'?', key)) => Ok(store.get(key).await?.unwrap_or_default()),
@@ -30,9 +30,9 @@ struct Locker(Waits);
 impl Server for Locker {
     const COORDINATOR_LOG: bool = true;
 
-    async fn handle(&self, txn: Caller, request: Bytes) -> Result<Bytes> {
+    async fn handle(&self, mut txn: Caller, request: Bytes) -> Result<Bytes> {
         if let Some((_, key)) = request.split_first() {
-            self.0.lock(&txn, key).await?;
+            self.0.lock(&mut txn, key).await?;
         }
         Ok(Bytes::new())
     }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 /// More than the audit has transactions, because a history cannot show a wait for the pool.
 const CONNECTIONS: usize = 150;
 
-async fn handle(txn: Sql, request: Bytes) -> Result<Bytes> {
+async fn handle(mut txn: Sql, request: Bytes) -> Result<Bytes> {
     let request: Value = serde_json::from_slice(&request).map_err(Error::rejected)?;
     let (writer, step) = (request["writer"].as_str(), &request["step"]);
     let (key, delta) = (step["key"].as_str(), step["delta"].as_i64());

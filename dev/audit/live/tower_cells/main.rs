@@ -29,7 +29,7 @@ fn print(line: Value) {
     _ = std::io::stdout().write_all(format!("\nshown {line}\n").as_bytes());
 }
 
-async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<Bytes> {
+async fn handle(world: &'static World, mut cells: Access, request: Bytes) -> Result<Bytes> {
     let request: Value = serde_json::from_slice(&request).map_err(Error::rejected)?;
     let (writer, step) = (&request["writer"], &request["step"]);
     let (key, delta) = (step["key"].as_str().unwrap_or_default(), step["delta"].as_i64());
@@ -65,7 +65,7 @@ async fn handle(world: &'static World, cells: Access, request: Bytes) -> Result<
         print(json!({"shown_to": writer, "step": step, "sights": [saw], "confirmed": asked}));
     }
     if let Some(other) = step["leaves_request_for"].as_str().map(str::to_owned) {
-        let cells = cells.clone();
+        let mut cells = cells.clone();
         tokio::spawn(async move { cells.get_for_update(&other).await });
         tokio::time::sleep(Duration::from_millis(20)).await;
     }

@@ -71,7 +71,7 @@ impl Steps<'_> {
         let (host, service) = (number("host"), &self.world.services[number("service") as usize]);
         let name = service["name"].as_str().unwrap_or_default();
         let Some(mishap) = step.get("http").filter(|_| service["tower"] == true) else {
-            return self.txn.call(host as u32, name, body).await;
+            return self.txn.shared().call(host as u32, name, body).await;
         };
         let channel = self.world.channel(host, name)?;
         let mishap = mishap.as_str().map(str::to_owned);
@@ -91,7 +91,7 @@ impl Steps<'_> {
         mishap: Option<String>,
     ) -> Result<Bytes, Option<Error>> {
         let network = service_fn(move |request| send(channel.clone(), request, mishap.clone()));
-        let mut client = Grpc::new(Carry::new(network, self.txn));
+        let mut client = Grpc::new(Carry::new(network, self.txn.shared()));
         let (request, path) = (Request::new(Vec::from(body)), "/Cells/Step".parse().unwrap());
         client.ready().await.map_err(|error| cause(&*BoxError::from(error)))?;
         match client.unary(request, path, ProstCodec::<_, Vec<u8>>::default()).await {

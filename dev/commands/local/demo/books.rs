@@ -20,9 +20,9 @@ type Row = [u64; 3];
 
 pub async fn open(host: &Host) -> Result<()> {
     let copies = &every_host().collect::<Vec<_>>();
-    host.transact(|txn| async move {
+    host.transact(|mut txn| async move {
         for host in every_host() {
-            names::bind(&txn, copies, port(host), host).await?;
+            names::bind(&mut txn, copies, port(host), host).await?;
             for sku in CARGO {
                 txn.call(host, "inventory", format!("add {sku} {OPENING_CRATES}")).await?;
             }
@@ -40,9 +40,9 @@ pub async fn open(host: &Host) -> Result<()> {
 pub async fn audit(host: &Host, shipped: &[Order<'_>]) -> Result<()> {
     let (rows, bills) = host
         .transact(|txn| async move {
-            let rows = try_join_all(every_host().map(|host| read_row(&txn, host))).await?;
+            let rows = try_join_all(every_host().map(|host| read_row(txn.clone(), host))).await?;
             let bills =
-                try_join_all(shipped.iter().map(|order| is_filed_once(&txn, order))).await?;
+                try_join_all(shipped.iter().map(|order| is_filed_once(txn.clone(), order))).await?;
             Ok((rows, bills))
         })
         .await?;
@@ -63,14 +63,14 @@ pub async fn audit(host: &Host, shipped: &[Order<'_>]) -> Result<()> {
     check(bills.into_iter().all(|filed| filed), filed)
 }
 
-async fn read_row(txn: &Caller, host: HostId) -> amalgam::Result<Row> {
-    let crates = try_join_all(CARGO.map(|sku| stock(txn, host, sku))).await?;
-    let dollars = try_join_all(CUSTOMERS.map(|customer| balance(txn, host, customer))).await?;
-    Ok([crates.iter().sum(), dollars.iter().sum(), balance(txn, host, CARRIER).await?])
+async fn read_row(mut txn: Caller, host: HostId) -> amalgam::Result<Row> {
+    let crates = try_join_all(CARGO.map(|sku| stock(&mut txn, host, sku))).await?;
+    let dollars = try_join_all(CUSTOMERS.map(|customer| balance(&mut txn, host, customer))).await?;
+    Ok([crates.iter().sum(), dollars.iter().sum(), balance(&mut txn, host, CARRIER).await?])
 }
 
-async fn is_filed_once(txn: &Caller, order: &Order<'_>) -> amalgam::Result<bool> {
-    let host = names::lookup(txn, &[0], order.to).await?;
+async fn is_filed_once(mut txn: Caller, order: &Order<'_>) -> amalgam::Result<bool> {
+    let host = names::lookup(&mut txn, &[0], order.to).await?;
     Ok(txn.call(host, "files", format!("pieces bill-{}", order.number)).await? == "1")
 }
 

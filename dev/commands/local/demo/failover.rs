@@ -47,7 +47,7 @@ pub async fn lose_a_host(cluster: &Arc<LocalCluster>, clerk: &Host) -> Result<()
         format!("amalgam service add {NAME} --is {NAME}@{HOME} --standby {first},{second}");
     println!("  {}\n", paint(Ink::Faint, command));
 
-    let apply = || clerk.transact(|txn| async move { txn.call_service(NAME, "").await });
+    let apply = || clerk.transact(|mut txn| async move { txn.call_service(NAME, "").await });
     let mut numbers = Vec::new();
     while numbers.len() < PERMITS as usize / 2 {
         numbers.push(apply().await?);
@@ -73,7 +73,7 @@ pub async fn lose_a_host(cluster: &Arc<LocalCluster>, clerk: &Host) -> Result<()
     )
 }
 
-async fn issue_permit(txn: Access, _: Bytes) -> amalgam::Result<Bytes> {
+async fn issue_permit(mut txn: Access, _: Bytes) -> amalgam::Result<Bytes> {
     txn.add("permits", 1, 0..).await?;
     Ok(txn.count("permits").await?.to_string().into())
 }

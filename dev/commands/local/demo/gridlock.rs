@@ -28,14 +28,15 @@ pub async fn make_and_break(hosts: &[Host]) -> Result<()> {
 }
 
 async fn take_tea(host: &Host) -> Result<Transaction> {
-    let txn = host.begin().await?;
+    let mut txn = host.begin().await?;
     txn.call(host.id(), "inventory", "take tea 1").await?;
     Ok(txn)
 }
 
-async fn pass_it_on(txn: Transaction, since: Instant) -> Result<(), (Error, Duration)> {
+async fn pass_it_on(mut txn: Transaction, since: Instant) -> Result<(), (Error, Duration)> {
     let passed = async {
-        txn.call(next_host(txn.id().birth), "inventory", "add tea 1").await?;
+        let next = next_host(txn.id().birth);
+        txn.call(next, "inventory", "add tea 1").await?;
         txn.commit().await
     };
     passed.await.map_err(|error| (error, since.elapsed()))

@@ -39,7 +39,7 @@ pub async fn ship_through_a_crash(
         sleep_until(start + ORDER_GAP * order.number as u32).await;
         tally.placed.update(|placed| placed + 1);
         let directory = &[host.id(), next_host(host.id())];
-        host.transact(|txn| async move { ship(&txn, directory, order).await }).await?;
+        host.transact(|mut txn| async move { ship(&mut txn, directory, order).await }).await?;
         tally.shipped.update(|shipped| shipped + 1);
         anyhow::Ok(())
     });

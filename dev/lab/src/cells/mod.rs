@@ -111,7 +111,7 @@ pub(crate) async fn time_of_day(caller: &Caller, host: u16) -> Result<Duration> 
 
 async fn ask(caller: &Caller, host: u16, service: u16, wish: Wish) -> Result<Bytes> {
     let request = Request { wish: Some(wish) }.encode_to_vec();
-    caller.call(host.into(), &service_name(service), request).await
+    caller.shared().call(host.into(), &service_name(service), request).await
 }
 
 /// Runs `steps`, for an owner or a service alike, with `perform` for each read and add. Returns what

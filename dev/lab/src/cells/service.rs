@@ -25,7 +25,7 @@ pub async fn serve(socket: &Path, index: u16, durability: Durability) -> Result<
     store::serve(socket, &super::service_name(index), durability, answer).await
 }
 
-async fn answer(store: Store, request: Bytes) -> Result<Bytes> {
+async fn answer(mut store: Store, request: Bytes) -> Result<Bytes> {
     let mut reply = Vec::new();
     match Request::decode(request).map_err(Error::veto)?.wish {
         Some(Wish::Access(access)) => {
@@ -38,11 +38,11 @@ async fn answer(store: Store, request: Bytes) -> Result<Bytes> {
                     }
                     Cell::default()
                 }
-                (Some(delta), None) => add(&store, &access, attempt, delta).await?,
+                (Some(delta), None) => add(&mut store, &access, attempt, delta).await?,
                 (None, _) => cell(store.get(&access.key).await?)?,
             };
             encode_cell(saw, &mut reply);
-            for saw in run_nested(&store, attempt, &access.then).await? {
+            for saw in run_nested(&mut store, attempt, &access.then).await? {
                 encode_cell(saw, &mut reply);
             }
         }
@@ -60,7 +60,7 @@ async fn answer(store: Store, request: Bytes) -> Result<Bytes> {
     Ok(reply.into())
 }
 
-async fn add(store: &Store, access: &Access, writer: AttemptId, delta: i64) -> Result<Cell> {
+async fn add(store: &mut Store, access: &Access, writer: AttemptId, delta: i64) -> Result<Cell> {
     let (key, payload_bytes) = (&access.key, access.payload_bytes as usize);
     let saw = loop {
         let saw = cell(store.get_for_update(key).await?)?;
@@ -90,11 +90,12 @@ fn piece_key(key: &[u8], start: usize) -> Vec<u8> {
     [key, &[0xff], &start.to_be_bytes()].concat()
 }
 
-async fn run_nested(store: &Store, attempt: AttemptId, then: &[u8]) -> Result<Vec<Cell>> {
+async fn run_nested(store: &mut Store, attempt: AttemptId, then: &[u8]) -> Result<Vec<Cell>> {
     if then.is_empty() {
         return Ok(Vec::new());
     }
     let steps: Vec<Step> = serde_json::from_slice(then).map_err(Error::veto)?;
+    let store = &*store;
     let perform = |op| async move {
         let seen = super::access(store, attempt, op).await?;
         super::refusal(op, &seen).map_or(Ok(seen), Err)

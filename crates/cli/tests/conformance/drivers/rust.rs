@@ -32,7 +32,8 @@ async fn obey(host: &Host, txn: &mut Option<Transaction>, line: &str) -> Result<
         }
         ["call", at, service, payload] => {
             let request = HEXLOWER.decode(payload.as_bytes()).unwrap();
-            let reply = txn.as_ref().unwrap().call(at.parse().unwrap(), service, request).await?;
+            let reply =
+                txn.as_ref().unwrap().shared().call(at.parse().unwrap(), service, request).await?;
             return Ok(HEXLOWER.encode(&reply));
         }
         ["commit"] => txn.take().unwrap().commit().await?,
@@ -50,17 +51,17 @@ async fn obey(host: &Host, txn: &mut Option<Transaction>, line: &str) -> Result<
     Ok(String::new())
 }
 
-pub async fn handle(store: Access, request: Bytes) -> Result<Bytes> {
+pub async fn handle(mut store: Access, request: Bytes) -> Result<Bytes> {
     let mut result = request.clone();
     if !matches!(request.first(), Some(b'=' | 0xff)) {
         for each in str::from_utf8(&request).unwrap().split("; ") {
-            result = step(&store, &each.split(' ').collect::<Vec<_>>()).await?;
+            result = step(&mut store, &each.split(' ').collect::<Vec<_>>()).await?;
         }
     }
     Ok(result)
 }
 
-async fn step(store: &Access, words: &[&str]) -> Result<Bytes> {
+async fn step(store: &mut Access, words: &[&str]) -> Result<Bytes> {
     match words {
         ["put", key, value] => store.put(key, value).await.map(|()| Bytes::new()),
         ["append", key, value] => store.append(key, value).await.map(|()| Bytes::new()),

@@ -67,7 +67,7 @@ pub fn start_store_as(
     durability: Durability,
 ) -> impl Drop + use<> {
     let (socket, (stop, stopped)) = (cluster.socket(host), tokio::sync::oneshot::channel::<()>());
-    let get = |txn: Access, key: Bytes| async move {
+    let get = |mut txn: Access, key: Bytes| async move {
         if let Some(at) = key.iter().position(|&it| it == b'=') {
             txn.put(&key[..at], &key[at + 1..]).await?;
         }

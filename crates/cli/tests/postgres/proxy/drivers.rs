@@ -66,7 +66,7 @@ impl Service {
 async fn add(txn: &Caller, service: &Mutex<Service>, cell: u64, amount: i64) -> Result<u64> {
     let send =
         |token| async move { service.lock().await.ask(&format!("{token} {cell} {amount}")).await };
-    number(txn.carry(send, |answer, _| !answer.starts_with("error")).await?)
+    number(txn.shared().carry(send, |answer, _| !answer.starts_with("error")).await?)
 }
 
 fn number(answer: String) -> Result<u64> {
@@ -92,7 +92,7 @@ async fn conforms(command: impl FnOnce(u16) -> Command) {
     assert!(!proxy.log().contains("locks whole tables"), "{}", proxy.log());
 
     // The owner hears of a broken constraint as a veto, and the driver by its code.
-    let txn = fleet.begin().await;
+    let mut txn = fleet.begin().await;
     let (give, given) = tokio::sync::oneshot::channel();
     let carried = txn.carry(
         |token| async {

@@ -88,7 +88,7 @@ pub async fn overlap(
     [first, between, last]: [&str; 3],
 ) -> String {
     let (give, given) = tokio::sync::oneshot::channel();
-    let call = txn.carry(
+    let call = txn.shared().carry(
         |token| async {
             _ = give.send(token);
             std::future::pending::<()>().await
@@ -208,7 +208,7 @@ async fn a_call_without_a_digest_ends_well_only_once_its_run_is_confirmed() {
     let (fleet, proxy) = &Proxy::start_with(|fleet| fleet.wire(1).socket.clone()).await;
     for end in ["COMMIT", "ROLLBACK"] {
         eventually(async || proxy.connect_with("").await.is_ok()).await;
-        let (client, txn) = (proxy.connect().await, fleet.begin().await);
+        let (client, mut txn) = (proxy.connect().await, fleet.begin().await);
         let (give, given) = tokio::sync::oneshot::channel();
         let send = |token| async {
             _ = give.send(token);

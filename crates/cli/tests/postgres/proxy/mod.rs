@@ -116,9 +116,9 @@ async fn joined(txn: &Caller, client: &Client, text: &str) -> amalgam::Result<St
     let send = |token| async move {
         ask(client, &format!("SELECT amalgam_join('{token}'); {text}")).await
     };
-    txn.carry(send, |answer, _| !answer.starts_with("error")).await
+    txn.shared().carry(send, |answer, _| !answer.starts_with("error")).await
 }
 
 async fn count_tea(txn: &Caller) -> amalgam::Result<String> {
-    Ok(String::from_utf8(txn.call(3, "inventory", "count tea").await?.into()).unwrap())
+    Ok(String::from_utf8(txn.shared().call(3, "inventory", "count tea").await?.into()).unwrap())
 }

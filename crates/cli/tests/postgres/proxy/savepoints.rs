@@ -65,7 +65,7 @@ async fn a_joined_transaction_outlives_an_error_only_by_a_rollback_to_its_savepo
     let client = &proxy.connect().await;
     for (end, commits) in [("ROLLBACK", false), ("COMMIT", false), ("ROLLBACK TO a; COMMIT", true)]
     {
-        let txn = fleet.begin().await;
+        let mut txn = fleet.begin().await;
         joined(&txn, client, &format!("{}; COMMIT", bump(0))).await.unwrap();
         let request = |token| async move {
             let text = format!(

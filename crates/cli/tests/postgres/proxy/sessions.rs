@@ -167,7 +167,7 @@ async fn nothing_commits_by_itself_after_a_failed_join_or_an_abort() {
     expect(client, &[(bump, "error 25P02"), ("COMMIT", "")]).await;
 
     for next in [bump, "COMMIT"] {
-        let txn = fleet.begin().await;
+        let mut txn = fleet.begin().await;
         let send = |token| async move {
             ask(client, &format!("SELECT amalgam_join('{token}'); {bump}")).await
         };
@@ -185,7 +185,7 @@ async fn a_client_that_goes_away_aborts_its_transaction_as_a_failure() {
     ask(&holder, &format!("BEGIN; {}", bump(1))).await;
     // Between statements, and while one waits for a lock.
     for (second, waiters) in [(get(2), 0), (bump(1), 1)] {
-        let (txn, mut stream, fleet) = (fleet.begin().await, log_in(&proxy).await, &fleet);
+        let (mut txn, mut stream, fleet) = (fleet.begin().await, log_in(&proxy).await, &fleet);
         let send = |token| async move {
             let text = format!("SELECT amalgam_join('{token}'); {}; {second}\0", bump(0));
             stream.write_all(&message(b'Q', text.as_bytes())).await.unwrap();

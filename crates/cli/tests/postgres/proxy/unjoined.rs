@@ -187,7 +187,7 @@ async fn a_statement_after_the_commit_does_not_wait_for_its_own_request() {
             // The second is described first, which takes locks too.
             [client.batch_execute(rest).await, client.execute(rest, &[]).await.map(drop)]
         };
-        let txn = fleet.begin().await;
+        let mut txn = fleet.begin().await;
         for answer in txn.carry(request, |_, _| true).await.unwrap() {
             let error = answer.unwrap_err();
             assert!(

@@ -44,7 +44,7 @@ async fn a_body_whose_stream_is_reset_does_not_pass_for_whole() {
         let channel = Channel::from_shared(url.clone()).unwrap().connect_lazy();
         let txn = fleet.hosts[0].begin().await.unwrap();
         let request = Request::post(url).body(tonic::body::Body::new("5".to_owned())).unwrap();
-        assert!(Carry::new(channel, &txn).oneshot(request).await.is_err(), "code {code}");
+        assert!(Carry::new(channel, txn.shared()).oneshot(request).await.is_err(), "code {code}");
         assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Failure));
     }
     assert_eq!(balance(&fleet, 1, "acme").await, 0);
@@ -63,7 +63,7 @@ async fn a_response_in_http_1_0_states_its_length() {
         stream.read_to_string(&mut response).await.unwrap();
         response
     };
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     let response = txn.carry(send, |response, token| response.contains(token)).await.unwrap();
     assert!(response.contains("content-length: 4\r\n") && response.ends_with("done"), "{response}");
 }
@@ -81,7 +81,7 @@ async fn a_repeated_header_keeps_its_values_and_a_head_needs_no_body() {
         Request::head(accounts.at("acme")).header("accept", "a/a").header("accept", "b/b");
     let txn = fleet.hosts[0].begin().await.unwrap();
     let response =
-        Carry::new(proxy, &txn).oneshot(request.body("5".into()).unwrap()).await.unwrap();
+        Carry::new(proxy, txn.shared()).oneshot(request.body("5".into()).unwrap()).await.unwrap();
     assert_eq!(response.headers()["content-length"], "1");
     assert_eq!(response.collect().await.unwrap().to_bytes(), "");
     txn.commit().await.unwrap();

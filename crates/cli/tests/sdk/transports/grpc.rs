@@ -35,8 +35,8 @@ pub async fn serve_tills(socket: PathBuf, listener: TcpListener) -> Result<(), B
 }
 
 async fn ring_up(request: Request<u64>) -> Result<Response<u64>, Status> {
-    let txn = request.extensions().get::<Access>();
-    let txn = txn.ok_or_else(|| Status::failed_precondition("it needs a transaction"))?;
+    let txn = request.extensions().get::<Access>().cloned();
+    let mut txn = txn.ok_or_else(|| Status::failed_precondition("it needs a transaction"))?;
     let aborted = |error: Error| Status::aborted(error.to_string());
     let total = number(txn.get_for_update("till").await.map_err(aborted)?);
     let total = total.checked_add(*request.get_ref()).ok_or(Status::out_of_range("it is full"))?;
@@ -44,7 +44,7 @@ async fn ring_up(request: Request<u64>) -> Result<Response<u64>, Status> {
     Ok(Response::new(total))
 }
 
-pub async fn pay(channel: &Channel, txn: &Caller, amount: u64) -> Result<u64> {
+pub async fn pay(channel: &Channel, txn: &mut Caller, amount: u64) -> Result<u64> {
     match till_client(Carry::new(channel.clone(), txn), amount).await {
         Ok(total) => Ok(total.into_inner()),
         Err(status) if status.code() == Code::OutOfRange => Err(Error::rejected(status.message())),
@@ -60,16 +60,16 @@ async fn grpc_calls_commit_abort_and_are_rejected_like_any_other() {
     fleet.wait_for_server(1, "accounts").await;
     let channel = &Channel::from_shared(site.url.clone()).unwrap().connect_lazy();
 
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    assert_eq!(pay(channel, &txn, 5).await, Ok(5));
-    assert_eq!(pay(channel, &txn, u64::MAX).await, Err(Error::rejected("it is full")));
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
+    assert_eq!(pay(channel, &mut txn, 5).await, Ok(5));
+    assert_eq!(pay(channel, &mut txn, u64::MAX).await, Err(Error::rejected("it is full")));
     txn.commit().await.unwrap();
 
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    assert_eq!(pay(channel, &txn, 1).await, Ok(6));
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
+    assert_eq!(pay(channel, &mut txn, 1).await, Ok(6));
     site.run(serve_tills);
     fleet.wait_for(0, |status| status.counters.contains_key("aborts_failure")).await;
-    let error = pay(channel, &txn, 1).await.unwrap_err();
+    let error = pay(channel, &mut txn, 1).await.unwrap_err();
     assert_eq!(error.reason(), Some(Reason::Failure));
     assert!(error.to_string().contains("\"accounts\" on host 1 has gone"), "{error}");
     drop(txn);
@@ -82,7 +82,10 @@ async fn till_server(request: http::Request<Body>) -> Result<http::Response<Body
     Ok(tonic::server::Grpc::new(ProstCodec::default()).unary(service_fn(ring_up), request).await)
 }
 
-pub async fn till_client(channel: Carry<Channel>, amount: u64) -> Result<Response<u64>, Status> {
+pub async fn till_client(
+    channel: Carry<Channel, &mut Caller>,
+    amount: u64,
+) -> Result<Response<u64>, Status> {
     let mut client = tonic::client::Grpc::new(channel);
     client.ready().await.map_err(Status::from_error)?;
     let path = http::uri::PathAndQuery::from_static("/freight.Till/RingUp");

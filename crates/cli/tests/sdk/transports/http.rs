@@ -42,7 +42,11 @@ where
     let token =
         |request: Request<Body>| request.headers()[TOKEN_HEADER].to_str().unwrap().to_owned();
     let proxy = service_fn(move |request| proxy(token(request)));
-    Ok(Carry::new(proxy, txn).oneshot(Request::new(Body::empty())).await.map_err(failure)?.status())
+    Ok(Carry::new(proxy, txn.shared())
+        .oneshot(Request::new(Body::empty()))
+        .await
+        .map_err(failure)?
+        .status())
 }
 
 pub fn bad_gateway() -> Result<Response<Body>, BoxError> {
@@ -64,8 +68,8 @@ async fn two_hops_and_an_ordinary_call_commit_together_or_not_at_all() {
     for host in [1, 0, 2] {
         let shop = Site::shop(&fleet, host).await;
         for commits in [false, true] {
-            let txn = fleet.hosts[0].begin().await.unwrap();
-            post(&client(), &txn, &shop.at("sell/tea"), &accounts.at("acme")).await.unwrap();
+            let mut txn = fleet.hosts[0].begin().await.unwrap();
+            post(&client(), &mut txn, &shop.at("sell/tea"), &accounts.at("acme")).await.unwrap();
             if commits { txn.commit().await.unwrap() } else { txn.abort() }
         }
     }
@@ -80,15 +84,15 @@ async fn a_rejection_lets_the_transaction_go_on_and_a_broken_handler_aborts_it()
     let fleet = stocked().await;
     let (shop, accounts) = (Site::shop(&fleet, 1).await, Site::accounts(&fleet, 2).await);
     for path in ["panic", "fail"] {
-        let txn = fleet.hosts[0].begin().await.unwrap();
-        let error = post(&client(), &txn, &shop.at(path), "").await.unwrap_err();
+        let mut txn = fleet.hosts[0].begin().await.unwrap();
+        let error = post(&client(), &mut txn, &shop.at(path), "").await.unwrap_err();
         assert_eq!(error.reason(), Some(Reason::Vetoed), "{error}");
         assert_eq!(txn.commit().await.unwrap_err().reason(), Some(Reason::Vetoed));
     }
-    let txn = fleet.hosts[0].begin().await.unwrap();
-    let rejected = post(&client(), &txn, &accounts.at("acme"), "a lot").await;
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
+    let rejected = post(&client(), &mut txn, &accounts.at("acme"), "a lot").await;
     assert_eq!(rejected, Err(Error::rejected("409 Conflict")));
-    post(&client(), &txn, &shop.at("sell/tea"), &accounts.at("acme")).await.unwrap();
+    post(&client(), &mut txn, &shop.at("sell/tea"), &accounts.at("acme")).await.unwrap();
     txn.commit().await.unwrap();
     assert_eq!(fleet.call(3, "inventory", "count tea").await, "9");
     fleet.settle().await;
@@ -98,7 +102,7 @@ async fn a_rejection_lets_the_transaction_go_on_and_a_broken_handler_aborts_it()
 async fn the_answer_to_a_panic_has_a_receipt_so_that_the_veto_is_not_taken_for_a_loss() {
     let fleet = stocked().await;
     let shop = Site::shop(&fleet, 1).await;
-    let (txn, url) = (fleet.hosts[0].begin().await.unwrap(), shop.at("panic"));
+    let (mut txn, url) = (fleet.hosts[0].begin().await.unwrap(), shop.at("panic"));
     let (tell, told) = tokio::sync::oneshot::channel();
     // In a task of its own, since the abort would drop the request.
     let request = |token: String| {
@@ -123,7 +127,7 @@ async fn a_service_that_returns_an_error_vetoes_and_still_sends_a_receipt() {
         let request = Request::builder().header(TOKEN_HEADER, &token).body(()).unwrap();
         tokio::spawn(async move { _ = tell.send((service.oneshot(request).await, token)) })
     };
-    let txn = fleet.hosts[0].begin().await.unwrap();
+    let mut txn = fleet.hosts[0].begin().await.unwrap();
     let error = txn.carry(request, |_, _| true).await.unwrap_err();
     assert_eq!(error, Error::veto("a handler failed: the till is jammed"));
     let (response, token) = told.await.unwrap();
@@ -159,7 +163,8 @@ async fn a_request_that_was_given_up_can_be_tried_again_and_never_arrives() {
     let accounts = Site::accounts(&fleet, 1).await;
     let url = &accounts.at("acme");
     for commits in [false, true] {
-        let (txn, held) = (fleet.hosts[0].begin().await.unwrap(), Arc::<Mutex<String>>::default());
+        let (mut txn, held) =
+            (fleet.hosts[0].begin().await.unwrap(), Arc::<Mutex<String>>::default());
         let holder = held.clone();
         let proxy = move |token| {
             *holder.lock().unwrap() = token;
@@ -168,7 +173,7 @@ async fn a_request_that_was_given_up_can_be_tried_again_and_never_arrives() {
         assert_eq!(through(&txn, proxy).await, Ok(StatusCode::BAD_GATEWAY));
         let token = held.lock().unwrap().clone();
         assert_eq!(send(url, &token).await.unwrap().status(), StatusCode::FORBIDDEN);
-        assert_eq!(post(&client(), &txn, url, "1").await.unwrap(), "1");
+        assert_eq!(post(&client(), &mut txn, url, "1").await.unwrap(), "1");
         if commits {
             txn.commit().await.unwrap()
         } else {
@@ -185,7 +190,7 @@ async fn an_abort_ends_a_request_that_hangs_and_its_token_with_it() {
     let fleet = Fleet::start(&[]).await;
     let accounts = Site::accounts(&fleet, 1).await;
     let hasty = fleet.hosts[0].with_timeout(std::time::Duration::from_millis(500));
-    let (txn, mut token) = (hasty.begin().await.unwrap(), String::new());
+    let (mut txn, mut token) = (hasty.begin().await.unwrap(), String::new());
     let hang = |given| {
         token = given;
         std::future::pending::<()>()
@@ -230,10 +235,10 @@ async fn the_detector_sees_through_two_hops() {
     let (shop, accounts) = (Site::shop(&fleet, 1).await, Site::accounts(&fleet, 2).await);
     let barrier = Barrier::new(2);
     let cross = async |birth: usize, first, then, sku| {
-        let txn = fleet.hosts[birth].begin().await?;
-        post(&client(), &txn, &accounts.at(first), "1").await?;
+        let mut txn = fleet.hosts[birth].begin().await?;
+        post(&client(), &mut txn, &accounts.at(first), "1").await?;
         barrier.wait().await;
-        post(&client(), &txn, &shop.at(sku), &accounts.at(then)).await?;
+        post(&client(), &mut txn, &shop.at(sku), &accounts.at(then)).await?;
         txn.commit().await
     };
     let ends = tokio::join!(
@@ -262,12 +267,12 @@ async fn a_handler_joins_a_second_server_of_its_process_which_then_votes() {
     };
     let test = async {
         eventually(async || store.is_open() && own.is_open()).await;
-        let (txn, own) = (fleet.hosts[0].begin().await.unwrap(), own.clone());
-        let work = |txn: Access| async move {
+        let (mut txn, own) = (fleet.hosts[0].begin().await.unwrap(), own.clone());
+        let work = |mut txn: Access| async move {
             txn.put("acme", 5_u64.to_le_bytes()).await?;
-            own.join(&txn, |visit| async move { Ok((visit.id(), visit.server.vote)) }).await
+            own.join(&mut txn, |visit| async move { Ok((visit.id(), visit.server.vote)) }).await
         };
-        assert_eq!(store.join(&txn, work).await, Ok((txn.id(), Vote::Volatile)));
+        assert_eq!(store.join(&mut txn, work).await, Ok((txn.id(), Vote::Volatile)));
         txn.commit().await.unwrap();
         probe.expect(&["vote", "committed"]).await;
         assert_eq!(balance(&fleet, 0, "acme").await, 5);

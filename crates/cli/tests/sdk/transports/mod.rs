@@ -57,7 +57,7 @@ impl Site {
         let mut site = Self::new(fleet, host);
         site.run(web::serve_shop);
         let url = &format!("{}/ready", site.url);
-        let ask = |txn| async move { web::post(&web::client(), &txn, url, "").await };
+        let ask = |mut txn| async move { web::post(&web::client(), &mut txn, url, "").await };
         fleet.hosts[0].transact(ask).await.unwrap();
         site
     }

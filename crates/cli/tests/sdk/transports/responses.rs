@@ -74,7 +74,7 @@ async fn a_grpc_reply_that_is_lost_after_its_head_is_not_paid_twice() {
 
     let pay_once = |txn: Caller| async move {
         for _ in 0..5 {
-            match till_client(Carry::new(channel.clone(), &txn), 5).await {
+            match till_client(Carry::new(channel.clone(), &mut txn.shared()), 5).await {
                 Ok(_) => return Ok(()),
                 Err(status) => match cause(&status) {
                     Some(error) => return Err(error),
@@ -103,7 +103,9 @@ async fn deposit(
             Ok::<_, BoxError>(response.map(|_| body()))
         }
     });
-    Ok(Body::new(Carry::new(proxy, txn).oneshot(Request::new(Body::empty())).await?.into_body()))
+    Ok(Body::new(
+        Carry::new(proxy, txn.shared()).oneshot(Request::new(Body::empty())).await?.into_body(),
+    ))
 }
 
 #[tokio::test]
@@ -194,7 +196,7 @@ async fn a_body_that_is_given_up_aborts_and_does_not_hide_the_works_own_error() 
 async fn a_request_that_is_given_up_just_after_its_response_came_aborts() {
     let fleet = Fleet::start(&[]).await;
     let accounts = Site::accounts(&fleet, 1).await;
-    let (txn, has_come) = (fleet.hosts[0].begin().await.unwrap(), &Notify::new());
+    let (mut txn, has_come) = (fleet.hosts[0].begin().await.unwrap(), &Notify::new());
     let send = async |token: String| {
         let request = Request::post(accounts.at("acme")).header(TOKEN_HEADER, token);
         client().request(request.body(Body::from("1")).unwrap()).await.unwrap()
@@ -233,12 +235,12 @@ async fn a_response_with_the_receipt_for_another_request_aborts() {
     // A deposit of nothing reads the balance.
     let read = async |txn: &Caller| {
         let request = Request::post(url).body(Body::from("0")).unwrap();
-        Carry::new(cache.clone(), txn).oneshot(request).await.map_err(failure)
+        Carry::new(cache.clone(), txn.shared()).oneshot(request).await.map_err(failure)
     };
     let txn = fleet.hosts[0].begin().await.unwrap();
     let first = read(&txn).await.unwrap();
     txn.commit().await.unwrap();
-    let deposit = |txn| async move { post(&client(), &txn, url, "5").await };
+    let deposit = |mut txn| async move { post(&client(), &mut txn, url, "5").await };
     assert_eq!(fleet.hosts[0].transact(deposit).await.unwrap(), "5");
 
     let txn = fleet.hosts[0].begin().await.unwrap();
@@ -267,7 +269,7 @@ async fn a_response_from_another_run_of_the_handler_aborts() {
         ("no number", "no number", true, Ok(())),
         ("1", "1", true, Ok(())),
     ] {
-        let forgotten = fleet.hosts[0].begin().await.unwrap();
+        let mut forgotten = fleet.hosts[0].begin().await.unwrap();
         let response = forgotten.carry(|token| run(first, token), |_, _| true).await;
         forgotten.abort();
         let (mut head, body) = response.unwrap().unwrap().into_parts();
@@ -318,10 +320,10 @@ async fn an_error_after_a_request_that_wrote_aborts_and_one_after_a_rejected_req
     let fleet = Fleet::start(&["inventory"]).await;
     let accounts = Site::accounts(&fleet, 2).await;
     let url = accounts.at("acme");
-    let gateway = move |txn: amalgam::store::Access, amount: Bytes| {
+    let gateway = move |mut txn: amalgam::store::Access, amount: Bytes| {
         let url = url.clone();
         async move {
-            _ = post(&client(), &txn, &url, str::from_utf8(&amount).unwrap()).await;
+            _ = post(&client(), &mut txn, &url, str::from_utf8(&amount).unwrap()).await;
             Err(Error::rejected("on second thoughts"))
         }
     };
@@ -329,7 +331,7 @@ async fn an_error_after_a_request_that_wrote_aborts_and_one_after_a_rejected_req
     tokio::spawn(amalgam::store::serve(fleet.cluster.socket(1), "gateway", volatile, gateway));
     fleet.wait_for_server(1, "gateway").await;
     for (amount, reason) in [("a lot", None), ("5", Some(Reason::Vetoed))] {
-        let txn = fleet.hosts[0].begin().await.unwrap();
+        let mut txn = fleet.hosts[0].begin().await.unwrap();
         assert_eq!(txn.call(1, "gateway", amount).await.unwrap_err().reason(), reason);
         assert_eq!(txn.commit().await.is_ok(), reason.is_none());
     }

@@ -54,7 +54,7 @@ async fn the_books_balance_whatever_becomes_of_requests_services_and_daemons() {
         }
     };
     let (client, balancer) = (&client(), &balancer);
-    let sale = |txn: Caller| async move {
+    let sale = |mut txn: Caller| async move {
         // A second try within the transaction is safe whenever the first has not aborted it.
         let mut status = through(&txn, balancer.clone()).await?;
         if status != StatusCode::OK {
@@ -63,7 +63,8 @@ async fn the_books_balance_whatever_becomes_of_requests_services_and_daemons() {
         if status != StatusCode::OK {
             return Err(failure(status.to_string()));
         }
-        tokio::try_join!(post(client, &txn, sell, acme), grpc::pay(channel, &txn, 1))
+        let mut beside = txn.clone();
+        tokio::try_join!(post(client, &mut txn, sell, acme), grpc::pay(channel, &mut beside, 1))
     };
 
     let (sold, is_over) = (&Cell::new(0), &Cell::new(false));

@@ -26,7 +26,7 @@ use super::{
 use crate::fleet::Fleet;
 
 /// Debits, and leaves the credit to the body of its response.
-async fn transfer(Extension(txn): Extension<Access>, Path(how): Path<String>) -> Body {
+async fn transfer(Extension(mut txn): Extension<Access>, Path(how): Path<String>) -> Body {
     txn.put("debit", 1u64.to_le_bytes()).await.unwrap();
     if how == "grpc-error" {
         let trailers = HeaderMap::from_iter([("grpc-status".parse().unwrap(), 13.into())]);
@@ -70,7 +70,7 @@ async fn a_streamed_response_commits_all_of_its_work_or_none() {
     for (how, reason) in vetoed.into_iter().chain(others) {
         let txn = fleet.hosts[0].begin().await.unwrap();
         let request = Request::post(site.at(how)).body(Body::empty()).unwrap();
-        let response = Carry::new(client(), &txn).oneshot(request).await;
+        let response = Carry::new(client(), txn.shared()).oneshot(request).await;
         assert_eq!(txn.commit().await.err().and_then(|it| it.reason()), reason, "{how}");
         for side in ["debit", "credit"] {
             assert_eq!(balance(&fleet, 1, side).await, u64::from(reason.is_none()), "{how}");
@@ -85,10 +85,10 @@ async fn a_streamed_response_commits_all_of_its_work_or_none() {
 async fn a_streamed_request_is_complete_before_it_gets_its_token() {
     let fleet = Fleet::start(&[]).await;
     let accounts = Site::accounts(&fleet, 1).await;
-    let (txn, is_read) = (fleet.hosts[0].begin().await.unwrap(), Arc::new(Notify::new()));
-    post(&client(), &txn, &accounts.at("acme"), "2").await.unwrap();
+    let (mut txn, is_read) = (fleet.hosts[0].begin().await.unwrap(), Arc::new(Notify::new()));
+    post(&client(), &mut txn, &accounts.at("acme"), "2").await.unwrap();
 
-    let (caller, tell) = (Caller::clone(&txn), is_read.clone());
+    let (mut caller, tell) = (Caller::clone(&txn), is_read.clone());
     let rest =
         async move { caller.call(1, "accounts", "acme").await.inspect(|_| tell.notify_one()) };
     let body = Body::from_stream(stream::iter([Ok("1".into())]).chain(stream::once(rest)));
@@ -98,7 +98,7 @@ async fn a_streamed_request_is_complete_before_it_gets_its_token() {
         client().request(request)
     });
     let request = Request::post(accounts.at("copy")).body(body).unwrap();
-    Carry::new(watched, &txn).oneshot(request).await.unwrap();
+    Carry::new(watched, txn.shared()).oneshot(request).await.unwrap();
     txn.commit().await.unwrap();
     assert_eq!(balance(&fleet, 1, "copy").await, 12);
 }
@@ -109,7 +109,12 @@ async fn a_request_that_never_ends_is_not_sent() {
     let txn = fleet.hosts[0].with_timeout(Duration::from_secs(1)).begin().await.unwrap();
     let send = async |body| {
         let client = service_fn(async |_| Err::<Response<Body>, _>("it was sent"));
-        Carry::new(client, &txn).oneshot(Request::new(body)).await.map_err(failure).err().unwrap()
+        Carry::new(client, txn.shared())
+            .oneshot(Request::new(body))
+            .await
+            .map_err(failure)
+            .err()
+            .unwrap()
     };
     let endless = stream::repeat(Result::<_>::Ok(Bytes::from(vec![0; 1 << 20])));
     assert!(matches!(send(Body::from_stream(endless)).await, Error::Refused(_)));
@@ -119,9 +124,9 @@ async fn a_request_that_never_ends_is_not_sent() {
 
 #[tokio::test]
 async fn the_send_of_carry_can_neither_call_nor_read() {
-    async fn handle(txn: Access, _: Bytes) -> Result<Bytes> {
-        let read = txn.carry(|_| txn.get("a"), |_, _| false).await?;
-        let called = txn.carry(|_| txn.call(0, "nobody", ""), |_, _| false).await?;
+    async fn handle(mut txn: Access, _: Bytes) -> Result<Bytes> {
+        let read = txn.shared().carry(|_| txn.get("a"), |_, _| false).await?;
+        let called = txn.shared().carry(|_| txn.call(0, "nobody", ""), |_, _| false).await?;
         let refusals = [read.err(), called.err()];
         let count = refusals.iter().filter(|it| matches!(it, Some(Error::Refused(_)))).count();
         txn.get("a").await?;
@@ -152,7 +157,7 @@ async fn reason_through(fleet: &Fleet, door: &Door<Caller>, app: Router) -> Opti
     let request = async {
         crate::fleet::eventually(async || door.is_open()).await;
         let txn = fleet.hosts[0].begin().await.unwrap();
-        _ = Carry::new(app, &txn).oneshot(Request::new(Body::empty())).await;
+        _ = Carry::new(app, txn.shared()).oneshot(Request::new(Body::empty())).await;
         txn.commit().await.err()?.reason()
     };
     tokio::select! {

@@ -30,7 +30,7 @@ pub fn client() -> Client {
     legacy::Client::builder(TokioExecutor::new()).build(connector)
 }
 
-pub async fn post(client: &Client, txn: &Caller, url: &str, body: &str) -> Result<Bytes> {
+pub async fn post(client: &Client, txn: &mut Caller, url: &str, body: &str) -> Result<Bytes> {
     let request = Request::post(url).body(Body::from(body.to_owned())).map_err(Error::rejected)?;
     let response = Carry::new(client.clone(), txn).oneshot(request).await.map_err(failure)?;
     match response.status() {
@@ -57,7 +57,7 @@ pub async fn serve_accounts(socket: PathBuf, listener: TcpListener) -> Result<()
 }
 
 async fn deposit(
-    Extension(txn): Extension<Access>,
+    Extension(mut txn): Extension<Access>,
     Path(account): Path<String>,
     amount: String,
 ) -> Result<String, Failed> {
@@ -68,7 +68,7 @@ async fn deposit(
 }
 
 /// Ordinary calls reach the same store.
-pub async fn balance(txn: Access, account: Bytes) -> Result<Bytes> {
+pub async fn balance(mut txn: Access, account: Bytes) -> Result<Bytes> {
     Ok(number(txn.get(account).await?).to_string().into())
 }
 
@@ -101,17 +101,17 @@ pub async fn serve_shop(socket: PathBuf, listener: TcpListener) -> Result<(), Bo
 
 /// Takes a crate by an ordinary call, and passes the transaction on to the account's URL.
 async fn sell(
-    Extension(txn): Extension<Caller>,
+    Extension(mut txn): Extension<Caller>,
     Extension(client): Extension<Client>,
     Path(sku): Path<String>,
     account: String,
 ) -> Result<Bytes, Failed> {
     txn.call(3, "inventory", format!("take {sku} 1")).await?;
-    Ok(post(&client, &txn, &account, "1").await?)
+    Ok(post(&client, &mut txn, &account, "1").await?)
 }
 
 fn routes() -> Router {
-    let take = async |txn: Caller| txn.call(3, "inventory", "take tea 1").await.unwrap();
+    let take = async |mut txn: Caller| txn.call(3, "inventory", "take tea 1").await.unwrap();
     Router::new()
         .route("/sell/{sku}", routing::post(sell))
         .route("/ready", routing::post(async || ()))
