@@ -11,7 +11,7 @@ Found by an independent check.
 
 **Fix.** The store holds each event with a receipt. After 150 s, or when NATS has restarted, the relay checks that the stream has it, and otherwise sends it again. Refusing unsafe streams was no option, since NATS tells a client nothing of its sync interval.
 
-A clustered JetStream was not run. There a loss is noticed only after the 150 s, so the event comes out of order.
+In a cluster a loss is noticed only later, so the event comes out of order. [Clusters and leaf nodes needed more](../relay-proofs.md).
 
 **Cost.** One more small record for each event, and 150 s of events in the store. A full store has no room for receipts, and then delivers one batch in each 150 s.
 

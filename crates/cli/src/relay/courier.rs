@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use amalgam::{
-    Host, Reason,
+    Bytes, Host, Reason,
     store::{Event, Topic},
 };
 use anyhow::{Context, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::sinks::Sink;
+use super::{nats::is_denial, sinks::Sink};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a full store has to find room for a record, before a smaller one is tried.
@@ -20,13 +20,15 @@ pub struct Courier<'a> {
     topic: &'a Topic,
     sink: Sink,
     timeout: Duration,
-    /// When the held events were last looked at. `None` if the sink may have lost some since.
-    reviewed: Option<Instant>,
+    /// When the held events that were due were last reviewed.
+    reviewed: Instant,
+    /// When the last review of all held events began. `None` if the sink may have lost some since.
+    reviewed_all: Option<Instant>,
 }
 
 impl<'a> Courier<'a> {
     pub fn new(host: &'a Host, topic: &'a Topic, sink: Sink, timeout: Duration) -> Self {
-        Self { host, topic, sink, timeout, reviewed: None }
+        Self { host, topic, sink, timeout, reviewed: Instant::now(), reviewed_all: None }
     }
 
     /// Returns how many new events there were.
@@ -39,16 +41,38 @@ impl<'a> Courier<'a> {
         };
         let (events, claimed_until) = self.host.transact(claim_and_fetch).await?;
         if self.in_time(self.sink.has_restarted()).await? {
-            self.reviewed = None;
+            self.reviewed_all = None;
         }
-        if self.reviewed.is_none_or(|at| at.elapsed() > REVIEW_INTERVAL) {
-            self.review(self.reviewed.is_none()).await?;
-            self.reviewed = Some(Instant::now());
+        if self.until_review().is_zero() {
+            let began = Instant::now();
+            self.review(true).await?;
+            self.reviewed_all = Some(began);
+        } else if self.reviewed.elapsed() > REVIEW_INTERVAL {
+            self.review(false).await?;
+            self.reviewed = Instant::now();
         }
         let count = events.len();
         // After that claim another relay may have delivered the rest, so it must be fetched again.
         let claimed = events.into_iter().take_while(|_| Instant::now() < claimed_until);
-        self.deliver(claimed).await.map(|()| count)
+        self.update(claimed, async |event| self.deliver(event).await).await.map(|()| count)
+    }
+
+    /// The time until all held events are to be reviewed.
+    pub fn until_review(&self) -> Duration {
+        let interval = self.sink.review_interval().unwrap_or(Duration::MAX);
+        self.reviewed_all.map_or(Duration::ZERO, |at| interval.saturating_sub(at.elapsed()))
+    }
+
+    /// Whether a drain may leave the held events to the next run. That may come too late for a proof, and
+    /// repeat them. So a run that has repeated some stays, or each run would do so again.
+    pub async fn may_leave(&self) -> Result<bool> {
+        if self.sink.review_interval().is_none() {
+            return Ok(true);
+        } else if !self.sink.has_repeated() {
+            self.review(true).await?;
+        }
+        let fetch = |txn| async move { self.topic.fetch_held(&txn, None).await };
+        Ok(!self.sink.has_repeated() || self.host.transact(fetch).await?.is_empty())
     }
 
     /// Deletes the held events that are safe by now, and delivers the lost ones again.
@@ -62,32 +86,46 @@ impl<'a> Courier<'a> {
             held.retain(|event| event.receipt.is_some() && (checks_all || self.sink.is_due(event)));
             let Some(newest) = held.last() else { return Ok(()) };
             last = Some(newest.clone());
-            let (mut safe, mut lost) = (Vec::new(), Vec::new());
-            for event in held {
-                match (self.sink.is_due(&event), self.has_kept(&event).await?) {
-                    (_, false) => lost.push(event),
-                    (true, true) => safe.push(Event { receipt: None, ..event }),
-                    (false, true) => {}
-                }
-            }
-            self.record(&safe).await?;
-            self.deliver(lost).await?;
+            self.update(held, async |event| self.check(event).await).await?;
         }
     }
 
-    /// They go one at a time, so that none passes one that fails.
-    async fn deliver(&self, events: impl IntoIterator<Item = Event>) -> Result<()> {
-        let (mut delivered, mut outcome) = (Vec::new(), Ok(()));
+    /// Gives each event the receipt that `step` returns. They go one at a time, so that none passes one that fails.
+    async fn update(
+        &self,
+        events: impl IntoIterator<Item = Event>,
+        step: impl AsyncFn(&Event) -> Result<Option<Bytes>>,
+    ) -> Result<()> {
+        let (mut safe, mut held, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
         for event in events {
-            match self.in_time(self.sink.deliver(&event)).await {
-                Ok(receipt) => delivered.push(Event { receipt, ..event }),
+            match step(&event).await {
+                Ok(None) => safe.push(Event { receipt: None, ..event }),
+                Ok(receipt) if receipt == event.receipt => {}
+                Ok(receipt) => held.push(Event { receipt, ..event }),
                 Err(error) => {
-                    outcome = Err(error.context(format!("cannot deliver {}", event.id)));
+                    outcome = Err(error);
                     break;
                 }
             }
         }
-        self.record(&delivered).await.and(outcome)
+        self.record(&safe).await?;
+        self.record(&held).await.and(outcome)
+    }
+
+    async fn deliver(&self, event: &Event) -> Result<Option<Bytes>> {
+        let receipt = self.in_time(self.sink.deliver(event)).await;
+        receipt.with_context(|| format!("cannot deliver {}", event.id))
+    }
+
+    /// A receipt that cannot be checked must not stop its topic, so its event gets a new one.
+    async fn check(&self, event: &Event) -> Result<Option<Bytes>> {
+        match self.in_time(self.sink.review(event)).await {
+            Err(error) if matches!(self.sink, Sink::Nats(_)) && !is_denial(&error) => {
+                eprintln!("cannot check the receipt of {}: {error:#}; sending it again", event.id);
+                self.deliver(event).await
+            }
+            receipt => receipt.with_context(|| format!("cannot deliver {}", event.id)),
+        }
     }
 
     /// Has the store hold the events if they have receipts, or else delete them. A full store takes only
@@ -117,32 +155,29 @@ impl<'a> Courier<'a> {
                 }
                 // Receipts must not use up the room that is left for deletes.
                 Err(_) if first.receipt.is_none() => size = size.div_ceil(8),
-                Err(_) => return Box::pin(self.delete_when_safe(events)).await,
+                Err(_) => return Box::pin(self.delete_when_safe(events.to_vec())).await,
             }
         }
         Ok(())
     }
 
     /// For a store that has no room for receipts.
-    async fn delete_when_safe(&self, events: &[Event]) -> Result<()> {
-        let mut safe = Vec::new();
-        for event in events {
-            while !self.sink.is_due(event) {
-                sleep(REVIEW_INTERVAL).await;
+    async fn delete_when_safe(&self, mut held: Vec<Event>) -> Result<()> {
+        let mut reviewed_all = Instant::now();
+        while !held.is_empty() {
+            let interval = self.sink.review_interval().unwrap_or(Duration::MAX);
+            sleep(REVIEW_INTERVAL.min(interval)).await;
+            let checks_all = reviewed_all.elapsed() >= interval;
+            if checks_all {
+                reviewed_all = Instant::now();
             }
-            if !self.has_kept(event).await? {
-                break;
+            for event in held.iter_mut().filter(|it| checks_all || self.sink.is_due(it)) {
+                event.receipt = self.check(event).await?;
             }
-            safe.push(Event { receipt: None, ..event.clone() });
+            let safe: Vec<_> = held.extract_if(.., |it| it.receipt.is_none()).collect();
+            self.record(&safe).await?;
         }
-        self.record(&safe).await
-    }
-
-    async fn has_kept(&self, event: &Event) -> Result<bool> {
-        let answer = self.in_time(self.sink.has_kept(event)).await;
-        answer.with_context(|| {
-            format!("cannot find out by $JS.API.STREAM whether NATS has kept {}", event.id)
-        })
+        Ok(())
     }
 
     async fn in_time<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -2,6 +2,7 @@
 
 mod command;
 mod courier;
+mod jetstream;
 mod nats;
 mod sinks;
 
@@ -16,7 +17,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{courier::Courier, nats::Nats, sinks::Sink};
+use self::{courier::Courier, jetstream::JetStream, nats::Nats, sinks::Sink};
 use crate::inspect::Daemons;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -67,7 +68,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let sink = match args.nats {
         Some(server) => {
             let subject = args.subject.unwrap_or(args.topic.clone());
-            Sink::Nats(Nats::new(server, subject, Duration::from_secs(args.nats_sync_s))?.into())
+            let sync_time = Duration::from_secs(args.nats_sync_s);
+            Sink::Nats(JetStream::new(Nats::new(server)?, subject, sync_time)?.into())
         }
         None => Sink::Command { words: args.command, topic: args.topic.clone() },
     };
@@ -103,8 +105,8 @@ async fn relay(mut courier: Courier<'_>, poll: Option<Duration>) -> Result<()> {
     let mut pause = FIRST_PAUSE;
     loop {
         match (courier.deliver_batch().await, poll) {
-            (Ok(0), None) => return Ok(()),
-            (Ok(0), Some(interval)) => sleep(interval).await,
+            (Ok(0), None) if courier.may_leave().await? => return Ok(()),
+            (Ok(0), _) => sleep(courier.until_review().min(poll.unwrap_or(RENEWAL))).await,
             (Ok(_), _) => pause = FIRST_PAUSE,
             // `keep_claim` finds out whether the other relay lives.
             (Err(error), _) if error.downcast_ref().is_some_and(Topic::is_taken) => {

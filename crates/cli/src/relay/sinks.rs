@@ -1,15 +1,15 @@
 //! Where a relay delivers events.
 
-use std::ffi::OsString;
+use std::{ffi::OsString, time::Duration};
 
 use amalgam::{Bytes, store::Event};
 use anyhow::Result;
 
-use super::{command::run, nats::Nats};
+use super::{command::run, jetstream::JetStream};
 
 pub enum Sink {
     Command { words: Vec<OsString>, topic: String },
-    Nats(Box<Nats>),
+    Nats(Box<JetStream>),
 }
 
 impl Sink {
@@ -17,7 +17,7 @@ impl Sink {
     pub async fn deliver(&self, event: &Event) -> Result<Option<Bytes>> {
         match self {
             Self::Command { words, topic } => run(words, topic, event).await.map(|()| None),
-            Self::Nats(nats) => nats.publish(event).await,
+            Self::Nats(stream) => stream.deliver(event).await,
         }
     }
 
@@ -25,7 +25,7 @@ impl Sink {
     pub async fn has_restarted(&self) -> Result<bool> {
         match self {
             Self::Command { .. } => Ok(false),
-            Self::Nats(nats) => nats.has_restarted().await,
+            Self::Nats(stream) => stream.nats.has_restarted().await,
         }
     }
 
@@ -33,15 +33,29 @@ impl Sink {
     pub fn is_due(&self, event: &Event) -> bool {
         match self {
             Self::Command { .. } => true,
-            Self::Nats(nats) => nats.is_due(event),
+            Self::Nats(stream) => stream.is_due(event),
         }
     }
 
-    /// Whether the receiver is known not to have lost a held event.
-    pub async fn has_kept(&self, event: &Event) -> Result<bool> {
+    /// Delivers a held event again, unless the receiver is known not to have lost it. Returns its receipt from
+    /// now on, or none if it is safe.
+    pub async fn review(&self, event: &Event) -> Result<Option<Bytes>> {
         match self {
-            Self::Command { .. } => Ok(false),
-            Self::Nats(nats) => nats.has_kept(event).await,
+            Self::Command { .. } => self.deliver(event).await,
+            Self::Nats(stream) => stream.review(event).await,
         }
+    }
+
+    /// How often all held events must be reviewed, if what the receiver can prove of them does not last.
+    pub fn review_interval(&self) -> Option<Duration> {
+        match self {
+            Self::Command { .. } => None,
+            Self::Nats(stream) => stream.review_interval(),
+        }
+    }
+
+    /// Whether a review has sent an event again for lack of proof.
+    pub fn has_repeated(&self) -> bool {
+        matches!(self, Self::Nats(stream) if stream.has_repeated())
     }
 }

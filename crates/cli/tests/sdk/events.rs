@@ -25,20 +25,20 @@ async fn news(mut txn: Access, request: Bytes) -> Result<Bytes> {
     Ok(Bytes::new())
 }
 
-async fn start() -> Fleet {
+pub async fn start() -> Fleet {
     let fleet = Fleet::start(&[]).await;
     tokio::spawn(store::serve(fleet.cluster.socket(1), "news", Durability::Recoverable, news));
     fleet.wait_for_server(1, "news").await;
     fleet
 }
 
-fn relay(fleet: &Fleet, args: &[&str]) -> Command {
+pub fn relay(fleet: &Fleet, args: &[&str]) -> Command {
     let mut command = amalgam(&["relay", "1", "news", "orders", "--socket"]);
     command.arg(fleet.cluster.socket(2)).args(args).current_dir(fleet.path(""));
     command
 }
 
-async fn drain(fleet: &Fleet, args: &[&str]) -> Result<String, String> {
+pub async fn drain(fleet: &Fleet, args: &[&str]) -> Result<String, String> {
     let output = relay(fleet, &["--drain"]).args(args).output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }

@@ -11,6 +11,7 @@ mod fleet;
 mod guides;
 mod handlers;
 mod java_votes;
+mod jetstream;
 mod large;
 mod limits;
 mod long_work;

@@ -1,0 +1,300 @@
+//! Delivers events to a JetStream stream, and decides when the store may delete them.
+//!
+//! JetStream acknowledges a message before that is on its disk, and tells no client when it syncs. So the store
+//! holds each event with a receipt, until the stream still has it after the time that a sync may take.
+//!
+//! A message that is missing proves nothing: it was consumed, or the stream has lost its tail and gives those
+//! numbers out again. It counts as consumed only if one of these shows that nothing was lost:
+//!
+//! - The stream is on the relay's own server alone, which has not restarted.
+//! - The stream still has a [`Mark`].
+//! - The stream calls a repeat a duplicate. It keeps ids only in memory, and after a restart it knows just those
+//!   of the messages on its disk. If it does not know the id, that repeat is the new delivery.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    rc::Rc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use amalgam::{Bytes, store::Event};
+use anyhow::{Context, Result, bail, ensure};
+use data_encoding::BASE64;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::nats::{Nats, Unfit};
+
+/// For how long the answer about a stream serves again.
+const INFO_LIFE: Duration = Duration::from_secs(1);
+/// The shortest window for duplicates in which the relay can count on making a repeat.
+const WINDOW_MIN: Duration = Duration::from_secs(1);
+
+pub struct JetStream {
+    pub nats: Nats,
+    subject: String,
+    sync_time: Duration,
+    /// The stream that has last passed [`Self::admit`].
+    admitted: RefCell<Option<Place>>,
+    info: RefCell<Option<Rc<Info>>>,
+    /// By the ids of held events.
+    marks: RefCell<HashMap<String, Mark>>,
+    has_repeated: Cell<bool>,
+}
+
+#[derive(Clone, PartialEq, Deserialize, Serialize)]
+struct Place {
+    stream: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    domain: Option<String>,
+}
+
+/// Where and when JetStream has taken an event.
+#[derive(Deserialize, Serialize)]
+struct Receipt {
+    run: String,
+    #[serde(flatten)]
+    place: Place,
+    /// 0 if NATS has only said that it knows the event's id.
+    seq: u64,
+    unix_s: u64,
+}
+
+impl Receipt {
+    fn of(event: &Event) -> Option<Self> {
+        serde_json::from_slice(event.receipt()).ok()
+    }
+
+    fn age_s(&self) -> u64 {
+        unix_s().saturating_sub(self.unix_s)
+    }
+}
+
+/// The stream's newest message, from a moment before an earlier message was seen there. A stream that still
+/// has the mark has not lost that one. This serves consumers that lag by more than the window for duplicates.
+#[derive(Clone, PartialEq)]
+struct Mark {
+    seq: u64,
+    time: Value,
+}
+
+/// What a stream has said of itself.
+struct Info {
+    place: Place,
+    asked_at: Instant,
+    /// None if there is no such stream.
+    newest: Option<Mark>,
+    /// The id of the relay's own server, if the stream is on that one alone.
+    own_run: Option<String>,
+    /// For how long it knows a message's id, if it may drop messages.
+    window: Option<Duration>,
+    needs_interest: bool,
+}
+
+impl JetStream {
+    pub fn new(nats: Nats, subject: String, sync_time: Duration) -> Result<Self> {
+        let is_plain =
+            |word: &str| !["", "*", ">"].contains(&word) && !word.contains(char::is_whitespace);
+        ensure!(
+            subject.split('.').all(is_plain),
+            "{subject:?} is no NATS subject; name one with --subject"
+        );
+        let (admitted, info, marks, has_repeated) = Default::default();
+        Ok(Self { nats, subject, sync_time, admitted, info, marks, has_repeated })
+    }
+
+    /// Returns the receipt with which the store is to hold the event, if it is to.
+    pub async fn deliver(&self, event: &Event) -> Result<Option<Bytes>> {
+        let (receipt, _) = self.send(event).await?;
+        self.hold_with(&receipt)
+    }
+
+    /// The same for a held event, which is sent again unless it is known not to be lost.
+    pub async fn review(&self, event: &Event) -> Result<Option<Bytes>> {
+        let Some(old) = Receipt::of(event).filter(|it| it.seq > 0) else {
+            return self.deliver(event).await;
+        };
+        // If a request fails, the next delivery must show that the stream can be asked at all.
+        let admitted = self.admitted.take();
+        let mark = self.marks.borrow_mut().remove(&event.id);
+        let receipt = event.receipt.clone().filter(|_| !self.is_due(event));
+        let info = self.recent_info(&old.place).await?;
+        let is_own = info.own_run.as_ref() == Some(&old.run);
+        let is_there = is_own || self.has(&old, event).await? == Some(true);
+        // A repeat is the better proof while it works, since it does not rely on the order of a disk's writes.
+        let mark =
+            mark.filter(|_| info.window.is_some_and(|it| old.age_s() + 1 >= it.as_secs() * 2 / 3));
+        let is_consumed = !is_there && self.still_has(mark, &old.place).await?;
+        self.admitted.replace(admitted);
+        if is_consumed {
+            return Ok(None);
+        } else if is_there {
+            let newest = info.newest.clone().filter(|it| it.seq >= old.seq && receipt.is_some());
+            self.marks.borrow_mut().extend(newest.map(|it| (event.id.clone(), it)));
+            return Ok(receipt);
+        }
+        let (new, is_duplicate) = self.send(event).await?;
+        // A message that was dropped for lack of a consumer is remembered without its number.
+        let is_same = new.seq == old.seq || new.seq == 0 && info.needs_interest;
+        if is_duplicate
+            && is_same
+            && new.place == old.place
+            && self.has(&old, event).await?.is_none()
+        {
+            return Ok(None);
+        }
+        self.has_repeated.set(true);
+        self.hold_with(&new)
+    }
+
+    pub fn is_due(&self, event: &Event) -> bool {
+        Receipt::of(event).is_none_or(|it| it.age_s() > self.sync_time.as_secs())
+    }
+
+    /// How often all held events must be reviewed, so that the stream still knows those that it has dropped.
+    pub fn review_interval(&self) -> Option<Duration> {
+        let info = self.info.borrow().clone()?;
+        info.window.filter(|_| info.own_run.is_none()).map(|window| window / 3)
+    }
+
+    pub fn has_repeated(&self) -> bool {
+        self.has_repeated.get()
+    }
+
+    fn hold_with(&self, receipt: &Receipt) -> Result<Option<Bytes>> {
+        let is_safe = self.sync_time.is_zero() && receipt.seq > 0;
+        Ok((!is_safe).then_some(serde_json::to_vec(receipt)?.into()))
+    }
+
+    /// Plain NATS drops what nobody listens for, so only a stream's acknowledgement counts. Also returns
+    /// whether that calls the event a duplicate.
+    async fn send(&self, event: &Event) -> Result<(Receipt, bool)> {
+        let failure = || format!("no JetStream stream has saved it under {}", self.subject);
+        let (run, reply) = self.nats.publish(&self.subject, event).await.with_context(failure)?;
+        let (Value::Null, Ok(place), Some(seq)) =
+            (&reply["error"], Place::deserialize(&reply), reply["seq"].as_u64())
+        else {
+            bail!("{}: {reply}", failure());
+        };
+        let receipt = Receipt { run, place, seq, unix_s: unix_s() };
+        if !self.sync_time.is_zero() && self.admitted.borrow().as_ref() != Some(&receipt.place) {
+            self.admit(&receipt, event).await?;
+            self.admitted.replace(Some(receipt.place.clone()));
+        }
+        Ok((receipt, reply["duplicate"] == true))
+    }
+
+    /// Makes sure that receipts like this one can be checked. Only an acknowledgement names the stream.
+    async fn admit(&self, receipt: &Receipt, event: &Event) -> Result<()> {
+        let (info, stream) = (self.info(&receipt.place).await?, &receipt.place.stream);
+        let lost_sight = format!(
+            "the stream {stream} has acknowledged an event, but the relay's NATS server does not find it there. \
+             Connect the relay to one of that stream's servers, or give their JetStream a domain"
+        );
+        let Some(newest) = &info.newest else { bail!(Unfit(lost_sight)) };
+        let has_another = self.has(receipt, event).await? == Some(false) && receipt.seq > 0;
+        // A stream of the same name has answered, or this one has just lost its tail.
+        ensure!(newest.seq >= receipt.seq && !has_another, lost_sight);
+        ensure!(
+            info.own_run.is_some() || info.window.is_none_or(|it| it >= WINDOW_MIN),
+            Unfit(format!(
+                "the stream {stream} forgets a message's id too soon to show that it was consumed. \
+                 Give it a duplicate_window of {WINDOW_MIN:?} or more"
+            ))
+        );
+        Ok(())
+    }
+
+    /// Whether the message with the receipt's number is this event. None if there is no such message.
+    async fn has(&self, receipt: &Receipt, event: &Event) -> Result<Option<bool>> {
+        let message = self.message(&receipt.place, receipt.seq.max(1)).await?;
+        let headers = BASE64.decode(message["hdrs"].as_str().unwrap_or("").as_bytes())?;
+        let has_id = String::from_utf8_lossy(&headers).contains(&format!(" {}\r\n", event.id));
+        Ok(message.is_object().then_some(has_id))
+    }
+
+    async fn still_has(&self, mark: Option<Mark>, place: &Place) -> Result<bool> {
+        let Some(mark) = mark else { return Ok(false) };
+        Ok(self.message(place, mark.seq).await?["time"] == mark.time
+            || self.info(place).await?.newest == Some(mark))
+    }
+
+    async fn message(&self, place: &Place, seq: u64) -> Result<Value> {
+        Ok(self.ask(place, "MSG.GET", json!({ "seq": seq })).await?["message"].take())
+    }
+
+    async fn recent_info(&self, place: &Place) -> Result<Rc<Info>> {
+        let (last, server) = (self.info.borrow().clone(), self.nats.server().await?);
+        let is_fresh = |it: &Rc<Info>| {
+            it.place == *place
+                && it.asked_at.elapsed() < INFO_LIFE
+                && it.own_run.as_ref().is_none_or(|run| *run == server.server_id)
+        };
+        match last.filter(is_fresh) {
+            Some(info) => Ok(info),
+            None => self.info(place).await,
+        }
+    }
+
+    /// This also shows that the server lives. A connection to a machine without power looks open until it is used.
+    async fn info(&self, place: &Place) -> Result<Rc<Info>> {
+        let asked_at = Instant::now();
+        let reply = self.ask(place, "INFO", json!({})).await?;
+        let (config, state, server) =
+            (&reply["config"], &reply["state"], self.nats.server().await?);
+        let mut filters = config["subjects"].as_array().into_iter().flatten();
+        // Subjects cross the links of leaf nodes, so even a lone server may not have the stream.
+        let is_own = server.jetstream
+            && server.cluster.is_none()
+            && server.domain == place.domain
+            && reply["cluster"]["leader"].as_str().is_none_or(|it| it == server.server_name)
+            && filters.any(|it| covers(it.as_str().unwrap_or(""), &self.subject));
+        let limits = ["max_age", "max_bytes", "max_msgs", "max_msgs_per_subject"];
+        let may_drop = config["retention"] != "limits"
+            || limits.iter().any(|it| config[it].as_i64() > Some(0));
+        let info = Rc::new(Info {
+            place: place.clone(),
+            asked_at,
+            newest: state["last_seq"]
+                .as_u64()
+                .map(|seq| Mark { seq, time: state["last_ts"].clone() }),
+            own_run: is_own.then_some(server.server_id),
+            window: config["duplicate_window"]
+                .as_u64()
+                .filter(|_| may_drop)
+                .map(Duration::from_nanos),
+            needs_interest: config["retention"] == "interest",
+        });
+        self.info.replace(Some(info.clone()));
+        Ok(info)
+    }
+
+    /// `$JS.API` reaches only the domain of the relay's own server.
+    async fn ask(&self, place: &Place, question: &str, request: Value) -> Result<Value> {
+        let api = match &place.domain {
+            Some(domain) if place.domain != self.nats.server().await?.domain => {
+                format!("$JS.{domain}.API")
+            }
+            _ => "$JS.API".into(),
+        };
+        self.nats.ask(format!("{api}.STREAM.{question}.{}", place.stream), request).await
+    }
+}
+
+/// Whether a subject with wildcards stands for this plain one.
+fn covers(filter: &str, subject: &str) -> bool {
+    let mut words = subject.split('.');
+    for pattern in filter.split('.') {
+        match words.next() {
+            Some(_) if pattern == ">" => return true,
+            Some(word) if pattern == "*" || pattern == word => {}
+            _ => return false,
+        }
+    }
+    words.next().is_none()
+}
+
+fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
