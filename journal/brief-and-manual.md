@@ -16,7 +16,7 @@ Each "cannot" that has a bug's file is also a known issue.
 | N5 | Copies of different times | [Kept](bugs/copies-of-different-times-serve-halves.md): nobody reads half a transaction. A loss that no host in reach has seen [cannot](bugs/old-copies-without-a-witness.md) be noticed |
 | N6 | An added host or a new member has too few copies | Kept for [the first](bugs/added-host-has-one-copy.md). [The second](bugs/newcomer-without-its-copy.md) is open: it stalls, and gives no wrong answer |
 | N7 | Safety rests on the operator's word | A false word [cannot](bugs/false-word-loses-commits.md) always be noticed, and the last resort cannot bring back what no disk holds. Kept: a lost commit is [called unknown](bugs/lost-commit-is-called-aborted.md) |
-| N8 | Databases' disks are not protected | By design: the log has no redo for them. A loss is noticed in PostgreSQL and MariaDB, but for [a refilled table](bugs/postgres-refilled-table-goes-unnoticed.md), [also in Java](bugs/java-restored-table-is-served.md). In an unknown resource it [cannot](bugs/java-enlisted-resource-is-not-watched.md) be |
+| N8 | Databases' disks are not protected | By design: the log has no redo for them. A loss is noticed in PostgreSQL and MariaDB, but for [a refilled table](bugs/postgres-refilled-table-goes-unnoticed.md), [also in Java](bugs/java-refilled-table-goes-unnoticed.md). In an unknown resource it [cannot](bugs/java-enlisted-resource-is-not-watched.md) be |
 | N9 | Several stolen keys fool a stale host | [Cannot](bugs/stale-host-believes-removed-keys.md), though a forged roster no longer stops it |
 | N10 | A commit whose owner heard `unknown` | [Cannot](#unknown-outcomes) |
 | N11 | A reader's commit is later called aborted | [Kept](bugs/reverted-reader-hears-two-answers.md) through rollbacks and a host's death. [Open](bugs/power-loss-erases-a-readers-commit.md) after a power loss in the next second |

@@ -25,18 +25,12 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [One force in each segment of a log takes twice as long](hedges-at-the-end-of-a-segment.md) | open |
 | H1 | [A burst on a narrow network can delay the breaking of a deadlock](herd-jams-a-narrow-network.md) | open |
 |  | [The rows of a prepared branch in MariaDB stay locked while its Java program is down](java-dead-program-keeps-its-rows.md) | open |
-|  | [`transact` does not try again after the database's own deadlock on a connection that a Java program enlists itself](java-enlisted-deadlock-is-not-retried.md) | open |
-|  | [Reads on a connection that a Java program enlists itself can see half of a commit, and in PostgreSQL miss an acknowledged one](java-enlisted-reads-are-not-guarded.md) | open |
-|  | [An XA resource that a Java program enlists itself can lose a commit without being refused, unless it is MariaDB's or PostgreSQL's and its user may write `amalgam_branches`](java-enlisted-resource-is-not-watched.md) | open |
-|  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools and transactions](java-outside-migration-is-taken-for-a-restore.md) | open |
+|  | [A Java program is refused, until an operator accepts it, after a migration has made one of its PostgreSQL tables anew outside its pools](java-outside-migration-is-taken-for-a-restore.md) | open |
 |  | [A Java cycle lasts until a deadline if it passes a MariaDB pool with another default database, an outside reader, or a PostgreSQL row's second sharer](java-pool-misses-rare-waits.md) | open |
 |  | [On PostgreSQL, Java transactions at the default level run one at a time, so a long one holds up the others](java-postgres-transactions-take-turns.md) | open |
-|  | [A Java pool serves a database whose receipts are whole although another table is not: after one table is refilled, or restored in MariaDB, or while a dump's load into MariaDB stalls or goes row by row](java-restored-table-is-served.md) | open |
 |  | [After an abort, a Java transaction that is in MariaDB's `SLEEP()` can keep its rows for 2 s](java-sleeping-statement-is-ended-late.md) | open |
-|  | [A Java program's own `ROLLBACK` or `COMMIT` in SQL splits a branch on a PostgreSQL connection that it has enlisted itself](java-sql-ends-an-enlisted-branch.md) | open |
-|  | [A Java cycle lasts until a deadline if a connection that the program enlists itself waits for that of another resource, or is not MariaDB's or PostgreSQL's](java-waits-outside-the-pools-are-not-seen.md) | open |
+|  | [A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked](java-waits-outside-the-pools-are-not-seen.md) | open |
 |  | [A Java wait that may close a cycle aborts as `conflict`, even if it closes none, when MariaDB does not say who holds its lock or after a plain `suspend`](java-waits-that-mariadb-hides.md) | open |
-|  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | open |
 |  | [Parallel parts of a blocking Python owner can lose an update if each reads through a job of a thread pool](job-that-reads-through-a-job-loses-an-update.md) | open |
 | H9 | [A deadlock of tens of thousands of waits can be broken late, above all on hosts with only part of a core](knots-on-starved-hosts.md) | open |
 |  | [After a power loss on an overloaded cluster, a retry can wait 5 s to begin](late-locks-after-a-blackout-of-six.md) | open |
@@ -102,6 +96,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A cloned or rolled-back machine can lose a commit beside another bad disk](cloned-machine-beside-a-bad-disk.md) | bound |
 |  | [Backups of a much smaller fleet can serve old state](epoch-revived-without-a-census.md) | bound |
 |  | [An operator's mistaken word that machines are off, or that no disk was restored, can lose commits if no host in reach knows better](false-word-loses-commits.md) | bound |
+|  | [A resource that a Java program registers unchecked can lose a commit without being refused](java-enlisted-resource-is-not-watched.md) | bound |
+|  | [A Java pool serves a table that another client has refilled, or restored alone in MariaDB](java-refilled-table-goes-unnoticed.md) | bound |
 |  | [Hosts that are restored from old copies serve without some commits, if no host in reach has seen those](old-copies-without-a-witness.md) | bound |
 |  | [Three restored disks among a group's former members lose a commit if no host in reach has heard of the move](old-disks-undo-a-move.md) | bound |
 | S4 | [A host that has missed several removals believes the removed keys](stale-host-believes-removed-keys.md) | bound |
@@ -376,7 +372,9 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java pool serves a half-loaded MariaDB dump that was made with --complete-insert](java-dump-with-column-names-is-served.md) | fixed |
 |  | [Recovery can lose the commit of a MariaDB connection that a Java program has enlisted itself](java-enlisted-commit-lost-as-its-session-closes.md) | fixed |
 |  | [A MariaDB or PostgreSQL connection that a Java program enlists itself can lose a commit, and its database is used on](java-enlisted-database-is-not-watched.md) | fixed |
+|  | [`transact` does not try again after the database's own deadlock on a connection that a Java program enlists itself](java-enlisted-deadlock-is-not-retried.md) | fixed |
 |  | [On an enlisted PostgreSQL connection with autocommit off, a commit is acknowledged before it is applied, and the next transaction misses it](java-enlisted-postgres-without-autocommit.md) | fixed |
+|  | [Reads on a connection that a Java program enlists itself can see half of a commit, and in PostgreSQL miss an acknowledged one](java-enlisted-reads-are-not-guarded.md) | fixed |
 |  | [The receipts of enlisted MariaDB connections abort transactions beside a dump, and all with a statement binlog](java-enlisted-receipts-abort-sound-work.md) | fixed |
 |  | [A PostgreSQL table with the commits of enlisted connections is served after a restore of that table alone](java-enlisted-restored-table-is-served.md) | fixed |
 |  | [A deadlock's victim that waits in the database on an enlisted connection keeps its rows until a deadline](java-enlisted-victim-keeps-its-cycle.md) | fixed |
@@ -416,8 +414,10 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A driver that connects anew commits statements of an aborted Java transaction](java-reconnecting-driver-bills-twice.md) | fixed |
 |  | [A Java transaction commits although a call that was still under way is rejected](java-rejection-during-a-commit-is-lost.md) | fixed |
 |  | [A Java pool serves a PostgreSQL table that was restored alone, without its later commits](java-replaced-postgres-table-is-served.md) | fixed |
+|  | [A Java pool serves a database while the load of a whole dump stalls, or goes row by row](java-restored-table-is-served.md) | fixed |
 |  | [An updatable result set writes outside its Java transaction](java-result-set-writes-outside-its-transaction.md) | fixed |
 |  | [A Java commit returns as usual although somebody has rolled its branch back](java-rolled-back-branch-passes-for-committed.md) | fixed |
+|  | [Through a Java pool, a row in a MariaDB table that is not InnoDB's outlives its abort](java-row-without-xa-outlives-an-abort.md) | fixed |
 |  | [After setCatalog, a Java transaction's search through a view sees half of a commit before it aborts](java-search-after-set-catalog-sees-a-mix.md) | fixed |
 |  | [After a full-text search, a Java pool overwrites FOUND_ROWS() and ROW_COUNT()](java-search-guard-overwrites-found-rows.md) | fixed |
 |  | [A Java program's plain full-text search is vetoed if another database on its server has a full-text table](java-search-is-vetoed-for-a-strangers-table.md) | fixed |
@@ -427,6 +427,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [MariaDB's snapshot conflict comes out of Java's `transact` with no retry](java-snapshot-conflict-is-not-retried.md) | fixed |
 |  | [Java's `transact` passes on a stale rejection if Spring has marked the transaction](java-spring-rejection-is-not-confirmed.md) | fixed |
 |  | [`COMMIT` in SQL commits part of a Java transaction on PostgreSQL](java-sql-commit-outlives-an-abort.md) | fixed |
+|  | [A Java program's own `ROLLBACK` or `COMMIT` in SQL splits a branch on a PostgreSQL connection that it has enlisted itself](java-sql-ends-an-enlisted-branch.md) | fixed |
 |  | [`ROLLBACK` in SQL drops a Java transaction's writes to PostgreSQL, and the rest commits](java-sql-rollback-loses-half-a-commit.md) | fixed |
 |  | [The Java pool ran statements in the wrong transaction, and could lose them](java-statement-in-the-wrong-transaction.md) | fixed |
 |  | [A Java transaction's status stays active after its abort](java-status-stays-active-after-the-deadline.md) | fixed |
@@ -444,6 +445,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java cycle lasts until a deadline if a member waits inside a Blob, a Clob or an unwrapped connection](java-wait-in-a-large-object-is-not-seen.md) | fixed |
 |  | [A cycle through a Java pool for PostgreSQL lasts until a deadline](java-waits-in-postgres-are-not-seen.md) | fixed |
 |  | [The word "execute" in a trigger of a cascading child table vetoes every Java transaction](java-word-in-a-trigger-vetoes-every-table.md) | fixed |
+|  | [Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection](java-wrapped-recovery-needs-autocommit.md) | fixed |
 |  | [The simulator called a server late at the instant at which it woke from a pause](judge-looked-as-a-server-woke.md) | fixed |
 |  | [The simulator called a host well although its disk had just refused it a file](judge-missed-a-brief-full-disk.md) | fixed |
 |  | [The simulator's judge did not see fences that go through a relay](judge-missed-relayed-fences.md) | fixed |
@@ -489,6 +491,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | L5 | [A log that stopped on a full disk, or just after a seal, did not outlive the loss of its last page or file](log-ends-without-a-mirror.md) | fixed |
 |  | [`log verify --socket` checked another log](log-verify-ignores-its-socket.md) | fixed |
 |  | [If most hosts of a group set damaged logs aside at once, the group waits until files are mended by hand](logs-set-aside-together-wait.md) | fixed |
+|  | [The relay deletes events that a stream beyond a leaf node's link has lost](lone-nats-server-is-taken-to-have-the-stream.md) | fixed |
 |  | [After a very long field, a turn with a small input can allocate megabytes](long-field-costs-a-later-turn.md) | fixed |
 |  | [When the round trip to a majority rose by 125 ms, almost nothing began for 20 s](longer-round-trip-stops-all-begins.md) | fixed |
 |  | [A sweep counted a knot again in each look, and turned its members away within the limit](looks-counted-the-same-waits-twice.md) | fixed |
@@ -515,6 +518,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [`service move` to a host that was no standby never returned](move-to-a-new-host-never-returns.md) | fixed |
 | H15 | [A move that could not end was never given up](moves-that-cannot-end.md) | fixed |
 |  | [A host with a DNS name did not listen on IPv6 where `bindv6only` was set](named-hosts-are-deaf-on-ipv6.md) | fixed |
+|  | [The relay deletes events that a work queue on another NATS server has lost](nats-cluster-loses-events.md) | fixed |
 |  | [A service that had outgrown its disk refused all writes, and did not fail over](nearly-full-disk-never-fails-over.md) | fixed |
 |  | [In a half upgraded fleet, a store's call back to itself through a host of 0.2.0 waits a second, and is vetoed](nested-call-through-an-old-host-is-vetoed.md) | fixed |
 |  | [A psycopg client that leaves a nested block with `raise Rollback` loses its whole transaction through the proxy, and gets no error.](nested-rollback-still-loses-the-commit.md) | fixed |
@@ -787,6 +791,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [An error that cancels a parallel HTTP request is reported as `failure`, and retried](rejection-beside-a-request-becomes-failure.md) | fixed |
 |  | [A transaction commits although a call was rejected and nobody saw that](rejection-of-an-unawaited-task-commits-half.md) | fixed |
 |  | [`transact` passed on a rejection that it had not been able to confirm](rejection-unconfirmed-at-a-limit.md) | fixed |
+|  | [A relay at a leaf node with a domain of its own repeats each event for ever](relay-at-a-leaf-repeats-for-ever.md) | fixed |
 |  | [The relay gives NATS only 10 s](relay-ignores-its-timeout.md) | fixed |
 |  | [The relay cannot delete the events that have filled a store](relay-is-stuck-on-a-full-store.md) | fixed |
 |  | [The relay exits if NATS is down when it starts](relay-quits-if-nats-starts-later.md) | fixed |
@@ -812,6 +817,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A reopening lost a commit if a survivor's machine had been set back with its memory](reopening-from-a-set-back-survivor.md) | fixed |
 |  | [After a later `fleet reopen`, `amalgam outcome` again calls a commit aborted that the last resort has lost](reopening-makes-a-lost-commit-aborted.md) | fixed |
 |  | [A repaired machine joined the failure domain of the host that had left it](repaired-machine-cannot-guard.md) | fixed |
+|  | [One repeat that NATS answers without a number stops a topic for good](repeat-without-a-number-stops-the-relay.md) | fixed |
 |  | [`tx.request` keeps only the last value of a repeated header](repeated-header-loses-its-values.md) | fixed |
 | G4 | [`fleet replace` succeeded while a member that could go on with the old machine lacked its decree](replace-beside-a-member-that-is-away.md) | fixed |
 |  | [`fleet replace` silently dropped `[access]`, `[limits]`, settings and metrics](replace-dropped-the-config.md) | fixed |

@@ -14,3 +14,5 @@ Found by an independent check.
 **Cost.** One record at each start and checkpoint. A load that spends over a day on one table is missed.
 
 **Tests.** `poolStartsBesideBulkWriter`. `SwitchoverTest.databaseIsRefusedWhileItsDumpIsLoaded` had played this very writer as its loader, and now also makes the table anew.
+
+**Since then.** The pool looks for no loader. [The operator says when a load is over](../java-databases.md#loads).

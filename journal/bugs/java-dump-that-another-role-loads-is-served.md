@@ -20,3 +20,5 @@ Found by an independent check.
 **Cost:** after `amalgam_branches` is made anew, a transaction that another role's `psql` leaves open keeps the pool waiting.
 
 **Test:** `databaseIsRefusedWhileAnotherRoleLoadsItsRows`.
+
+**Since then.** The pool looks for no loader. [The operator says when a load is over](../java-databases.md#loads).

@@ -14,3 +14,5 @@ Known from reading the code, and reproduced on real processes.
 **Cost.** Another program that stands still with a prepared branch delays this. Without the `PROCESS` privilege recovery can only wait a second, and behind a wrapper of the `XAResource` it does not find the connection.
 
 **Test.** `recoverySendsMariaDbNoCommitWhileTheBranchHasItsSession`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its tests. `DriverTest` holds that.

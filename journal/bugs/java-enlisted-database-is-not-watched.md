@@ -17,3 +17,5 @@ In PostgreSQL the receipt comes at the branch's end. At its start it would take 
 **Cost.** One more connection, and the table. Three queries for each `enlist`, which concurrent ones share, and one or two statements for each branch.
 
 **Tests.** `EnlistedTest`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its tests. `DriverTest` holds that.

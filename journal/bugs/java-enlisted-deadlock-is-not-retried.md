@@ -1,6 +1,5 @@
 ---
-state: open
-kind: delay
+state: fixed
 ---
 # `transact` does not try again after the database's own deadlock on a connection that a Java program enlists itself
 
@@ -12,6 +11,6 @@ Found by an independent check.
 
 **What is left to try.** To try again if the error's SQLSTATE is 40001 or 40P01. It was not built. That error may also be of a connection outside the transaction, whose earlier work would then be repeated.
 
-**Way around.** Use `dataSource`.
+**Fix.** [Databases take part only through a pool](../java-databases.md), and their own connections are refused. A pool tries again after such a deadlock.
 
-**Test,** which is expected to fail: `expectedToFailDatabasesOwnDeadlockIsRetried`. It raises that error by `SIGNAL`.
+**Tests.** `databaseCannotBeRegisteredUnchecked` and `connectionOfDatabaseCannotBeEnlisted`.

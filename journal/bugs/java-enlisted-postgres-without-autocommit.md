@@ -16,3 +16,5 @@ Found by an independent check.
 **Cost.** One round trip for each such branch, if autocommit is off.
 
 **Tests.** `commitOfPostgresIsAppliedAtOnceWithAutocommitOff`, `recoveryOfPostgresCommitsWithAutocommitOff` and `recoveryOfMariaDbCommitsWithAutocommitOff`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its tests. `DriverTest` holds that.

@@ -1,6 +1,5 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
 # Reads on a connection that a Java program enlists itself can see half of a commit, and in PostgreSQL miss an acknowledged one
 
@@ -12,6 +11,6 @@ Known from the manual, and reproduced by its tests.
 
 **What was rejected.** To take the turn at `enlist`. The program chooses its level only afterwards, so programs at PostgreSQL's default level would run one at a time, with no way to decline. To confirm the branch after each call would catch the first test's order, but not a statement that follows the call. Neither was built.
 
-**Way around.** Use `dataSource`.
+**Fix.** [Databases take part only through a pool](../java-databases.md), and their own connections are refused. A pool guards its reads.
 
-**Tests,** which are expected to fail: `expectedToFailReplyFailsOnceAnEnlistedBranchHasLostItsLocks`, `expectedToFailEnlistedReaderOfPostgresSeesNoMix` and `expectedToFailEnlistedReaderOfPostgresSeesAnAcknowledgedCommit`.
+**Tests.** `databaseCannotBeRegisteredUnchecked` and `connectionOfDatabaseCannotBeEnlisted`.

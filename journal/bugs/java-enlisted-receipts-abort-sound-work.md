@@ -12,3 +12,5 @@ Found by an independent check of [those receipts](java-enlisted-database-is-not-
 **Cost.** One query for each such session.
 
 **Tests.** `receiptClosesNoCycleWithDump`, `serverThatLogsStatementsTakesReceipts`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its tests. `DriverTest` holds that.

@@ -1,14 +1,13 @@
 ---
-state: open
-kind: wrong answer
+state: bound
 ---
-# An XA resource that a Java program enlists itself can lose a commit without being refused, unless it is MariaDB's or PostgreSQL's and its user may write `amalgam_branches`
+# A resource that a Java program registers unchecked can lose a commit without being refused
 
 Known from reading the code, and reproduced by its test.
 
 **How it shows.** The resource breaks XA's rule that it keeps what it has prepared or committed: an operator rolls a branch back, or restores it. The owner is told "committed", and the resource is used on. Nor are its waits seen, and a transaction that aborts may be shown a mix on its connection.
 
-**Why no fix exists.** [MariaDB's and PostgreSQL's own drivers now get receipts](java-enlisted-database-is-not-watched.md), where the user may write them. Of any other, all that Amalgam has is an `XAResource`. It can start, end, prepare and finish branches, and list the prepared ones. It carries no data and no statement. In each pair of histories, every one of those calls gets the same answer:
+**Why no fix exists.** [Databases take part only through a pool](../java-databases.md). Of any other resource, all that Amalgam has is an `XAResource`. It can start, end, prepare and finish branches, and list the prepared ones. It carries no data and no statement. In each pair of histories, every one of those calls gets the same answer:
 
 | all is well | it is not |
 | --- | --- |
@@ -20,10 +19,12 @@ To refuse the first column too would refuse every resource after any lost answer
 
 **What was done.**
 - [Every pool now has receipts](java-other-database-loses-a-commit-unnoticed.md), so any database can be protected by using `dataSource`.
-- [Recovery no longer causes such a loss in MariaDB](java-enlisted-commit-lost-as-its-session-closes.md).
 - The first pair now logs a warning that names the transaction: `branchThatIsGoneWithoutConfirmingItsCommitIsLogged`.
 - If the resource admits the rollback, `commit` throws `HeuristicMixedException`.
 
 **What was rejected.** A branch that stays prepared, with a counter in its Xid, would show a restore. But a resource need not keep an empty branch, and in PostgreSQL it would stop vacuum.
 
-**Test,** which is expected to fail: `expectedToFailBranchThatVanishesBeforeItsCommitIsReported`.
+**The bound.** A resource given to `registerUnchecked` must itself keep what it has prepared or committed, and lock what it reads. The method's name says that nothing checks this.
+Narayana also takes a branch that has vanished by the time of recovery for committed.
+
+**Test** of the bound: `branchThatVanishesBehindBrokenLinkCountsAsCommitted`.

@@ -14,3 +14,5 @@ Found by an independent check.
 **Cost.** One more query for each. Such a table can be replaced only in an enlisted branch, or must then be accepted by hand.
 
 **Test.** `tableOfPostgresMayBeReplacedOnlyInBranch`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its tests. `DriverTest` holds that.

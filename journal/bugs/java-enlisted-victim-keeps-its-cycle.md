@@ -16,3 +16,5 @@ Found by an independent check.
 **Cost.** None unless a transaction aborts in such a wait. In MariaDB, recovery's user must be the connection's, or have `CONNECTION ADMIN`. Otherwise a warning is logged, and the wait lasts as before.
 
 **Tests.** `victimThatWaitsInTheDatabaseFreesItsRows` and `victimThatHoldsUpNobodyInTheDatabaseHearsItsReason`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its tests. `DriverTest` holds that.

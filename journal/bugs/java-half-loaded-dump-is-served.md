@@ -14,3 +14,5 @@ Found by an independent check.
 **Cost.** A query for each session that is lent.
 
 **Tests.** `databaseIsRefusedWhileItsDumpIsLoaded`, for each database.
+
+**Since then.** The pool looks for no loader. [The operator says when a load is over](../java-databases.md#loads).

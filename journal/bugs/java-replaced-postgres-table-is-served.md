@@ -13,6 +13,6 @@ Known from reading the code, and reproduced by its test.
 
 **Cost.** One more query for each lease, which returns a row for each table with commits, and one for each branch. A migration outside the pools that replaces such a table must be accepted by hand. Only the last 1,000 dropped tables are remembered.
 
-**What is left.** [MariaDB's tables, and those that are emptied and filled again](java-restored-table-is-served.md).
+**What is left.** [MariaDB's tables, and those that are emptied and filled again](java-refilled-table-goes-unnoticed.md).
 
 **Tests.** `TableTest`.

@@ -1,25 +1,16 @@
 ---
-state: open
-kind: wrong answer
+state: fixed
 ---
-# A Java pool serves a database whose receipts are whole although another table is not: after one table is refilled, or restored in MariaDB, or while a dump's load into MariaDB stalls or goes row by row
+# A Java pool serves a database while the load of a whole dump stalls, or goes row by row
 
-Known from reading the code, and reproduced by its test.
+Known from reading the code, and reproduced by an independent check.
 
-**How it shows.** Transactions miss that table's half of earlier commits.
+**How it showed.** During a stalled load, a transaction saw an order without its bill, and committed.
 
-**Cause.** A pool shares its database with other sessions, and checks only its own table. An operator who replaces a table by an old copy sends the same statements as a migration that rebuilds it, or a job that clears it on purpose. A loader that stalls looks like one that has finished, and one that inserts single rows like any program. The pool must go on after the second of each pair.
+**Cause.** The pool looked for a loader among the database's sessions. One that stalls looks like one that has finished, and one that inserts single rows like any program.
 
-**Way around.** Restore whole databases, and stop the program meanwhile.
+**Fix.** [The operator says when a load is over](../java-databases.md#loads). The log has the identity of `amalgam_branches`, and once that changes the pool serves nothing until the operator has run the statement in its error.
 
-**What was tried.** A PostgreSQL table that is made anew [is now refused](java-replaced-postgres-table-is-served.md), by its oid. MariaDB has no such mark. These were measured on one table in 10.11:
+**What is left** is a bound: [single tables](java-refilled-table-goes-unnoticed.md).
 
-| after | InnoDB's `table_id` | `create_time` |
-| --- | --- | --- |
-| `ADD COLUMN` | the same | new |
-| `MODIFY`, or `OPTIMIZE TABLE` | the next | new |
-| the load of its dump | the next | new |
-
-So that rule would stop a program at each `OPTIMIZE TABLE`. The server's counts of statements cannot tell them apart either: they name no table, and a dump's load, like a migration, has both `CREATE TABLE` and `ALTER TABLE`.
-
-**Test,** which is expected to fail: `expectedToFailTableThatHasLostItsCommitIsRefused`.
+**Tests.** `LoadTest`, `loadThatStallsIsRefusedHoweverLongItIsQuiet` and `copyOnServerThatHasNeverReplicatedCountsAsLoad`.

@@ -18,3 +18,5 @@ Found by an independent check.
 **What is left.** [SQL's `ROLLBACK`, and a wrapped `XAResource`](java-sql-ends-an-enlisted-branch.md).
 
 **Test.** `secondHandleOfPostgresKeepsTheWorkOfItsBranch`.
+
+**Since then.** [Databases take part only through a pool](../java-databases.md), which has replaced this fix and its test. `DriverTest` holds that.

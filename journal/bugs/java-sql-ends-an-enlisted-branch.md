@@ -1,8 +1,5 @@
 ---
-state: open
-kind: wrong answer
-note: >
-  So does a second handle behind a wrapper.
+state: fixed
 ---
 # A Java program's own `ROLLBACK` or `COMMIT` in SQL splits a branch on a PostgreSQL connection that it has enlisted itself
 
@@ -17,6 +14,6 @@ Found by an independent check.
 - To count the session's transactions. Those setters count as one each.
 - To replace the driver's query executor, which is a final field. That could notice a `ROLLBACK`, but not undo a `COMMIT`.
 
-**Way around.** Use `dataSource`, which vetoes both.
+**Fix.** [Databases take part only through a pool](../java-databases.md), and their own connections are refused. A pool vetoes both statements.
 
-**Test,** which is expected to fail: `expectedToFailSqlCannotEndAnEnlistedBranchOfPostgres`.
+**Tests.** `databaseCannotBeRegisteredUnchecked` and `connectionOfDatabaseCannotBeEnlisted`.

@@ -2,7 +2,7 @@
 state: open
 kind: hang
 ---
-# A Java cycle lasts until a deadline if a connection that the program enlists itself waits for that of another resource, or is not MariaDB's or PostgreSQL's
+# A Java cycle lasts until a deadline if it passes through a resource that is registered unchecked
 
 Known from the manual, and reproduced by its test.
 
@@ -10,10 +10,8 @@ Known from the manual, and reproduced by its test.
 
 **Cause.** Only a pool labels its sessions and watches their statements. Of an unknown resource, [nothing can be seen](java-enlisted-resource-is-not-watched.md).
 
-**What was fixed.** A resource that has receipts knows its branches' session numbers, and reports the waits among them: `cycleThroughEnlistedConnectionsIsBroken`. That costs one more connection, a query for each MariaDB branch, and one every 50 ms while two branches are over half a second old. MariaDB's user needs `PROCESS`.
+**What was tried.** The waits among one database's enlisted connections were watched for a while. Now [databases take part only through a pool](../java-databases.md), and XA itself tells of no wait.
 
-**What was rejected.** Labels that other resources could see. A pool's are locks of the session, which its reset removes. On the program's own connection, one that a failed end leaves behind would name a wrong blocker, and could make a false victim.
+**Way around.** Give the resource a short timeout for its locks.
 
-**Way around.** Use `dataSource`.
-
-**Test,** which is expected to fail: `expectedToFailCycleThroughConnectionsOfTwoResourcesIsBroken`.
+**Test,** which is expected to fail: `expectedToFailCycleThroughUncheckedResourcesIsBroken`.

@@ -1,6 +1,5 @@
 ---
-state: open
-kind: hang
+state: fixed
 ---
 # Java's recovery commits no branch if its connector turns autocommit off, and wraps the driver's `XAResource` or shares the program's connection
 
@@ -12,6 +11,6 @@ Left by [a fix](java-enlisted-postgres-without-autocommit.md).
 
 **What was rejected.** To turn autocommit on, or end that transaction, on a connection that may be the program's. That could commit or drop the program's own work. Behind a wrapper, we cannot see whose connection it is.
 
-**Way around.** Leave autocommit on in the connector.
+**Fix.** [Databases take part only through a pool](../java-databases.md), and their own connections are refused. A pool opens the connection for recovery itself.
 
-**Test,** which is expected to fail: `expectedToFailWrappedRecoveryOfPostgresCommitsWithAutocommitOff`.
+**Tests.** `databaseCannotBeRegisteredUnchecked` and `connectionOfDatabaseCannotBeEnlisted`.

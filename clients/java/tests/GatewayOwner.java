@@ -10,7 +10,7 @@ import java.nio.file.Files;
 final class GatewayOwner implements AutoCloseable {
   private static int port;
 
-  private final Socket socket = new Socket("127.0.0.1", port);
+  private final Socket socket = new Socket(Rig.ADDRESS, port);
   private final BufferedReader responses =
       new BufferedReader(new InputStreamReader(socket.getInputStream(), "ISO-8859-1"));
 
@@ -21,7 +21,7 @@ final class GatewayOwner implements AutoCloseable {
   static void startGateway() throws Exception {
     port = Rig.freePort();
     var password = "--password-file=" + Files.writeString(Rig.DIRECTORY.resolve("password"), "x");
-    var listen = "--listen=127.0.0.1:" + port;
+    var listen = "--listen=" + Rig.ADDRESS + ":" + port;
     Rig.spawn("gateway", Rig.BINARY, "gateway", "--socket=" + Rig.socket(0), listen, password);
     Rig.eventually(() -> Files.readString(Rig.DIRECTORY.resolve("gateway.err")).contains("listen"));
   }

@@ -15,7 +15,7 @@ public abstract class PostgresFixture extends Fixture {
           + "trap 'rm -rf \"$home\"' EXIT; cd \"$home\"\n"
           + "if ((EUID == 0)); then chown nobody .; as='setpriv --reuid=nobody'; fi\n"
           + "$as initdb --no-sync --auth=trust --username=shop data\n"
-          + "$as postgres -D data -k '' -h 127.0.0.1 -p $0 --max-prepared-transactions=9 &\n"
+          + "$as postgres -D data -k '' -h $1 -p $0 --max-prepared-transactions=9 &\n"
           + "cat; kill -QUIT $!; wait";
 
   static String url;
@@ -26,8 +26,8 @@ public abstract class PostgresFixture extends Fixture {
   @BeforeClass
   public static void startServer() throws Exception {
     int port = Rig.freePort();
-    server = Rig.spawn("postgres", "bash", "-ec", SERVER, port);
-    url = "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=shop";
+    server = Rig.spawn("postgres", "bash", "-ec", SERVER, port, Rig.ADDRESS);
+    url = "jdbc:postgresql://" + Rig.ADDRESS + ":" + port + "/postgres?user=shop";
     Rig.eventually(() -> outside("CREATE TABLE bills (cell TEXT PRIMARY KEY)").isEmpty());
   }
 
@@ -49,11 +49,15 @@ public abstract class PostgresFixture extends Fixture {
     return database;
   }
 
-  /** Runs a statement in a session that has nothing to do with Amalgam. */
-  static List<String> outside(String sql) throws SQLException {
+  static DataSource plain(String url) {
     var database = new PGSimpleDataSource();
     database.setUrl(url);
-    return Biller.sql(database, sql);
+    return database;
+  }
+
+  /** Runs a statement in a session that has nothing to do with Amalgam. */
+  static List<String> outside(String sql) throws SQLException {
+    return Biller.sql(plain(url), sql);
   }
 
   /** Adds a row to the table, and one to the cell in the store. */

@@ -462,6 +462,7 @@ public class PostgresPoolTest extends PostgresFixture {
               + " ALTER TABLE loaded RENAME TO amalgam_branches; COMMIT AND CHAIN");
       assertSays("dump", assertThrows(SQLException.class, () -> Biller.sql(source, "SELECT 1")));
       statement.execute("COMMIT");
+      LoadTest.acceptLoad(source, plain(ledger));
       Rig.eventually(() -> !Biller.sql(source, "SELECT 1").isEmpty());
     }
   }
@@ -522,6 +523,7 @@ public class PostgresPoolTest extends PostgresFixture {
       statement.execute("ALTER TABLE amalgam_branches ADD PRIMARY KEY (resource_id, txn)");
       assertSays("dump", assertThrows(SQLException.class, () -> count(books)));
     }
+    LoadTest.acceptLoad(books, plain(url));
     assertEquals("1", amalgam.transact(txn -> count(books)));
   }
 }

@@ -229,13 +229,14 @@ public class ReadTest extends PostgresFixture {
   @Test
   public void readerWaitsForBranchThatWasPreparedWithoutTurn() throws Exception {
     var database = Hooks.around(XADataSource.class, postgres(url), point -> hooks.at(point));
-    var resource = amalgam.register(cell, () -> Rig.handle(database));
+    var resource =
+        amalgam.registerUnchecked(cell, () -> Rig.disguised(database.getXAConnection()));
     var own = database.getXAConnection();
     var statement = own.getConnection().createStatement();
     hooks = Hooks.failing("before-commit");
     amalgam.transact(
         txn -> {
-          resource.enlist(own.getXAResource());
+          resource.enlist(Rig.disguised(own).xa());
           return statement.execute("INSERT INTO " + cell + " VALUES (1)");
         });
     own.close();

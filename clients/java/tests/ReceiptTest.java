@@ -157,7 +157,8 @@ public class ReceiptTest extends Fixture {
     var database = newDatabase(cell);
     var hooked = Hooks.around(XADataSource.class, database, point -> hooks.at(point));
     var books = amalgam.dataSource(cell, hooked);
-    final var queue = amalgam.register("own-" + cell, () -> Rig.handle(hooked));
+    final var queue =
+        amalgam.registerUnchecked("own-" + cell, () -> Rig.disguised(hooked.getXAConnection()));
     amalgam.transact(txn -> bill(books));
     var sweeps = new Semaphore(0);
     Hooks count = point -> sweeps.release(point.equals("after-recover") ? 1 : 0);
@@ -166,14 +167,14 @@ public class ReceiptTest extends Fixture {
       var own = hooked.getXAConnection();
       amalgam.transact(
           txn -> {
-            queue.enlist(own.getXAResource());
+            queue.enlist(Rig.disguised(own).xa());
             own.getConnection().createStatement().execute("INSERT INTO bills VALUES (1)");
             return bill(books);
           });
       own.close();
       final var refused = copy.dataSource(cell, database);
       var counted = Hooks.around(XADataSource.class, database, count);
-      copy.register("own-" + cell, () -> Rig.handle(counted));
+      copy.registerUnchecked("own-" + cell, () -> Rig.disguised(counted.getXAConnection()));
       assertTrue(sweeps.tryAcquire(10, 25, TimeUnit.SECONDS));
       hooks = point -> {};
       Rig.awaitNothingPrepared();
@@ -290,8 +291,10 @@ public class ReceiptTest extends Fixture {
           }
         };
     try (var first = Rig.connect(0)) {
-      var resource = first.register(cell, () -> Rig.handle(Rig.mariadb()));
-      var own = Rig.handle(Hooks.around(XADataSource.class, Rig.mariadb(), list));
+      var resource =
+          first.registerUnchecked(cell, () -> Rig.disguised(Rig.mariadb().getXAConnection()));
+      var own =
+          Rig.disguised(Hooks.around(XADataSource.class, Rig.mariadb(), list).getXAConnection());
       first.transactionManager().begin();
       resource.enlist(own.xa());
       first.transactionManager().commit();
@@ -317,15 +320,15 @@ public class ReceiptTest extends Fixture {
     awaitFirstStep(database);
   }
 
-  /** Open: journal/bugs/java-restored-table-is-served.md. */
+  /** A bound: journal/bugs/java-refilled-table-goes-unnoticed.md. */
   @Test
-  public void expectedToFailTableThatHasLostItsCommitIsRefused() throws Exception {
+  public void whatAnotherClientMakesOfOneTableStands() throws Exception {
     var database = newDatabase(cell);
     var books = amalgam.dataSource(cell, database);
     amalgam.transact(txn -> bill(books));
     Biller.sql(database, "CREATE OR REPLACE TABLE bills (n INT)");
     var bills = amalgam.transact(txn -> Biller.sql(books, "SELECT n FROM bills"));
-    assertEquals("the pool should refuse its database", List.of(), bills);
+    assertEquals(List.of(), bills);
   }
 
   @Test

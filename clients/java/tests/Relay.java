@@ -19,7 +19,8 @@ final class Relay implements AutoCloseable {
 
   final String url;
   volatile boolean isSilent;
-  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final InetAddress address = InetAddress.getByName(Rig.ADDRESS);
+  private final ServerSocket listener = new ServerSocket(0, 50, address);
   private final List<Link> links = new CopyOnWriteArrayList<>();
   private volatile String trigger;
   private volatile CompletableFuture<Link> silenced;
@@ -32,7 +33,7 @@ final class Relay implements AutoCloseable {
           while (true) {
             var link = new Link();
             link.client = listener.accept();
-            link.server = new Socket(InetAddress.getLoopbackAddress(), port);
+            link.server = new Socket(address, port);
             links.add(link);
             Rig.inBackground(() -> copy(link, link.client, link.server));
             Rig.inBackground(() -> copy(link, link.server, link.client));

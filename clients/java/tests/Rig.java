@@ -4,8 +4,6 @@ import amalgam.Amalgam;
 import amalgam.Resource;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,19 +14,28 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
-import javax.sql.XADataSource;
+import javax.sql.XAConnection;
+import javax.transaction.xa.XAResource;
 import org.mariadb.jdbc.MariaDbDataSource;
 
-/** Four hosts with the example's stores, and a MariaDB server. They end with this JVM. */
+/** Four or six hosts with the example's stores, and a MariaDB server. They end with this JVM. */
 final class Rig {
-  static final int HOSTS = 4;
+  static final int HOSTS = System.getenv().getOrDefault("SIX_REPLICAS", "").isEmpty() ? 4 : 6;
+  /** A loopback address that only this process uses, so that nobody else takes its ports. */
+  static final String ADDRESS = ownAddress();
+
   static final Path DIRECTORY = Path.of(System.getProperty("rig.directory"));
   static final String BINARY = System.getProperty("rig.binary");
   /** In /tmp, the start of any other MariaDB would wipe our temporary tables. */
   private static final String TEMPORARY = "--tmpdir=" + DIRECTORY;
+
+  /** Below those that the kernel gives to clients. */
+  private static final AtomicInteger PORTS =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 30_000));
 
   private static final AtomicInteger NAMES = new AtomicInteger();
   private static final List<Process> OTHER_CLUSTERS = new ArrayList<>();
@@ -73,10 +80,14 @@ final class Rig {
     }
   }
 
-  static int freePort() throws IOException {
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return free.getLocalPort();
-    }
+  private static String ownAddress() {
+    long pid = ProcessHandle.current().pid();
+    return "127." + (128 + (pid >> 16)) + "." + (pid >> 8 & 255) + "." + (pid & 255);
+  }
+
+  /** Another port of that address. */
+  static int freePort() {
+    return PORTS.incrementAndGet();
   }
 
   static void startDatabase(String... options) throws Exception {
@@ -88,7 +99,7 @@ final class Rig {
             "--datadir=" + DIRECTORY.resolve("data"),
             "--socket=" + DIRECTORY.resolve("mariadb.socket"),
             TEMPORARY,
-            "--bind-address=127.0.0.1",
+            "--bind-address=" + ADDRESS,
             "--port=" + port);
     database = spawn("mariadb", Stream.concat(command, Stream.of(options)).toArray());
     eventually(() -> !sql("SELECT 1").isEmpty());
@@ -148,16 +159,18 @@ final class Rig {
   }
 
   static String url() {
-    return "jdbc:mariadb://127.0.0.1:" + port + "/test?user=root";
+    return "jdbc:mariadb://" + ADDRESS + ":" + port + "/test?user=root";
   }
 
   static MariaDbDataSource mariadb() {
     return new MariaDbDataSource(url());
   }
 
-  static Resource.Handle handle(XADataSource database) throws SQLException {
-    var connection = database.getXAConnection();
-    return new Resource.Handle(connection.getXAResource(), connection::close);
+  /** A database's connection as a stand-in for a queue's. Amalgam cannot see its driver. */
+  static Resource.Handle disguised(XAConnection connection) throws SQLException {
+    Object[] hidden = {connection.getXAResource(), connection};
+    var xa = Hooks.proxy(XAResource.class, (it, verb, all) -> Hooks.forward(hidden[0], verb, all));
+    return new Resource.Handle(xa, () -> ((XAConnection) hidden[1]).close());
   }
 
   /** A name that no test has used, with a row of its own in MariaDB. */

@@ -13,7 +13,7 @@ import org.junit.Before;
 import org.junit.Test;
 import org.mariadb.jdbc.MariaDbDataSource;
 
-/** New sessions lead to a copy of the database, with another server id. The old ones stay open. */
+/** New sessions lead to a replica of the database, with another server id. Old ones stay open. */
 public class SwitchoverTest extends Fixture {
   private volatile MariaDbDataSource primary;
   private DataSource books;
@@ -30,7 +30,7 @@ public class SwitchoverTest extends Fixture {
   @After
   public void resetServerId() throws Exception {
     amalgam.close();
-    Rig.sql("SET GLOBAL server_id = 1, GLOBAL read_only = 0");
+    Rig.sql("SET GLOBAL server_id = 1, GLOBAL read_only = 0, GLOBAL gtid_slave_pos = ''");
   }
 
   private XADataSource balancer() {
@@ -43,7 +43,7 @@ public class SwitchoverTest extends Fixture {
     Biller.sql(next, "CREATE TABLE amalgam_branches LIKE " + cell + ".amalgam_branches");
     Biller.sql(next, "INSERT amalgam_branches SELECT * FROM " + cell + ".amalgam_branches");
     primary = next;
-    Rig.sql("SET GLOBAL server_id = 2");
+    Rig.sql("SET GLOBAL server_id = 2, GLOBAL gtid_slave_pos = '0-1-1'");
   }
 
   @Test
@@ -53,6 +53,18 @@ public class SwitchoverTest extends Fixture {
       amalgam.transact(txn -> ReceiptTest.bill(books) + store("add"));
     }
     assertEquals(List.of("1"), Biller.sql(primary, "SELECT n FROM bills"));
+  }
+
+  @Test
+  public void copyOnServerThatHasNeverReplicatedCountsAsLoad() throws Exception {
+    amalgam.close();
+    switchOver();
+    Rig.sql("SET GLOBAL gtid_slave_pos = ''");
+    try (var second = Rig.connect(0)) {
+      var loaded = reopen(second, primary);
+      LoadTest.acceptLoad(loaded, primary);
+      second.transact(txn -> ReceiptTest.bill(loaded));
+    }
   }
 
   @Test
@@ -142,6 +154,7 @@ public class SwitchoverTest extends Fixture {
       assertSays("dump", assertThrows(SQLException.class, loading::getConnection));
       brake.createStatement().execute("UNLOCK TABLES");
       result(load);
+      LoadTest.acceptLoad(loading, primary);
       second.transact(txn -> ReceiptTest.bill(loading));
     }
   }

@@ -76,12 +76,39 @@ public class TableTest extends PostgresFixture {
     Rig.eventually(() -> Biller.sql(operator, "TABLE amalgam_branches").size() == 2);
     tool("pg_dump -Fc -f whole.dump");
     tool("pg_restore --clean whole.dump");
+    LoadTest.acceptLoad(own, operator);
     amalgam.transact(txn -> Biller.sql(own, "TABLE bills"));
     awaitOneNote();
     Biller.sql(operator, "ALTER TABLE bills RENAME TO kept; CREATE TABLE bills (n INT)");
     assertEquals("FAILURE", ending("TABLE bills"));
     Biller.sql(operator, "DROP TABLE bills; ALTER TABLE kept RENAME TO bills");
     assertEquals("committed", ending(BILL));
+  }
+
+  @Test
+  public void loadThatStallsIsRefusedHoweverLongItIsQuiet() throws Exception {
+    Rig.eventually(() -> Biller.sql(operator, "TABLE amalgam_branches").size() == 2);
+    tool("pg_dump -Fc -f stalls.dump");
+    Callable<?> begunBefore =
+        () -> {
+          own.getConnection();
+          tool("pg_restore --clean stalls.dump");
+          Biller.sql(operator, "TRUNCATE bills");
+          return Biller.sql(own, "TABLE bills");
+        };
+    assertEquals("FAILURE", result(once(20, begunBefore)));
+    Thread.sleep(2000);
+    assertEquals("FAILURE", ending("TABLE bills"));
+    Biller.sql(operator, BILL);
+    LoadTest.acceptLoad(own, operator);
+    assertEquals(List.of("1"), amalgam.transact(txn -> Biller.sql(own, "TABLE bills")));
+  }
+
+  /** Open: journal/bugs/java-outside-migration-is-taken-for-a-restore.md. */
+  @Test
+  public void expectedToFailMigrationBesideThePoolMayMakeTableAnew() throws Exception {
+    Biller.sql(operator, "DROP TABLE bills; CREATE TABLE bills (n BIGINT)");
+    assertEquals("it should commit", "FAILURE", ending(BILL));
   }
 
   @Test

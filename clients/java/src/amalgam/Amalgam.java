@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -102,36 +103,62 @@ public final class Amalgam implements AutoCloseable {
 
   /**
    * Registers a database, and returns a pool whose connections join the thread's transaction. They
-   * are {@code SERIALIZABLE}, and lock what they read. The name is as for {@link #register}.
+   * are {@code SERIALIZABLE}, and lock what they read.
+   *
+   * @param name its name on this host, which one process has at a time. It must always stand for
+   *     the same database
    */
   public DataSource dataSource(String name, XADataSource database) throws SQLException {
-    return openPool(name, database, null);
+    return openPool(name, database, null, Set.of());
+  }
+
+  /**
+   * The same for a MariaDB or MySQL whose user may write tables of an engine without XA, such as
+   * MyISAM. Their rows outlive an abort, and their reads keep no locks.
+   *
+   * @param uncheckedTables all of those, each as TABLE, DATABASE.TABLE or DATABASE.*
+   */
+  public DataSource dataSource(String name, XADataSource database, Set<String> uncheckedTables)
+      throws SQLException {
+    return openPool(name, database, null, uncheckedTables);
   }
 
   /** The same at another isolation level. Reads that take no locks may see half of a commit. */
   public DataSource dataSource(String name, XADataSource database, int isolation)
       throws SQLException {
-    return openPool(name, database, isolation);
+    return openPool(name, database, isolation, Set.of());
   }
 
-  private Pool openPool(String name, XADataSource database, Integer isolation) throws SQLException {
-    Pool pool = new Pool(manager, Objects.requireNonNull(name), database, isolation);
+  /** The same with both an isolation level and unchecked tables. */
+  public DataSource dataSource(
+      String name, XADataSource database, int isolation, Set<String> uncheckedTables)
+      throws SQLException {
+    return openPool(name, database, isolation, uncheckedTables);
+  }
+
+  private Pool openPool(String name, XADataSource database, Integer isolation, Set<String> tables)
+      throws SQLException {
+    Engines engines = new Engines(tables);
+    Pool pool = new Pool(manager, Objects.requireNonNull(name), database, isolation, engines);
     manager.resources.add(pool.resource);
     pools.add(pool);
     return pool;
   }
 
   /**
-   * Registers any XA resource manager, and starts to finish what earlier runs left prepared there.
+   * Registers an XA resource manager that is no database, such as a queue, and starts to finish
+   * what earlier runs left prepared there. It must itself keep what it has prepared or committed,
+   * and lock what it reads. Amalgam cannot check that.
    *
    * @param name its name on this host, which one process has at a time. It must always stand for
    *     the same resource manager
    * @param connector opens a connection for recovery, and is called again after any failure
+   * @throws IllegalArgumentException if it is a database, which needs {@link #dataSource}
    */
-  public Resource register(String name, Callable<Resource.Handle> connector) {
+  public Resource registerUnchecked(String name, Callable<Resource.Handle> connector) {
     Objects.requireNonNull(connector);
     Resource resource = new Resource(manager, Objects.requireNonNull(name), connector, null);
-    resource.open();
+    resource.openUnchecked();
     manager.resources.add(resource);
     return resource;
   }

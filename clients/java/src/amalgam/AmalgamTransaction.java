@@ -251,9 +251,13 @@ public final class AmalgamTransaction implements Transaction {
       known.rejoin();
       return;
     }
-    String schema = resource.enlistedDatabase.admit(xa, this);
+    try {
+      Drivers.refuse(xa);
+    } catch (IllegalArgumentException refusal) {
+      throw doom(AbortedException.of(Reason.VETOED, refusal.getMessage(), refusal));
+    }
     BranchId branchId = BranchId.enlisted(join(resource), enlisted.size(), manager.cluster);
-    enlisted.add(new EnlistedBranch(resource, xa, branchId, schema));
+    enlisted.add(new EnlistedBranch(resource, xa, branchId));
   }
 
   synchronized BranchLease leaseAt(Pool pool) {
@@ -345,14 +349,6 @@ public final class AmalgamTransaction implements Transaction {
   void interrupt() {
     isInterrupted = true;
     pooled.forEach(PooledBranch::interrupt);
-  }
-
-  boolean isInterrupted() {
-    return isInterrupted;
-  }
-
-  boolean hasEnlistedBeyond(Resource resource) {
-    return enlisted.stream().anyMatch(branch -> branch.resource != resource);
   }
 
   void abortWaitForItself(String lock) {

@@ -193,7 +193,7 @@ public final class AmalgamTransactionManager implements TransactionManager, User
     }
     throw new SystemException(
         "isSameRM matches no registered resource, so this one could not be recovered. "
-            + "Use Amalgam.dataSource, or Amalgam.register and Resource.enlist");
+            + "Use Amalgam.dataSource, or Amalgam.registerUnchecked and Resource.enlist");
   }
 
   private void checkNoTransaction() {

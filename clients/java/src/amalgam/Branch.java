@@ -34,10 +34,8 @@ abstract class Branch {
   /** False if it has nothing to commit. Otherwise it is prepared, or this throws the abort. */
   abstract boolean prepare();
 
-  /** The name of its receipt, or an empty string if it has written none. */
-  String receipt() {
-    return id.receipt();
-  }
+  /** The name of its receipt, or an empty string if it writes none. */
+  abstract String receipt();
 
   /** Begins to commit it or roll it back. */
   abstract CompletableFuture<?> finish(boolean committed);
@@ -51,7 +49,7 @@ abstract class Branch {
   }
 
   /** Whether its resource manager lists it as prepared. */
-  boolean isListed() throws XAException {
+  final boolean isListed() throws XAException {
     return BranchId.preparedAt(xa()).contains(id);
   }
 

@@ -30,11 +30,6 @@ record BranchId(String global, String qualifier) implements Xid {
     return qualifier.startsWith(POOLED);
   }
 
-  /** What its receipt is called: its transaction, and its number unless it is pooled. */
-  String receipt() {
-    return global.split(":", 2)[1] + (isPooled() ? "" : qualifier.split("@")[0]);
-  }
-
   /** A cluster that was restored from a backup has a new name, but its resources' identities. */
   String cluster() {
     int sign = qualifier.indexOf('@');
@@ -56,17 +51,9 @@ record BranchId(String global, String qualifier) implements Xid {
 
   /** The prepared branches whose Xids have our format. */
   static List<BranchId> preparedAt(XAResource xa) throws XAException {
-    return among(allPreparedAt(xa));
-  }
-
-  static List<Xid> allPreparedAt(XAResource xa) throws XAException {
     Xid[] all = xa.recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN);
-    return all == null ? List.of() : List.of(all);
-  }
-
-  static List<BranchId> among(List<Xid> all) {
     List<BranchId> ours = new ArrayList<>();
-    for (Xid xid : all) {
+    for (Xid xid : all == null ? new Xid[0] : all) {
       if (xid.getFormatId() == FORMAT) {
         String global = new String(xid.getGlobalTransactionId(), ISO_8859_1);
         ours.add(new BranchId(global, new String(xid.getBranchQualifier(), ISO_8859_1)));

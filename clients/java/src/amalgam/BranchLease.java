@@ -295,6 +295,7 @@ final class BranchLease extends Lease {
   private void begin(String first, List<Session> kin) throws Exception {
     session().start(this, first, kin);
     Receipts.write(label, session());
+    pool.checkTables(session());
     for (String sql : preparedEarly) {
       session().admitPrepare(sql);
     }

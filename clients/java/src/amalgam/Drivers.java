@@ -1,33 +1,60 @@
 package amalgam;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import javax.sql.XAConnection;
+import javax.transaction.xa.XAResource;
 
-/** What JDBC and XA do not tell, but MariaDB's and PostgreSQL's drivers know. */
+/** What JDBC and XA do not tell about MariaDB's, MySQL's and PostgreSQL's drivers. */
 final class Drivers {
+  private static final String CLASSES = "(org\\.(postgresql|mariadb)|com\\.mysql)\\..*";
+
   private Drivers() {}
 
-  static boolean isPostgres(Object xa) {
-    return xa.getClass().getName().startsWith("org.postgresql.");
+  /** Throws if this belongs to one of those drivers, or visibly wraps something that does. */
+  static void refuse(Object resource) {
+    Class<?> driver = behind(resource, Collections.newSetFromMap(new IdentityHashMap<>()));
+    if (driver != null) {
+      throw new IllegalArgumentException(
+          driver.getName()
+              + " belongs to a database, whose statements Amalgam must see to keep them atomic."
+              + " Give its XADataSource to Amalgam.dataSource, under the name that it had");
+    }
   }
 
-  /** The connection of an XAResource. Null for another driver's. */
-  static Connection connectionOf(Object xa) {
-    if (xa == null || !isPostgres(xa) && !xa.getClass().getName().startsWith("org.mariadb.")) {
+  private static Class<?> behind(Object wrapper, Set<Object> seen) {
+    if (wrapper == null || !seen.add(wrapper)) {
       return null;
+    } else if (wrapper.getClass().getName().matches(CLASSES)) {
+      return wrapper.getClass();
+    } else if (Proxy.isProxyClass(wrapper.getClass())) {
+      return behind(Proxy.getInvocationHandler(wrapper), seen);
     }
-    for (Field field : xa.getClass().getDeclaredFields()) {
-      try {
-        if (field.getName().matches("conn|connection|this\\$0") && field.trySetAccessible()) {
-          Object inner = field.get(xa);
-          return inner instanceof Connection found ? found : connectionOf(inner);
+    for (Class<?> type = wrapper.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        Class<?> driver = behind(wrappedIn(field, wrapper), seen);
+        if (driver != null) {
+          return driver;
         }
-      } catch (IllegalAccessException closed) {
-        return null;
       }
     }
     return null;
+  }
+
+  private static Object wrappedIn(Field field, Object wrapper) {
+    try {
+      Object value = field.trySetAccessible() ? field.get(wrapper) : null;
+      boolean isXa = value instanceof XAResource || value instanceof XAConnection;
+      return isXa || value instanceof InvocationHandler ? value : null;
+    } catch (IllegalAccessException closed) {
+      return null;
+    }
   }
 
   /** Whether a connection to PostgreSQL is known to be in a transaction. */
@@ -37,26 +64,6 @@ final class Drivers {
       return !"IDLE".equals("" + driver.getClass().getMethod("getTransactionState").invoke(driver));
     } catch (ReflectiveOperationException wrapped) {
       return false;
-    }
-  }
-
-  /** What the database calls an XAResource's session, or null. */
-  static Long sessionOf(Object xa) {
-    Connection connection = connectionOf(xa);
-    try {
-      if (isPostgres(xa)) {
-        // A query would take its snapshot.
-        Object pid = connection.getClass().getMethod("getBackendPID").invoke(connection);
-        return ((Number) pid).longValue();
-      }
-      // MariaDB's driver may know only a proxy's number.
-      try (var statement = connection.createStatement();
-          var row = statement.executeQuery("SELECT CONNECTION_ID()")) {
-        row.next();
-        return row.getLong(1);
-      }
-    } catch (ReflectiveOperationException | SQLException unknown) {
-      return null;
     }
   }
 }

@@ -250,11 +250,6 @@ final class MariaDbSession extends Session {
     return bySession("SELECT id, query_id FROM information_schema.PROCESSLIST WHERE info <> ''");
   }
 
-  @Override
-  void cancel(long session, String statement) throws SQLException {
-    run("KILL QUERY ID " + Long.parseLong(statement));
-  }
-
   /** Only the waits for metadata locks that two looks share stood together with those for rows. */
   @Override
   Set<Edge> edges(Resource warned) throws SQLException {

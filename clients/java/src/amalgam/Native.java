@@ -100,7 +100,7 @@ final class Native {
   /** The server of the last commit. That is this one, if it has just committed or is the first. */
   static native String server(long resource, String server, boolean hasCommitted);
 
-  /** The last amalgam_branches that was accepted, as Dumps names it, or null. */
+  /** The last amalgam_branches that was accepted, as Loads names it, or null. */
   static native String table(long resource);
 
   static native void accept(long resource, String table);

@@ -36,19 +36,26 @@ final class Pool implements DataSource {
   volatile List<BranchId> stuck = List.of();
 
   private final XADataSource database;
+  private final Engines engines;
   private final Chores lookout;
   private final Deque<Session> idle = new ConcurrentLinkedDeque<>();
   private volatile boolean isClosed;
 
   /** The isolation level is null if the program has named none. */
-  Pool(AmalgamTransactionManager manager, String name, XADataSource database, Integer isolation)
+  Pool(
+      AmalgamTransactionManager manager,
+      String name,
+      XADataSource database,
+      Integer isolation,
+      Engines engines)
       throws SQLException {
+    this.engines = engines;
     this.manager = manager;
     this.database = database;
     tables = new Tables(name);
     this.isolation = isolation == null ? Connection.TRANSACTION_SERIALIZABLE : isolation;
     try (Session first = openForRecovery()) {
-      Setup.accept(first, isolation == null);
+      Setup.accept(first, isolation == null, engines);
       // Only now, since at SERIALIZABLE a prepared branch can make any read fail.
       first.connection.setTransactionIsolation(this.isolation);
       seesSessions = first.seesOthers();
@@ -107,6 +114,23 @@ final class Pool implements DataSource {
       }
     }
     return checked(Session.open(database, isolation), true);
+  }
+
+  /**
+   * Throws the abort if DDL has made the database unfit, perhaps since the session was lent. The
+   * branch has written its receipt, so no load can replace that table until it ends.
+   */
+  void checkTables(Session branch) throws SQLException {
+    String stamp = branch.isMySql() ? DdlCache.stamp(branch) : null;
+    Loads loads = receipts.loads;
+    if (!(stamp == null ? loads.isAccepted(branch) : loads.isAccepted(branch, stamp))) {
+      String why = "the database of " + resource.name + " has a new amalgam_branches";
+      throw AbortedException.of(Reason.FAILURE, why, null);
+    }
+    String why = stamp == null ? null : engines.objection(branch, stamp);
+    if (why != null) {
+      throw AbortedException.of(Reason.VETOED, resource.name + " is refused, since " + why, null);
+    }
   }
 
   void takeBack(Session session) {

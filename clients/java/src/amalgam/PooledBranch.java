@@ -26,6 +26,11 @@ final class PooledBranch extends Branch {
     return lease.session().xa;
   }
 
+  @Override
+  String receipt() {
+    return lease.label.txn();
+  }
+
   /** Frees its rows and its owner's thread, unless it has voted or is being finished. */
   void interrupt() {
     if (isInterruptible) {

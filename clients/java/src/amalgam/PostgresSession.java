@@ -323,14 +323,6 @@ final class PostgresSession extends Session {
     return bySession("SELECT pid, state_change FROM pg_stat_activity WHERE state ~ '^(act|fast)'");
   }
 
-  @Override
-  void cancel(long session, String statement) throws SQLException {
-    String cancel =
-        "SELECT set_config('role', 'none', true), pg_cancel_backend(pid) FROM pg_stat_activity"
-            + " WHERE pid = ? AND state_change = ?::text::timestamptz";
-    rows(cancel, session, statement);
-  }
-
   /** PostgreSQL looks at one waiter after another, so only what two looks share stood together. */
   @Override
   Set<Edge> edges(Resource warned) throws SQLException {

@@ -69,22 +69,23 @@ final class Receipts {
   private static final long UNBOUNDED = Long.MAX_VALUE;
   private static final int EXCHANGED_MAX = 20_000;
 
+  final Loads loads;
   private final Resource resource;
   /** The transactions whose branches are in the hands of their owners. */
   private final Set<String> owned;
 
   private final Runnable onRefusal;
-  private final Dumps dumps;
   /** The last commit that still has its receipt. */
   private final AtomicReference<String> latest = new AtomicReference<>();
 
   private volatile Claim lastClaim;
   private volatile boolean isRefused;
+  private volatile String lastRemedy;
   private volatile boolean hasPassed;
 
   Receipts(Resource resource, Set<String> owned, Runnable onRefusal) {
     this.resource = resource;
-    this.dumps = new Dumps(resource);
+    this.loads = new Loads(resource);
     this.owned = owned;
     this.onRefusal = onRefusal;
   }
@@ -108,7 +109,10 @@ final class Receipts {
     if (!hasPassed || isNew && session.isFamiliar) {
       return false;
     }
-    requireFit(session);
+    session.requirePrimary();
+    if (!loads.isAccepted(session)) {
+      return false;
+    }
     String txn = latest.get();
     Claim claim = lastClaim;
     Map<String, Row> rows =
@@ -126,7 +130,7 @@ final class Receipts {
    * Returns its counter, and then the receipts that the next step can stand for.
    */
   List<String> check(Session session) throws SQLException {
-    requireFit(session);
+    session.requirePrimary();
     final String cluster = checkOwner(session);
     // A commit moves from each of these to the next, so in this order none is missed.
     Claim before = claim();
@@ -163,6 +167,11 @@ final class Receipts {
         || counter < before.most() && !rows.keySet().containsAll(before.lastStep())) {
       throw refuse("lacks commits: it has gone back in time, or is another database");
     }
+    String acceptance = loads.admit(session);
+    if (acceptance != null) {
+      String remedy = "Once the load has ended without an error, run there: " + acceptance;
+      throw refuse("has been loaded from a dump, which may not be whole yet", remedy);
+    }
     if (cluster == null) {
       makeCounter(before.resource(), session);
     } else if (!cluster.equals(owner()) && cluster.equals(Label.UNKNOWN_CLUSTER)) {
@@ -172,14 +181,6 @@ final class Receipts {
     finished.addAll(unknown);
     removeThoseOf(leased, finished);
     return Stream.concat(Stream.of("" + counter), finished.stream().limit(EXCHANGED_MAX)).toList();
-  }
-
-  private void requireFit(Session session) throws SQLException {
-    session.requirePrimary();
-    if (dumps.isLoading(session, hasPassed || areKept())) {
-      String remedy = "It is used again once that is done, and amalgam_branches has its key";
-      throw refuse("is being loaded from a dump", remedy);
-    }
   }
 
   /** A branch that was not leased had voted, so the later claim has it until it is deleted. */
@@ -207,6 +208,7 @@ final class Receipts {
     return unknown;
   }
 
+  /** Release 0.3.0 has named some receipts TRANSACTION/BRANCH. */
   private static void removeThoseOf(Set<String> txns, Set<String> receipts) {
     receipts.removeIf(receipt -> txns.contains(receipt.split("/")[0]));
   }
@@ -315,9 +317,10 @@ final class Receipts {
   }
 
   /** Whether the log has ever counted on receipts. */
-  boolean areKept() throws SQLException {
-    Claim claim = claim();
-    return claim.most() != UNBOUNDED || claim.least() > 0 || !claim.committed().isEmpty();
+  static boolean areKeptBy(Resource resource) {
+    Claim claim = Claim.parse(Native.claim(resource.number));
+    boolean hasCounter = claim.most() != UNBOUNDED || claim.least() > 0;
+    return hasCounter || !claim.committed().isEmpty() || !claim.inDoubt().isEmpty();
   }
 
   /** The identity of the resource's log. */
@@ -348,10 +351,13 @@ final class Receipts {
 
   private SQLException refuse(String fault, String remedy) {
     String message = "the database of " + resource.name + " " + fault + ". " + remedy;
-    if (!isRefused) {
+    if (!isRefused || !remedy.equals(lastRemedy)) {
       Resource.LOG.log(Level.ERROR, message);
+    }
+    if (!isRefused) {
       onRefusal.run();
     }
+    lastRemedy = remedy;
     isRefused = true;
     return new SQLException(message, "08004");
   }

@@ -1,7 +1,6 @@
 package amalgam;
 
 import java.lang.System.Logger.Level;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +28,6 @@ public final class Resource {
 
   final String name;
   final AmalgamTransactionManager manager;
-  final EnlistedDatabase enlistedDatabase;
   volatile long number;
   private final Callable<Handle> connector;
   /** Null if the program has registered it itself. */
@@ -51,12 +49,35 @@ public final class Resource {
     this.name = name;
     this.connector = connector;
     this.pool = pool;
-    enlistedDatabase = new EnlistedDatabase(this, pool == null ? connector : null);
   }
 
   /** Recovery's first call waits until this has returned. */
   synchronized void open() {
     number = Native.open(manager.host, name, this);
+  }
+
+  /** Refuses a database, as far as it can tell. One that is away is refused when it is enlisted. */
+  synchronized void openUnchecked() {
+    try {
+      handle = connector.call();
+    } catch (Exception away) {
+      // Recovery tries again, and says why it fails.
+    }
+    try {
+      if (handle != null) {
+        Drivers.refuse(handle.xa());
+        Drivers.refuse(handle.connection());
+      }
+      open();
+      if (Receipts.areKeptBy(this)) {
+        Native.close(number);
+        throw new IllegalArgumentException(name + " stands for a database. Use Amalgam.dataSource");
+      }
+    } catch (RuntimeException refusal) {
+      isClosed = true;
+      disconnect();
+      throw refusal;
+    }
   }
 
   /** Makes the work on this connection part of the thread's transaction. */
@@ -101,7 +122,7 @@ public final class Resource {
 
   synchronized boolean isManagerOf(XAResource xa) {
     try {
-      return xa.isSameRM(connected());
+      return pool == null && xa.isSameRM(connected());
     } catch (Exception error) {
       return false;
     }
@@ -178,8 +199,7 @@ public final class Resource {
    */
   String[] listWaits() {
     try {
-      var waits = pool == null ? enlistedDatabase.waits.list() : pool.listWaits();
-      return waits.toArray(String[]::new);
+      return pool == null ? new String[0] : pool.listWaits().toArray(String[]::new);
     } catch (SQLException error) {
       warn("its lock waits cannot be seen: " + error);
       return new String[0];
@@ -217,10 +237,8 @@ public final class Resource {
    * Called by Rust, once a second. See {@link Receipts#count}.
    */
   synchronized String[] countReceipts() throws Exception {
-    if (isClosed) {
+    if (isClosed || pool == null) {
       return new String[0];
-    } else if (pool == null) {
-      return enlistedDatabase.count();
     }
     try {
       pool.tend(session());
@@ -245,11 +263,7 @@ public final class Resource {
   /** Called by Rust. */
   synchronized void takeStep(String counter) throws Exception {
     try {
-      if (pool == null) {
-        enlistedDatabase.takeStep(Long.parseLong(counter));
-      } else {
-        pool.receipts.takeStep(Long.parseLong(counter), session());
-      }
+      pool.receipts.takeStep(Long.parseLong(counter), session());
     } catch (SQLException error) {
       warn("old rows of amalgam_branches cannot be deleted: " + error);
       disconnect();
@@ -291,8 +305,7 @@ public final class Resource {
     isClosed = true;
     Native.close(number);
     transactions.values().forEach(AmalgamTransaction::interrupt);
-    return CompletableFuture.allOf(
-        Workers.run(this::disconnect), Workers.run(enlistedDatabase::close));
+    return Workers.run(this::disconnect);
   }
 
   private boolean hasReceipt(BranchId id) {
@@ -311,7 +324,7 @@ public final class Resource {
   /** Ends the session that had the branch, and says whether that is done. */
   private boolean isLetGo(BranchId id) throws Exception {
     if (!hasReceipt(id)) {
-      return unreceipted.isLetGo(id, connected());
+      return pool == null || unreceipted.isLetGo(id, session());
     }
     Label label = pool.labelOf(id);
     boolean isGone = pool.observer.run(session -> session.mayFinish(label));
@@ -335,25 +348,8 @@ public final class Resource {
     }
     if (handle == null) {
       handle = connector.call();
-      turnOnAutoCommit(handle.xa());
     }
     return handle.xa();
-  }
-
-  /**
-   * Without autocommit, MariaDB refuses to finish a branch, and PostgreSQL's driver to commit one.
-   * A connection that the connector gives each time is the program's own, and must stay as it is.
-   */
-  private void turnOnAutoCommit(XAResource xa) throws Exception {
-    Connection connection = Drivers.connectionOf(xa);
-    if (connection == null || connection.getAutoCommit()) {
-      return;
-    }
-    Handle another = connector.call();
-    if (Drivers.connectionOf(another.xa()) != connection) {
-      closeQuietly(another.connection());
-      connection.setAutoCommit(true);
-    }
   }
 
   private synchronized void disconnect() {

@@ -58,6 +58,8 @@ class Session implements AutoCloseable {
 
   /** What tells its server from the primaries before and after it, once it was identified. */
   volatile String server = "unknown";
+  /** What DdlCache or Loads has learned of its server, which holds for the session's life. */
+  volatile String origin;
   /** Those of the program's last statement, if one of ours has followed it. */
   volatile SQLWarning erasedWarnings;
 
@@ -85,7 +87,7 @@ class Session implements AutoCloseable {
     }
   }
 
-  static Session of(Resource.Handle physical, Connection connection, int isolation)
+  private static Session of(Resource.Handle physical, Connection connection, int isolation)
       throws SQLException {
     connection.setAutoCommit(true);
     connection.setTransactionIsolation(isolation);
@@ -175,6 +177,11 @@ class Session implements AutoCloseable {
     return rows.isEmpty() ? null : rows.get(0)[0];
   }
 
+  /** Whether its database is MariaDB or MySQL. */
+  final boolean isMySql() {
+    return isFamiliar && !(this instanceof PostgresSession);
+  }
+
   final boolean isAlive() throws SQLException {
     return !connection.isClosed() && connection.isValid(VALIDATION_SECONDS);
   }
@@ -213,9 +220,9 @@ class Session implements AutoCloseable {
   }
 
   /** A server that logs statements takes no write at READ COMMITTED. */
-  final void allowOwnWrites() throws SQLException {
+  private void allowOwnWrites() throws SQLException {
     String logsStatements = "SELECT 1 FROM DUAL WHERE @@log_bin AND @@binlog_format = 'STATEMENT'";
-    if (isFamiliar && !(this instanceof PostgresSession) && value(logsStatements) != null) {
+    if (isMySql() && value(logsStatements) != null) {
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     }
   }
@@ -389,9 +396,6 @@ class Session implements AutoCloseable {
   Map<Long, String> runningStatements() throws SQLException {
     return Map.of();
   }
-
-  /** Stops one of those statements, unless it has ended. */
-  void cancel(long session, String statement) throws SQLException {}
 
   /** The second column, by the session's number in the first. */
   final Map<Long, String> bySession(String query) throws SQLException {

@@ -15,7 +15,8 @@ final class Setup {
 
   private Setup() {}
 
-  static void accept(Session session, boolean needsLockedReads) throws SQLException {
+  static void accept(Session session, boolean needsLockedReads, Engines engines)
+      throws SQLException {
     var server = session.connection.getMetaData();
     String product = server.getDatabaseProductName();
     // MySQL's driver shows MariaDB's version with this prefix.
@@ -49,16 +50,20 @@ final class Setup {
               + tableFor(session);
       throw new SQLException(error.getMessage() + needs, error.getSQLState(), error);
     }
+    String why = session.isMySql() ? engines.objection(session, DdlCache.stamp(session)) : null;
+    if (why != null) {
+      throw new SQLFeatureNotSupportedException(why);
+    }
   }
 
   private static String tableFor(Session session) {
-    boolean isMySql = session.isFamiliar && !(session instanceof PostgresSession);
     String type = session.isFamiliar ? "BIGINT" : "NUMERIC(19)";
-    return TABLE.formatted(session.numberColumn(), type, isMySql ? " ENGINE = InnoDB" : "");
+    String engine = session.isMySql() ? " ENGINE = InnoDB" : "";
+    return TABLE.formatted(session.numberColumn(), type, engine);
   }
 
   /** A user may lack the right to make it, and another process may be making it just now. */
-  static void makeTable(Session session) throws SQLException {
+  private static void makeTable(Session session) throws SQLException {
     String none = " WHERE resource_id = '' AND txn = ''";
     SQLException refusal = null;
     try {

@@ -1,6 +1,5 @@
 package amalgam;
 
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,10 +12,10 @@ import javax.transaction.xa.XAResource;
 
 /** What recovery can do to protect the branches whose sessions no receipt names. */
 final class Unreceipted {
-  /** Where InnoDB's report is denied, a session has this long to close. */
+  /** A session that takes longer to close is worth a warning. */
   private static final int CLOSE_MILLIS = 1000;
 
-  /** What InnoDB may call a branch, and when it may be finished if that is unknown. */
+  /** What InnoDB may call a branch, and when to warn of it. */
   private record Suspects(Set<Long> trxIds, long time) {}
 
   private final Resource resource;
@@ -53,28 +52,17 @@ final class Unreceipted {
   }
 
   /**
+   * For a branch that release 0.3.0 has prepared on a connection that its program had enlisted.
    * MariaDB loses a commit that comes while the branch's session closes. Nothing names that
    * session, so this waits for all that had a prepared branch when it was first asked.
    */
-  boolean isLetGo(BranchId id, XAResource xa) {
-    Connection connection = Drivers.isPostgres(xa) ? null : Drivers.connectionOf(xa);
-    if (connection == null) {
+  boolean isLetGo(BranchId id, Session session) throws SQLException {
+    if (!(session instanceof MariaDbSession)) {
       return true;
     }
-    Set<Long> now;
-    try {
-      now = MariaDbWaits.preparedInOtherSessions(connection);
-    } catch (SQLException denied) {
-      now = null;
-    }
-    Suspects first = suspects.get(id);
-    if (first == null || first.trxIds() == null && now != null) {
-      first = new Suspects(now, Workers.inMillis(CLOSE_MILLIS));
-      suspects.put(id, first);
-    }
-    if (now == null) {
-      return Workers.hasCome(first.time());
-    }
+    Set<Long> now = MariaDbWaits.preparedInOtherSessions(session.connection);
+    Suspects first =
+        suspects.computeIfAbsent(id, it -> new Suspects(now, Workers.inMillis(CLOSE_MILLIS)));
     first.trxIds().retainAll(now);
     if (!first.trxIds().isEmpty() && Workers.hasCome(first.time())) {
       resource.warn(id.global() + " stays prepared while a session may have it. Close that");

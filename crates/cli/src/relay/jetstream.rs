@@ -225,7 +225,8 @@ impl JetStream {
     }
 
     async fn recent_info(&self, place: &Place) -> Result<Rc<Info>> {
-        let (last, server) = (self.info.borrow().clone(), self.nats.server().await?);
+        let server = self.nats.server().await?;
+        let last = self.info.borrow().clone();
         let is_fresh = |it: &Rc<Info>| {
             it.place == *place
                 && it.asked_at.elapsed() < INFO_LIFE
