@@ -21,8 +21,9 @@ final class Loads {
 
   private static final String MARIADB_TABLE =
       "SELECT CONCAT(MAX(table_id), '@', @@GLOBAL.server_id)"
-          + " FROM information_schema.INNODB_SYS_TABLES WHERE BINARY name"
-          + " = CONCAT(BINARY CONVERT(DATABASE() USING filename), '/amalgam_branches')";
+          + " FROM information_schema.INNODB_SYS_TABLES WHERE BINARY name = CONCAT(BINARY CONVERT("
+          + "IF(@@lower_case_table_names, LOWER(DATABASE()), DATABASE()) USING filename),"
+          + " '/amalgam_branches')";
   private static final String OUR_TABLE =
       " FROM information_schema.TABLES"
           + " WHERE table_schema = DATABASE() AND table_name = 'amalgam_branches'";
