@@ -33,6 +33,7 @@ mod reopening;
 mod restarts;
 mod scene;
 mod seals;
+mod second_guards;
 mod set_back;
 mod six_replicas;
 mod stage;
