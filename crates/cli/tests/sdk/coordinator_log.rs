@@ -17,7 +17,7 @@ use amalgam_lab::{
 use serde_json::{Value, json};
 
 use crate::{
-    fleet::{Fleet, amalgam, eventually, obey},
+    fleet::{Fleet, amalgam, eventually, obey, size::replicas},
     tripwire::Tripwire,
 };
 
@@ -38,9 +38,9 @@ impl Stage {
             spec.settings.trust_idle_s = Some(900);
             adjust(spec);
         };
-        let fleet = Fleet::implicit(8, adjust).await;
+        let fleet = Fleet::implicit(2 * replicas(), adjust).await;
         let is_apart = |host: &HostId| !guardians(&fleet, BIRTH).contains(host);
-        let participant = (1..8).find(is_apart).unwrap();
+        let participant = (1..).find(is_apart).unwrap();
         let wire = Tripwire::new(fleet.path("wire"), fleet.cluster.socket(participant));
         tokio::spawn(store::serve(wire.socket.clone(), "logged", Durability::Recoverable, obey));
         fleet.wait_for_server(participant, "logged").await;
@@ -67,19 +67,24 @@ impl Stage {
         self.fleet.cluster.apply(fault, &[host]).unwrap()
     }
 
-    /// With a guardian killed too, the participant's replicas cannot show that they remember all its votes.
-    fn crash_with_a_guardian(&self, fault: Fault) -> Applied {
-        let guardian = guardians(&self.fleet, self.participant)[2];
-        self.fleet.cluster.apply(fault, &[self.participant, guardian]).unwrap()
+    /// With half of the group killed, the participant's replicas cannot show that they remember all its votes.
+    fn crash_half_the_group(&self, fault: Fault) -> Applied {
+        let guardians = guardians(&self.fleet, self.participant);
+        let hosts = [&[self.participant], &guardians[2..=replicas() as usize / 2]].concat();
+        self.fleet.cluster.apply(fault, &hosts).unwrap()
     }
 
-    /// Leaves the birth group with two replicas, and starts the participant again. The guardian goes
-    /// first, so that nobody can take over. Returns what brings that guardian back.
+    /// Leaves the birth group with half of its replicas, and starts the participant again. The guardians go
+    /// first, so that nobody can take over. Returns what brings those guardians back.
     fn restart_without_birth_group(&self, stopped: Applied) -> Applied {
-        let guardian = self.apply(Fault::Kill, guardians(&self.fleet, BIRTH)[0]);
+        let guardian = self.fleet.cluster.apply(Fault::Kill, &self.lost_guardians()).unwrap();
         let _for_good = self.apply(Fault::Kill, BIRTH);
         self.fleet.cluster.heal(stopped).unwrap();
         guardian
+    }
+
+    fn lost_guardians(&self) -> Vec<HostId> {
+        guardians(&self.fleet, BIRTH)[..replicas() as usize / 2 - 1].to_vec()
     }
 
     async fn assert_waits_for_nobody(&self, stopped: Applied) {
@@ -197,8 +202,8 @@ async fn a_commit_whose_redo_only_its_birth_group_has_outlives_the_participant()
 async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_group_is_back() {
     let stage = Stage::new(|_| {}).await;
     let (fleet, participant) = (&stage.fleet, stage.participant);
-    assert_eq!(stage.witnesses_on(participant).await, Some(4));
-    let guardian = stage.restart_without_birth_group(stage.crash_with_a_guardian(Fault::Kill));
+    assert_eq!(stage.witnesses_on(participant).await, Some(replicas().into()));
+    let guardian = stage.restart_without_birth_group(stage.crash_half_the_group(Fault::Kill));
 
     // The end of the last commit was not forced, so its key is in doubt, as in any two-phase commit.
     assert_eq!(stage.call_nearby("plain", "put other second get other").await, "second");
@@ -222,11 +227,12 @@ async fn a_restart_keeps_only_its_stores_closed_and_says_why_until_the_birth_gro
 async fn closed_stores_open_once_an_operator_reopens_the_birth_group_as_status_suggests() {
     let stage = Stage::new(|_| {}).await;
     stage.fleet.call(stage.participant, "logged", "put key second").await;
-    let _for_good = stage.restart_without_birth_group(stage.crash_with_a_guardian(Fault::Wipe));
+    let _for_good = stage.restart_without_birth_group(stage.crash_half_the_group(Fault::Wipe));
     let parts = ["waits for the groups of host 0", "`amalgam fleet reopen` gives the groups of"];
     assert_eq!(stage.status_says(&parts).await, 1);
 
-    let off = format!("{BIRTH},{}", guardians(&stage.fleet, BIRTH)[0]);
+    let off =
+        stage.lost_guardians().iter().fold(BIRTH.to_string(), |off, it| format!("{off},{it}"));
     let mut reopen =
         amalgam(&["fleet", "reopen", "--no-disk-was-restored", "--machines-off", &off, "--dir"]);
     let output = reopen.arg(stage.fleet.cluster.directory()).output().await.unwrap();
@@ -258,7 +264,7 @@ async fn a_store_that_has_lost_a_read_lock_stays_closed_until_that_transaction_e
     fleet.cluster.heal(paused).unwrap();
     assert_eq!(stage.call_nearby("logged", "get other").await, "");
     assert!(txn.commit().await.is_err());
-    assert_eq!(stage.status_says(&["8 open"]).await, 0);
+    assert_eq!(stage.status_says(&[&format!("{} open", 2 * replicas())]).await, 0);
 }
 
 #[tokio::test]
@@ -287,7 +293,7 @@ async fn a_host_that_was_idle_waits_for_nobody_after_a_crash() {
         copies >= 2 && stage.witnesses_on(stage.participant).await == Some(0)
     })
     .await;
-    stage.assert_waits_for_nobody(stage.crash_with_a_guardian(Fault::Kill)).await;
+    stage.assert_waits_for_nobody(stage.crash_half_the_group(Fault::Kill)).await;
 }
 
 #[tokio::test]
@@ -296,7 +302,7 @@ async fn a_restart_waits_for_nobody_if_the_cluster_requires_two_phase_commit() {
     let counters = stage.status().await.counters;
     assert!(counters["votes_forced"] >= 2 && !counters.contains_key("votes_from_memory"));
     assert!(stage.logged(BIRTH, "redo").await.is_empty());
-    stage.assert_waits_for_nobody(stage.crash_with_a_guardian(Fault::Kill)).await;
+    stage.assert_waits_for_nobody(stage.crash_half_the_group(Fault::Kill)).await;
 }
 
 /// A restart fills a gap in a server's records with one that is empty and aborted.

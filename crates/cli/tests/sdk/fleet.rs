@@ -1,7 +1,7 @@
 //! Four hosts, and what the tests do to them most often.
 
 #[path = "../shared/size.rs"]
-mod size;
+pub mod size;
 
 use std::{
     path::PathBuf,

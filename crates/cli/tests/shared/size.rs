@@ -2,11 +2,14 @@
 
 use amalgam_lab::cluster::Hosts;
 
-/// So many hosts, with at most four replicas, whose margins are narrowest. `scripts/test` runs the tests that
-/// `.config/nextest.toml` names once more with six replicas, which users get, and so with at least six hosts.
+/// Four, whose margins are narrowest. `scripts/test` runs the tests that `.config/nextest.toml` names once more with
+/// six, which users get.
+pub fn replicas() -> u32 {
+    if std::env::var_os("SIX_REPLICAS").is_some() { 6 } else { 4 }
+}
+
+/// So many hosts, or six if that many replicas need more.
 pub fn hosts(count: u32) -> Hosts {
-    match std::env::var_os("SIX_REPLICAS") {
-        Some(_) => Hosts::New { count: count.max(6), replicas: Some(6) },
-        None => Hosts::New { count, replicas: Some(count.min(4)) },
-    }
+    let count = if replicas() == 6 { count.max(6) } else { count };
+    Hosts::New { count, replicas: Some(count.min(replicas())) }
 }

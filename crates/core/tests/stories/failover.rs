@@ -12,7 +12,7 @@ use amalgam_wire::{
 
 use crate::{
     restarts::committed,
-    stage::{Process, Stage, hears},
+    stage::{Process, Stage, hears, replicas},
 };
 
 const HOSTS: u32 = 16;
@@ -37,7 +37,7 @@ fn map_with(candidates: &[HostId]) -> Placement {
         given_up_at: 0,
         outdated: None,
     };
-    Placement::ring(HOSTS, 4).with_services(vec![service])
+    Placement::ring(HOSTS, replicas()).with_services(vec![service])
 }
 
 impl Play {
@@ -427,7 +427,7 @@ fn a_former_host_that_starts_with_a_map_from_before_the_service_stays_closed() {
     let mut play = Play::new();
     play.move_service(4, 8);
     let disk = play.stage.backup(4);
-    play.stage.restore_directory(4, disk, Placement::ring(HOSTS, 4));
+    play.stage.restore_directory(4, disk, Placement::ring(HOSTS, replicas()));
     play.start(4);
     play.stage.pass_ms(3000);
     assert!(play.stage.status(4).open);

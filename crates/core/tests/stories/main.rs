@@ -35,6 +35,7 @@ mod scene;
 mod seals;
 mod second_guards;
 mod set_back;
+mod six_recovery;
 mod six_replicas;
 mod stage;
 mod stalls;

@@ -43,8 +43,8 @@ const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Stories have groups of four, whose margins are narrowest. `scripts/test` tells those that
 /// `.config/nextest.toml` names once more with groups of six, which users get.
-fn has_six_replicas() -> bool {
-    std::env::var_os("SIX_REPLICAS").is_some()
+pub fn replicas() -> u32 {
+    if std::env::var_os("SIX_REPLICAS").is_some() { 6 } else { 4 }
 }
 
 /// A process on some host.
@@ -94,9 +94,9 @@ impl Stage {
     }
 
     pub fn with(hosts: u32, adjust: impl Fn(&mut Config)) -> Self {
-        let (hosts, replicas) = if has_six_replicas() { (hosts.max(6), 6) } else { (hosts, 4) };
+        let hosts = if replicas() == 6 { hosts.max(6) } else { hosts };
         let config = |host| {
-            let mut config = Config::new(host, Placement::ring(hosts, replicas));
+            let mut config = Config::new(host, Placement::ring(hosts, replicas()));
             config.segment_bytes = 64 << 10;
             config.force_pace = Duration::ZERO;
             if std::env::var_os("SHORT_PATIENCE").is_some() {
