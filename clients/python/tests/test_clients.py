@@ -14,7 +14,7 @@ from amalgam import AsyncHost, OutcomeUnknown, Vetoed
 from amalgam._responses import receive
 from amalgam._wire import local_pb2 as local
 from amalgam._wire import txn_pb2
-from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER
+from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER, unchecked
 from amalgam.server import stateless_door
 
 
@@ -23,7 +23,7 @@ def test_a_foreign_answer_is_vetoed_even_if_the_client_raises_for_it(host, statu
     cache = httpx.MockTransport(lambda _: httpx.Response(status))
     hooks = {"response": [httpx.Response.raise_for_status]}
     with httpx.Client(transport=cache, event_hooks=hooks) as client, pytest.raises(Vetoed):
-        host.transact(lambda tx: tx.request(client.get, "http://cache.invalid"))
+        host.transact(lambda tx: tx.request(unchecked(client.get), "http://cache.invalid"))
 
 
 @pytest.mark.parametrize(("chunks", "body"), [(b"2\r\n97\r\n", b"97"), (b"", b"")])
@@ -49,10 +49,13 @@ async def test_a_followed_redirect_is_vetoed_by_name_and_not_tried_again(cluster
         await door.enter(token := request.headers[TOKEN_HEADER], lambda _: asyncio.sleep(0))
         return httpx.Response(307, headers={"location": "/new", RECEIPT_HEADER: token})
 
+    async def get(headers):
+        return await client.get("http://shop.invalid/old", headers=headers)
+
     client = httpx.AsyncClient(transport=httpx.MockTransport(service), follow_redirects=True)
     async with client, AsyncHost(cluster.socket(0), patience=0) as host:
         with pytest.raises(Vetoed, match="redirect to /new"):
-            await host.transact(lambda tx: tx.request(client.get, "http://shop.invalid/old"))
+            await host.transact(lambda tx: tx.request(unchecked(get)))
     serving.cancel()
 
 

@@ -75,18 +75,24 @@ async def test_middleware_of_any_framework_cannot_commit_half_an_endpoint(cluste
     door = store.door("kv", socket=cluster.socket(1))
 
     async def endpoint(scope, send):
-        await send({"type": "http.response.start", "status": 200})
-        await send({"type": "http.response.body", "body": b"half", "more_body": True})
-        await joined(scope, door).put("half", "1")
-        if scope["path"] != "/sound":
-            raise KeyError
+        with joined(scope, door) as access:
+            if scope["path"] == "/answers":
+                await access.put("half", "1")
+                raise KeyError
+            await send({"type": "http.response.start", "status": 200})
+            await send({"type": "http.response.body", "body": b"half", "more_body": True})
+            await access.put("half", "1")
+            if scope["path"] != "/sound":
+                raise KeyError
 
     async def middleware(scope, receive, send):
         errors = []
         try:
             await endpoint(scope, send)
         except KeyError as error:
-            if scope["path"] == "/swallows":
+            if scope["path"] == "/answers":
+                await send({"type": "http.response.start", "status": 200})
+            if scope["path"] in ("/swallows", "/answers"):
                 return await send({"type": "http.response.body"})
             errors.append(error)
         await send({"type": "http.response.body"})
@@ -98,11 +104,9 @@ async def test_middleware_of_any_framework_cannot_commit_half_an_endpoint(cluste
     await asyncio.to_thread(cluster.await_server, 1, "kv")
     client = httpx.AsyncClient(transport=httpx.ASGITransport(join), base_url="http://kv")
     async with client, AsyncHost(cluster.socket(0)) as host:
-        for path in ["/swallows", "/raises-later"]:
+        for path in ["/swallows", "/raises-later", "/hides", "/answers"]:
             with pytest.raises(Vetoed, match="KeyError"):
                 async with host.transaction() as tx:
                     await tx.request(client.post, path)
-        with pytest.raises(Vetoed, match="endpoint` had failed"):
-            await host.transact(lambda tx: tx.request(client.post, "/hides"))
         assert (await host.transact(lambda tx: tx.request(client.post, "/sound"))).text == "half"
     join._serving.cancel()

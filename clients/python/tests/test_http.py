@@ -11,7 +11,7 @@ from helpers import once, once_async
 
 import amalgam
 from amalgam import AsyncHost, Host, Transaction, store
-from amalgam.http import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
+from amalgam.http import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER, unchecked
 
 
 @pytest.fixture
@@ -178,7 +178,7 @@ def test_only_an_error_is_passed_on_without_the_receipt(
 ) -> None:
     def answer_with(response: httpx.Response) -> None:
         with host.transaction() as tx, suppress(amalgam.Vetoed):
-            tx.request(lambda **_: response)
+            tx.request(unchecked(lambda **_: response))
 
     with host.transaction() as tx:
         cached = [tx.request(client.post, desk, content=it) for it in ("count a", "nonsense")]
@@ -245,7 +245,7 @@ async def test_a_commit_that_waits_for_a_request_heeds_its_veto(cluster: Cluster
     async with AsyncHost(cluster.socket(0)) as host:
         with pytest.raises(amalgam.Vetoed):
             async with host.transaction() as tx:
-                request = asyncio.create_task(tx.request(cache))
+                request = asyncio.create_task(tx.request(unchecked(cache)))
                 await is_sent.wait()
         with pytest.raises(amalgam.Vetoed):
             await request
@@ -326,7 +326,7 @@ def test_a_response_from_another_run_of_the_handler_aborts(
 
         try:
             with host.transaction() as tx, suppress(amalgam.Aborted):
-                tx.request(run_again, headers={})
+                tx.request(unchecked(run_again), headers={})
         except amalgam.Aborted as abort:
             return type(abort)
         return None

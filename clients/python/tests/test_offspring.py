@@ -16,7 +16,7 @@ from helpers import once_async, serving
 from mock_daemon import daemon_for, txn
 
 from amalgam import Aborted, AsyncHost, Vetoed
-from amalgam.http import Join
+from amalgam.http import Join, joined, unchecked
 from amalgam.server import Server, Style, Vote, door, serve
 
 pytestmark = pytest.mark.anyio
@@ -135,7 +135,7 @@ async def test_an_endpoints_thread_does_not_outlive_its_abort(cluster, to_thread
     async with client, AsyncHost(cluster.socket(0)) as host:
         with suppress(KeyError):
             async with host.transaction() as tx:
-                request = asyncio.create_task(tx.request(client.post, "/"))
+                request = asyncio.create_task(tx.request(unchecked(client.post), "/"))
                 await asyncio.to_thread(has_begun.wait)
                 requests[0].cancel()
                 raise KeyError
@@ -153,7 +153,8 @@ async def test_an_abort_does_not_wait_for_an_endpoints_background_work(cluster):
         return sign
 
     async def app(scope, receive, send):
-        await send({"type": "http.response.start", "status": 200})
+        with joined(scope, entrance):
+            await send({"type": "http.response.start", "status": 200})
         await send({"type": "http.response.body", "body": b"done"})
         await anyio.to_thread.run_sync(lambda: (has_begun.set(), may_end.wait(60)))
 
@@ -162,7 +163,8 @@ async def test_an_abort_does_not_wait_for_an_endpoints_background_work(cluster):
         sign.task = asyncio.create_task(join(scope, None, asyncio.Queue().put))
         await asyncio.to_thread(has_begun.wait)
 
-    join = Join(app, door("sign", Style.TWO_PHASE, recover, socket=cluster.socket(1)))
+    entrance = door("sign", Style.TWO_PHASE, recover, socket=cluster.socket(1))
+    join = Join(app, entrance)
     await join._start({"type": "http"}, None, None)
     await asyncio.to_thread(cluster.await_server, 1, "sign")
     async with AsyncHost(cluster.socket(0), patience=0) as host:

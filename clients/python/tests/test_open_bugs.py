@@ -5,12 +5,10 @@ import asyncio
 import time
 from contextlib import suppress
 
-import httpx
 import pytest
 from helpers import once_async, storing
 
-from amalgam import Aborted, AsyncHost, Host, Timeout, Vetoed, store
-from amalgam.http import Join, joined
+from amalgam import Aborted, AsyncHost, Host, Timeout
 
 
 class Stands(Exception):
@@ -20,48 +18,12 @@ class Stands(Exception):
 pytestmark = pytest.mark.xfail(raises=Stands, strict=True)
 
 
-def test_a_service_without_the_middleware_keeps_nothing_of_a_vetoed_transaction(host):
-    orders = []
-    service = httpx.MockTransport(lambda request: orders.append(request) or httpx.Response(200))
-    with httpx.Client(transport=service) as client, pytest.raises(Vetoed):
-        host.transact(lambda tx: tx.request(client.post, "http://shop.invalid/orders"))
-    if orders:
-        raise Stands
-
-
 def test_a_blocking_carry_ends_at_its_deadline(cluster):
     sends = []
     with Host(cluster.socket(0), timeout=3) as host, suppress(Aborted), host.transaction() as tx:
         tx.carry(lambda _: sends.append(time.sleep(6)), lambda _: None)
     if sends:
         raise Stands
-
-
-@pytest.mark.anyio
-async def test_middleware_that_answers_for_a_failed_endpoint_commits_none_of_its_work(cluster):
-    door = store.door("kv", socket=cluster.socket(1))
-
-    async def endpoint(scope):
-        await joined(scope, door).put("half", "1")
-        raise KeyError
-
-    async def middleware(scope, receive, send):
-        with suppress(KeyError):
-            await endpoint(scope)
-        await send({"type": "http.response.start", "status": 200})
-        await send({"type": "http.response.body", "body": b"done"})
-
-    join = Join(middleware, door)
-    await join._start({"type": "http"}, None, None)
-    await asyncio.to_thread(cluster.await_server, 1, "kv")
-    client = httpx.AsyncClient(transport=httpx.ASGITransport(join), base_url="http://kv")
-    try:
-        async with client, AsyncHost(cluster.socket(0)) as host:
-            with suppress(Vetoed):
-                await host.transact(lambda tx: tx.request(client.post, "/"))
-                raise Stands
-    finally:
-        join._serving.cancel()
 
 
 @pytest.mark.anyio

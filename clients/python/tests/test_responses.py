@@ -13,6 +13,7 @@ import pytest
 from cluster import eventually
 
 from amalgam import AsyncHost, Failure, Host, Timeout, Vetoed
+from amalgam.http import unchecked
 
 
 @pytest.fixture
@@ -32,7 +33,7 @@ def test_a_body_that_breaks_off_after_the_client_has_returned_aborts(host, clien
         return httpx.Response(200, headers=whole.headers, stream=Broken())
 
     with pytest.raises(Failure), host.transaction() as tx:
-        tx.request(send)
+        tx.request(unchecked(send))
 
 
 def test_a_streamed_response_has_its_length_and_can_be_read_as_a_stream(host, client):
@@ -40,7 +41,7 @@ def test_a_streamed_response_has_its_length_and_can_be_read_as_a_stream(host, cl
         request = urllib.request.Request(f"{client.base_url}/stream", b"", headers)
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
 
-    with host.transaction() as tx, tx.request(send) as response:
+    with host.transaction() as tx, tx.request(unchecked(send)) as response:
         assert (response.headers["content-length"], response.read()) == ("2", b"ab")
 
 
@@ -72,7 +73,7 @@ def test_an_upload_that_breaks_off_is_a_failure(cluster, host, client):
         return httpx.Response(502)
 
     with pytest.raises(Failure), host.transaction() as tx:
-        tx.request(send)
+        tx.request(unchecked(send))
 
 
 def test_a_temporary_file_has_no_limit(host, client):
@@ -91,7 +92,7 @@ def test_a_blocking_request_ends_at_its_deadline(cluster):
     given_up, waits = threading.Event(), []
     host = Host(cluster.socket(0), timeout=1)
     with host, pytest.raises(Timeout), host.transaction() as tx:
-        tx.request(lambda headers: waits.append(given_up.wait(20)))
+        tx.request(unchecked(lambda headers: waits.append(given_up.wait(20))))
     assert not waits
     given_up.set()
 
@@ -133,7 +134,7 @@ async def test_an_error_that_cancels_a_parallel_request_is_not_retried(cluster, 
         tries.append(tx.id)
         assert len(tries) == 1
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(tx.request(stall))
+            tasks.create_task(tx.request(unchecked(stall)))
             await sent.get()
             raise KeyError
 

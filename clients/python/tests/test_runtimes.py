@@ -288,9 +288,9 @@ def test_an_application_works_on_one_loop_after_another(cluster: Cluster, host: 
 
     @app.post("/")
     async def add(request: Request) -> None:
-        call = joined(request, door)
-        assert call
-        await call.call(1, "inventory", "add tea 1")
+        with joined(request, door) as call:
+            assert call
+            await call.call(1, "inventory", "add tea 1")
 
     for options in [{}, {"use_uvloop": True}]:
         client = TestClient(app, backend_options=options)

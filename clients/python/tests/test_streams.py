@@ -1,18 +1,17 @@
 """A request is complete before its token, and a response before its call ends."""
 
 import itertools
-import subprocess
-import sys
 from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
 
 import httpx
 import pytest
-from cluster import TESTS, Cluster
+from cluster import Cluster
 from helpers import once, once_async, storing
 
 import amalgam
 from amalgam import AsyncHost, Host, store
+from amalgam.http import unchecked
 
 
 def transfer(host: Host, url: str) -> httpx.Response:
@@ -31,7 +30,9 @@ def start(cluster: Cluster, app: str) -> str:
     return url
 
 
-@pytest.mark.parametrize("app", ["alone", "innermost", "wrapped"])
+@pytest.mark.parametrize(
+    "app", ["alone", "innermost", "wrapped", "outermost", "wrapped_around_others"]
+)
 def test_a_streamed_response_commits_all_of_its_work_or_none(
     cluster: Cluster, host: Host, app: str
 ) -> None:
@@ -52,20 +53,11 @@ def test_a_response_does_not_wait_for_the_end_of_a_background_task(
     assert books(host) == [1, 1]
 
 
-@pytest.mark.parametrize("app", ["outermost", "wrapped_around_others"])
-def test_an_application_with_middleware_inside_join_does_not_start(app: str) -> None:
-    argv = [sys.executable, "-m", "uvicorn", f"web_streams:{app}", "--port", "0"]
-    ended = subprocess.run(argv, cwd=TESTS, capture_output=True, text=True, timeout=60)
-    assert ended.returncode != 0
-    assert "`Join` must be the innermost middleware" in ended.stderr
-    assert "hiding_errors, BaseHTTPMiddleware" in ended.stderr
-
-
 def test_a_mounted_applications_middleware_cannot_hide_a_broken_body(
     cluster: Cluster, host: Host
 ) -> None:
     url = start(cluster, "mounting")
-    with pytest.raises(amalgam.Vetoed, match="innermost"):
+    with pytest.raises(amalgam.Vetoed, match="had raised ValueError"):
         transfer(host, f"{url}/mounted/raises")
     assert books(host) == [0, 0]
 
@@ -87,7 +79,7 @@ def test_a_streamed_request_is_complete_before_it_gets_its_token(
     with host.transaction() as tx:
         with pytest.raises(amalgam.Refused, match="limit"):
             tx.request(httpx.post, url, content=itertools.repeat(bytes(1 << 20)), trust_env=False)
-        assert tx.request(post, content=body()).text == "7"  # type: ignore[call-arg, arg-type]
+        assert tx.request(unchecked(post), content=body()).text == "7"  # type: ignore[call-arg, arg-type]
 
 
 @pytest.mark.anyio
@@ -101,7 +93,7 @@ async def test_an_async_stream_is_complete_before_it_gets_its_token(cluster: Clu
         return httpx.Response(502)
 
     async with AsyncHost(cluster.socket(0)) as host, host.transaction() as tx:
-        await tx.request(post, "url", body())
+        await tx.request(unchecked(post), "url", body())
 
 
 @pytest.mark.anyio

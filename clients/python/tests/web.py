@@ -18,10 +18,10 @@ desk.add_middleware(Join, door=desk_door)
 
 @desk.post("/")
 async def run(request: Request, status: int = 200, pause: float = 0) -> Response:
-    access = joined(request, desk_door)
-    if access is None:
-        return Response("no transaction")
-    reply = await bank(access, await request.body())
+    with joined(request, desk_door) as access:
+        if access is None:
+            return Response("no transaction")
+        reply = await bank(access, await request.body())
     await asyncio.sleep(pause)
     return Response(reply, status)
 
@@ -34,22 +34,22 @@ client = httpx.AsyncClient(trust_env=False)
 
 @relay.post("/")
 def call_from_a_thread(request: Request, sku: str) -> Response:
-    call = joined(request, relay_door)
-    assert call
-    return Response(amalgam.Caller(call).call(call.host, "inventory", f"add {sku} 1"))
+    with joined(request, relay_door) as call:
+        assert call
+        return Response(amalgam.Caller(call).call(call.host, "inventory", f"add {sku} 1"))
 
 
 @relay.post("/forward")
 async def forward(request: Request, url: str) -> Response:
-    call = joined(request, relay_door)
-    assert call
-    response = await call.request(client.post, url, content=await request.body())
-    return Response(response.content, response.status_code)
+    with joined(request, relay_door) as call:
+        assert call
+        response = await call.request(client.post, url, content=await request.body())
+        return Response(response.content, response.status_code)
 
 
 @relay.post("/mirror")
 async def forward_with_headers(request: Request, url: str) -> Response:
-    call = joined(request, relay_door)
-    assert call
-    response = await call.request(client.post, url, content=await request.body())
-    return Response(response.content, response.status_code, response.headers)
+    with joined(request, relay_door) as call:
+        assert call
+        response = await call.request(client.post, url, content=await request.body())
+        return Response(response.content, response.status_code, response.headers)

@@ -20,25 +20,29 @@ app.add_middleware(Join, door=door)
 
 
 @app.post("/stream")
-async def stream():
-    return StreamingResponse(iter(["a", "b"]))
+async def stream(request: Request):
+    with joined(request, door):
+        return StreamingResponse(iter(["a", "b"]))
 
 
 @app.post("/events", response_class=EventSourceResponse)
-async def events() -> AsyncIterable[str]:
-    yield "first"
-    await asyncio.sleep(0.02)
-    raise ValueError("halfway")
+async def events(request: Request) -> AsyncIterable[str]:
+    with joined(request, door):
+        yield "first"
+        await asyncio.sleep(0.02)
+        raise ValueError("halfway")
 
 
 @app.post("/upload")
 async def upload(request: Request):
-    return len(await request.body())
+    with joined(request, door):
+        return len(await request.body())
 
 
 @app.post("/other-door")
 async def by_the_other_door(request: Request):
-    return joined(request, other_door) is None
+    with joined(request, other_door) as call:
+        return call is None
 
 
 @app.post("/one-thread")
@@ -48,6 +52,6 @@ async def keep_one_thread():
 
 @app.post("/add")
 def add(request: Request, sku: str):
-    call = joined(request, door)
-    assert call
-    amalgam.Caller(call).call(1, "bank", f"add {sku} 1")
+    with joined(request, door) as call:
+        assert call
+        amalgam.Caller(call).call(1, "bank", f"add {sku} 1")

@@ -1,4 +1,4 @@
-"""An endpoint that debits and leaves the credit to its streamed body, among other middleware."""
+"""A streamed body that debits, and credits after its first piece, among other middleware."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -18,30 +18,29 @@ routes = APIRouter()
 
 @routes.post("/background")
 async def go_on_for_ever(request: Request, tasks: BackgroundTasks) -> str:
-    access = joined(request, door)
-    assert access
-    await bank(access, b"add debit 1; add credit 1")
-    tasks.add_task(asyncio.Event().wait)
-    return "done"
+    with joined(request, door) as access:
+        assert access
+        await bank(access, b"add debit 1; add credit 1")
+        tasks.add_task(asyncio.Event().wait)
+        return "done"
 
 
 @routes.post("/{how}")
 async def transfer(request: Request, how: str) -> Response:
-    access = joined(request, door)
-    assert access
-    await bank(access, b"add debit 1")
-
     async def body() -> AsyncIterator[str]:
-        if how != "empty":
-            yield "ok"
-        await asyncio.sleep(0.1)
-        if how == "raises":
-            raise ValueError("a bug")
-        if how == "rejects":
-            raise amalgam.Rejected("no such account")
-        while how == "endless":
-            yield "x" * 100
-        await bank(access, b"add credit 1")
+        with joined(request, door) as access:
+            assert access
+            await bank(access, b"add debit 1")
+            if how != "empty":
+                yield "ok"
+            await asyncio.sleep(0.1)
+            if how == "raises":
+                raise ValueError("a bug")
+            if how == "rejects":
+                raise amalgam.Rejected("no such account")
+            while how == "endless":
+                yield "x" * 100
+            await bank(access, b"add credit 1")
 
     headers = {"content-length": "2"} if how == "length" else {}
     return StreamingResponse(body(), 204 if how == "empty" else 200, headers)
@@ -81,6 +80,6 @@ alone = application("join")
 innermost = application("join", "pass", "hide")
 wrapped = Join(application(), door, stream_bytes_max=1000)
 outermost = application("pass", "hide", "join")
-wrapped_around_others = Join(application("pass", "hide"), door)
+wrapped_around_others = Join(application("pass", "hide"), door, stream_bytes_max=1000)
 mounting = application("join")
 mounting.mount("/mounted", application("pass", "hide"))

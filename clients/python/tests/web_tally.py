@@ -44,6 +44,6 @@ tally.add_middleware(Join, door=tally_door)
 
 @tally.post("/")
 async def count(request: Request) -> str:
-    visit = joined(request, tally_door)
-    assert visit
-    return await visit.server.handle(visit.call, await request.body())
+    with joined(request, tally_door) as visit:
+        assert visit
+        return await visit.server.handle(visit.call, await request.body())

@@ -4,7 +4,7 @@
 use std::{env, io, net, os::fd::AsFd};
 
 use amalgam::{Caller, Door, Error};
-use amalgam_tower::{Carry, JoinLayer, cause};
+use amalgam_tower::{Carry, JoinLayer, cause, joined};
 use axum::{
     Extension, Router,
     body::Body,
@@ -37,8 +37,12 @@ async fn main() -> Result<(), BoxError> {
     }
 }
 
-async fn handle(State(next): State<String>, mut txn: Extension<Caller>, body: String) -> Response {
-    pass_on(&mut txn, &next, body).await.unwrap_or_else(|error| {
+async fn handle(
+    State(next): State<String>,
+    Extension(txn): Extension<Caller>,
+    body: String,
+) -> Response {
+    joined(txn, async |mut txn| pass_on(&mut txn, &next, body).await).await.unwrap_or_else(|error| {
         let error = cause(&*error).unwrap_or_else(|| Error::veto(error));
         (StatusCode::CONFLICT, Extension(error)).into_response()
     })

@@ -134,6 +134,7 @@ impl Sql {
             return Err(self.veto("it ran SQL while votes were collected"));
         }
         self.ensure_not_sending()?;
+        self.ensure_in_block()?;
         Ok(self.part.run(&self.adapter, &self.caller, query, action).await?)
     }
 

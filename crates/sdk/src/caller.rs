@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Error, Result,
     flows::Handle,
+    block::Block,
     link::{Link, lock, unexpected},
     owner::Deadline,
     store::escape,
@@ -66,6 +67,7 @@ pub struct Caller {
 #[derive(Default)]
 struct Progress {
     is_over: bool,
+    block: Block,
     /// It, or a server that it has called, may have changed something.
     has_changed: bool,
     doom: Option<Abort>,
@@ -353,6 +355,7 @@ impl Caller {
 
     async fn permit_for(&self, may_change: bool) -> Result<Outstanding> {
         self.ensure_not_sending()?;
+        self.ensure_in_block()?;
         if may_change || self.outstanding.available_permits() == 0 {
             self.recall_abandoned();
         }
@@ -474,6 +477,12 @@ impl Caller {
 
     pub(crate) fn take_digest(&self) -> Option<Bytes> {
         lock(&self.progress).digest.take()
+    }
+
+    /// Returns the state before.
+    pub(crate) fn update_block(&self, change: impl FnOnce(Block) -> Block) -> Block {
+        let block = &mut lock(&self.progress).block;
+        std::mem::replace(block, change(*block))
     }
 
     pub(crate) fn finish(&self) {

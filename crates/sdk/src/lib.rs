@@ -21,6 +21,7 @@
 extern crate amalgam_planted;
 
 mod backoff;
+mod block;
 mod caller;
 mod error;
 mod flows;
@@ -40,6 +41,7 @@ pub use amalgam_wire::{
 pub use bytes::Bytes;
 
 pub use self::{
+    block::joined,
     caller::Caller,
     error::{Error, Result},
     owner::{DAEMON_WAIT_MAX, Host, Once, RETRIES_QUEUED_MAX, Transaction},

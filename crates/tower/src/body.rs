@@ -117,7 +117,7 @@ fn awaits_status(headers: &HeaderMap) -> bool {
     is_grpc && grpc_status(headers).is_none()
 }
 
-fn grpc_variant(headers: &HeaderMap) -> Option<&[u8]> {
+pub(crate) fn grpc_variant(headers: &HeaderMap) -> Option<&[u8]> {
     headers.get(CONTENT_TYPE)?.as_bytes().strip_prefix(b"application/grpc")
 }
 

@@ -6,14 +6,22 @@ use std::{
 };
 
 use amalgam::{Abort, Bytes, Caller, DIGEST_HEADER, Error, RECEIPT_HEADER, Reason, TOKEN_HEADER};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, poll_fn},
+};
 use http::{HeaderValue, Request, Response, StatusCode, header::CACHE_CONTROL};
 use http_body::Body;
 use tower::{BoxError, Service};
 
-use crate::{CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_status};
+use crate::{
+    CarriedBody, RequestBody, STREAM_BYTES_MAX, WholeBody, body::grpc_status, hello::Hello,
+};
 
 /// A client whose requests are calls of one transaction. It is cheap to make one for each.
+///
+/// Before each request it asks the callee whether it joins transactions. If not, nothing more is sent,
+/// and the transaction is vetoed.
 ///
 /// A request's body is read to its end before the request gets its token, so a stream cannot wait
 /// for the response. A handler's response is read to its end too, before it is passed on.
@@ -26,13 +34,20 @@ pub struct Carry<S, T = Caller> {
     client: S,
     txn: T,
     stream_bytes_max: usize,
+    is_checked: bool,
 }
 
 impl<S, T: AsMut<Caller>> Carry<S, T> {
     /// Pass `&mut txn`. For a client that is cloned or kept, pass a flow of its own or [a shared one](Caller::shared).
     /// Retries belong outside of this, where each gets a token of its own.
     pub fn new(client: S, txn: T) -> Self {
-        Self { client, txn, stream_bytes_max: STREAM_BYTES_MAX }
+        Self { client, txn, stream_bytes_max: STREAM_BYTES_MAX, is_checked: true }
+    }
+
+    /// Skips the handshake, which saves a round trip. You vouch that the callee joins: if it does not, the
+    /// transaction cannot undo its work, and may repeat it. See journal/joined-blocks.md.
+    pub fn unchecked(self) -> Self {
+        Self { is_checked: false, ..self }
     }
 
     /// Changes the limit on a streamed body. A longer request is refused, and a longer response vetoes.
@@ -63,13 +78,27 @@ where
         let spare = self.client.clone();
         let mut client = std::mem::replace(&mut self.client, spare);
         let (mut txn, stream_bytes_max) = (self.txn.as_mut().shared(), self.stream_bytes_max);
+        let is_checked = self.is_checked;
         let send = move |token: String, mut request: Request<B>, txn: Caller| async move {
-            let mut token = HeaderValue::try_from(token)?;
-            token.set_sensitive(true);
-            request.headers_mut().insert(TOKEN_HEADER, token.clone());
             request
                 .headers_mut()
                 .append(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-store"));
+            if is_checked {
+                let (hello, question) = Hello::before(&request)?;
+                let answer = client.call(question).await.map_err(Into::into)?;
+                match hello.is_agreed_by(&answer) {
+                    Ok(true) => drop(answer),
+                    Ok(false) => return Ok(answer.map(CarriedBody::pass)),
+                    Err(abort) => {
+                        txn.doom(abort.clone());
+                        return Err(Error::from(abort).into());
+                    }
+                }
+                poll_fn(|context| client.poll_ready(context)).await.map_err(Into::into)?;
+            }
+            let mut token = HeaderValue::try_from(token)?;
+            token.set_sensitive(true);
+            request.headers_mut().insert(TOKEN_HEADER, token.clone());
             let response = client.call(request).await.map_err(Into::into)?;
             if response.headers().get(RECEIPT_HEADER) != Some(&token) {
                 return Ok(response.map(CarriedBody::pass));

@@ -19,6 +19,7 @@ use crate::{
     STREAM_BYTES_MAX, WholeBody,
     body::{final_grpc_status, grpc_status},
     cause,
+    hello::Hello,
 };
 
 /// Unknown, deadline exceeded, aborted, internal, unavailable and data loss: the codes that say
@@ -26,7 +27,10 @@ use crate::{
 const GRPC_FAILURES: [&str; 6] = ["2", "4", "10", "13", "14", "15"];
 
 /// Runs each request that has a token behind a [`Door`], with the door's `T` among its extensions.
-/// A request without one passes untouched.
+/// A request without one passes untouched. It also answers the handshake of [`crate::Carry`].
+///
+/// That `T` works only inside [`crate::joined`]. A response of success vetoes the transaction unless that
+/// block has returned `Ok`, so no layer inside this one can make half of the work commit.
 ///
 /// The handler's call ends with the last byte of its response, and none of that is sent earlier. So
 /// a streamed body works inside the transaction.
@@ -94,6 +98,9 @@ where
     }
 
     fn call(&mut self, mut request: Request<B>) -> Self::Future {
+        if let Some(answer) = Hello::answer(&request) {
+            return Box::pin(async { Ok(answer.map(Either::Right)) });
+        }
         let Some(token) = request.headers_mut().remove(TOKEN_HEADER) else {
             // Its handler would not find this door's part, and might commit by itself.
             if request.extensions().get::<HasJoined>().is_some() {
@@ -113,6 +120,7 @@ where
         let handle = move |txn: T| async move {
             _ = start.send(());
             let caller = txn.as_ref().clone();
+            caller.require_block();
             watch(request.body_mut(), caller.clone());
             request.extensions_mut().insert(txn);
             request.extensions_mut().insert(HasJoined);
@@ -126,6 +134,9 @@ where
             let response = AssertUnwindSafe(response).catch_unwind().await;
             let response = response.unwrap_or_else(|_| Err(Error::veto("a handler panicked")))?;
             let verdict = judge(&response);
+            if verdict.is_ok() {
+                caller.ensure_block_succeeded()?;
+            }
             _ = respond.send(with_digest(response, &caller));
             verdict
         };

@@ -60,6 +60,12 @@ impl WholeBody {
     }
 }
 
+impl From<Bytes> for WholeBody {
+    fn from(data: Bytes) -> Self {
+        Self { data, trailers: None }
+    }
+}
+
 impl Body for WholeBody {
     type Data = Bytes;
     type Error = Infallible;

@@ -58,7 +58,8 @@ async def app(scope, receive, send):
         request += part.get("body", b"")
     reply, status = "", 204
     if scope["path"] != "/plain":
-        reply, status = await handle(joined(scope, door), request), 500 if b"answers 500" in request else 200
+        with joined(scope, door) as cells:
+            reply, status = await handle(cells, request), 500 if b"answers 500" in request else 200
     await send({"type": "http.response.start", "status": status, "headers": []})
     await send({"type": "http.response.body", "body": reply.encode()})
 

@@ -28,8 +28,10 @@ def straggle(request, after):
     task.add_done_callback(stragglers.discard)
 
 
-async def post(path, body, mishap, headers):
+async def post(path, body, mishap, headers, method="POST"):
     """A request that takes effect twice, or behind its caller's back, shows in the cells."""
+    if method == "OPTIONS":
+        return await client(path).options("http://cells/", headers=headers)
 
     def request(headers=headers):
         return client(path).post("http://cells/", content=body, headers=headers)

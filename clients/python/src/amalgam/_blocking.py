@@ -16,12 +16,13 @@ from ._bodies import complete
 from ._bridge import Bridge, background
 from ._callbacks import finished, hide_first_parameter, require_plain
 from ._caller import AsyncCaller
+from ._exchange import Exchange
 from ._id import TxnId
 from ._link import Path
 from ._once import Once, OnceOptions
 from ._owner import AsyncHost, Opening, Retries
-from ._responses import Received, receive
-from ._token import Response, Token, with_token
+from ._responses import Received
+from ._token import Response, Token
 from ._transaction import AsyncTransaction
 from ._wire import local_pb2 as local
 from ._workers import spare_worker
@@ -64,11 +65,10 @@ class Caller:
 
     def request(self, send: Callable[P, R], /, *args: P.args, **kwargs: P.kwargs) -> R:
         """See `AsyncCaller.request`. `send` runs in a thread, so that an abort ends the wait."""
-        positional, named = complete(args, kwargs)
+        run = Exchange(send, *complete(args, kwargs), self._caller._doom).run
 
         def exchange(token: Token) -> Received:
-            sending = functools.partial(send, *positional, **with_token(named, token.text))
-            return self._until_abort(token, lambda: receive(sending))
+            return self._until_abort(token, lambda: run(token.text))
 
         return cast(
             R, self._carry(exchange, Received.receipt, Received.digest).unwrap(self._caller._doom)

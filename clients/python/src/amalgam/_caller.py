@@ -21,12 +21,13 @@ from ._errors import (
     abort_from_wire,
     is_transient,
 )
+from ._exchange import Exchange
 from ._id import TxnId, id_to_wire
 from ._lineage import OneByOne
 from ._link import Link, answer, as_bytes, within_limit
-from ._responses import Received, receive_async
+from ._responses import Received
 from ._runtime import ensure_own, running_loop
-from ._token import Response, Token, new_secret, with_token
+from ._token import Response, Token, new_secret
 from ._unawaited import Operations, must_finish, must_start
 from ._wire import local_pb2 as local
 
@@ -191,17 +192,15 @@ class AsyncCaller:
     ) -> R:
         """Makes an HTTP request a call: `await tx.request(client.post, url, json=order)`.
 
-        `send` is a method of any client that takes `headers`, as httpx and aiohttp do. See `carry`.
+        `send` is a method of a client such as httpx or aiohttp, or a function that takes `method`
+        and `headers`. It first asks with `OPTIONS` whether the callee joins. See also `carry`.
         A response that is not the handler's aborts the transaction, unless it is an error.
         A streamed body is read to its end first, up to 16 MiB, and so is the response's.
         """
         async with self._in_time():
             positional, named = await complete_async(args, kwargs)
-        received = await self.carry(
-            lambda it: receive_async(lambda: send(*positional, **with_token(named, it))),
-            Received.receipt,
-            Received.digest,
-        )
+        exchange = Exchange(send, positional, named, self._doom)
+        received = await self.carry(exchange.run_async, Received.receipt, Received.digest)
         return cast(R, received.unwrap(self._doom))
 
     @must_finish

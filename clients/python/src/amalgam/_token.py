@@ -15,9 +15,10 @@ T = TypeVar("T")
 TOKEN_HEADER = "amalgam-token"
 RECEIPT_HEADER = "amalgam-receipt"
 DIGEST_HEADER = "amalgam-digest"
+#: Begins the nonce that takes the place of a token in a handshake.
+HELLO_PREFIX = "hello-"
 #: A secret that begins so tells the token's bearer that its issuer compares no digest.
 _NO_DIGEST = b"\xc0\xf1"
-_OURS = (TOKEN_HEADER, "cache-control")
 
 
 class Response(Protocol):
@@ -33,13 +34,15 @@ def expects_digest(token: str) -> bool:
     return not token.rpartition("-")[2].lower().startswith(_NO_DIGEST.hex())
 
 
-def with_token(arguments: dict[str, Any], token: str) -> dict[str, Any]:
+def with_token(
+    arguments: dict[str, Any], token: str, without: tuple[str, ...] = ()
+) -> dict[str, Any]:
     """An HTTP client's keyword arguments, with the token and a word to any cache on the way."""
     given = arguments.get("headers") or {}
     ours = {TOKEN_HEADER: token, "cache-control": "no-cache, no-store"}
     # A name may come several times, in pairs or in a mapping such as aiohttp's.
     pairs = given.items() if hasattr(given, "items") else given
-    headers = [*(it for it in pairs if not _is_ours(it[0])), *ours.items()]
+    headers = [*(it for it in pairs if _lower(it[0]) not in (*ours, *without)), *ours.items()]
     by_name = dict(headers)
     return {
         **arguments,
@@ -47,8 +50,8 @@ def with_token(arguments: dict[str, Any], token: str) -> dict[str, Any]:
     }
 
 
-def _is_ours(name: str | bytes) -> bool:
-    return (name.decode("latin-1") if isinstance(name, bytes) else name).lower() in _OURS
+def _lower(name: str | bytes) -> str:
+    return (name.decode("latin-1") if isinstance(name, bytes) else name).lower()
 
 
 def _like(given: Any, pairs: list[Any]) -> Any:

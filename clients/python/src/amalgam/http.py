@@ -6,21 +6,21 @@ The caller's end is `tx.request`. The headers are those of Rust's `amalgam-tower
 import asyncio
 import contextvars
 import logging
-import sys
 from collections.abc import Awaitable, Callable, Mapping, MutableMapping
-from contextlib import suppress
+from contextlib import AbstractContextManager
 from functools import partial
-from typing import Any, TypeGuard, TypeVar
+from typing import Any, TypeVar
 
+from ._block import Block
 from ._bodies import STREAM_BYTES_MAX, Held
 from ._errors import Aborted, Error, Failure, Refused, Rejected, Vetoed, describe, leaves
-from ._innermost import Senders, is_known, misplacement, misplacement_of_sender
+from ._exchange import unchecked
 from ._runtime import running_loop
-from ._token import DIGEST_HEADER, RECEIPT_HEADER, TOKEN_HEADER
+from ._token import DIGEST_HEADER, HELLO_PREFIX, RECEIPT_HEADER, TOKEN_HEADER
 from .server import Call, Door
 from .server._offspring import handler
 
-__all__ = ["DIGEST_HEADER", "RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined"]
+__all__ = ["DIGEST_HEADER", "RECEIPT_HEADER", "TOKEN_HEADER", "Join", "joined", "unchecked"]
 
 T = TypeVar("T")
 _Message = MutableMapping[str, Any]
@@ -30,21 +30,23 @@ _App = Callable[[_Message, _Receive, _Send], Awaitable[None]]
 
 _SCOPE_KEY = "amalgam"
 _REOPENING_PAUSE_S = 0.5
-_ERROR_TURNS = 16
-#: How long an application that may have middleware inside has to fail, after it has ended a body.
-_ERROR_WAIT_S = 1.0
 #: Its file would be closed by the time that the response is sent.
 _ZERO_COPY = "http.response.zerocopysend"
 _NO_RESPONSE = "a handler gave no response"
 
 
-def joined(request: Mapping[str, Any], door: Door[T]) -> T | None:
-    """What `door` gives a request that has a token. Takes a scope, or Starlette's `Request`."""
-    doors: dict[Door[T], T] = request.get(_SCOPE_KEY, {})
-    if doors and door not in doors:
+def joined(request: Mapping[str, Any], door: Door[T]) -> AbstractContextManager[T | None]:
+    """The block for all of a request's work: `with joined(request, door) as access:`.
+
+    It gives what `door` gives, or `None` if the request has no token. The request can succeed only
+    if the block ends without an exception, whatever its response says. A second block vetoes the
+    transaction, and so does work after this one. Takes a scope, or Starlette's `Request`.
+    """
+    blocks: dict[Door[T], Block[T]] = request.get(_SCOPE_KEY, {})
+    if blocks and door not in blocks:
         # `None` would say that there is no transaction, and the endpoint might commit by itself.
         raise Refused("this request has joined by another door: use one `Join`, and `call` others")
-    return doors.get(door)
+    return blocks.get(door, Block())
 
 
 class Join:
@@ -53,9 +55,10 @@ class Join:
     The call ends with the last byte of the response, and none of that is sent earlier. So a
     streamed body works inside the transaction, and one over `stream_bytes_max` aborts it.
 
-    A status of 4xx or a `Rejected` rejects the call, and 5xx or any other exception aborts the
-    transaction. A token that is no good gets 403, and one that cannot be checked 503, and the
-    application sees neither. The application fails to start if other middleware is inside this.
+    A status below 400 vetoes the transaction unless the `joined` block has ended well. A status of
+    4xx or a `Rejected` rejects the call, and 5xx or any other exception aborts the transaction.
+    A token that is no good gets 403, and one that cannot be checked 503. The application sees
+    neither, nor the handshake before a request.
     """
 
     def __init__(
@@ -83,6 +86,10 @@ class Join:
                 return await self._app(scope, receive, send)
             finally:
                 handler.reset(inherited)
+        if token.startswith(HELLO_PREFIX.encode()):
+            headers = [(RECEIPT_HEADER.encode(), token), (b"cache-control", b"no-store")]
+            await send({"type": "http.response.start", "status": 204, "headers": headers})
+            return await send({"type": "http.response.body", "body": b""})
         scope["headers"] = [header for header in scope["headers"] if header[0] != name]
         if _ZERO_COPY in (extensions := scope.get("extensions") or {}):
             scope["extensions"] = {it: extensions[it] for it in extensions if it != _ZERO_COPY}
@@ -91,8 +98,6 @@ class Join:
 
     async def _start(self, scope: _Message, receive: _Receive, send: _Send) -> None:
         try:
-            if why := misplacement(type(self), scope.get("app"), self._app):
-                raise RuntimeError(why)
             self._serving = running_loop().create_task(_keep_open(self._door))
         except RuntimeError as error:
             # A server takes a mere exception to mean that the application has no start-up.
@@ -123,15 +128,7 @@ class _Visit:
         #: Known once the response is complete.
         self._status: asyncio.Future[int] = asyncio.Future()
         self._has_replied = asyncio.Event()
-        #: Completes the response in the application's place, so that this can go on and fail.
-        self._sender: asyncio.Task[None] | None = None
-        self._has_returned = asyncio.Event()
-        #: The exception that was being handled when the response began.
-        self._handled: BaseException | None = None
-        #: For a response whose error was swallowed. One that is raised after all says more.
-        self._failure: Vetoed | None = None
-        self._senders: Senders | None = None
-        self._is_streamed = self._is_client_gone = False
+        self._is_client_gone = False
 
     async def run(self, door: Door[Any]) -> None:
         try:
@@ -145,24 +142,18 @@ class _Visit:
             else:
                 await self._answer_in_its_place()
         finally:
-            self._senders = None
             self._status.cancel()
-            for task in filter(None, (self._task, self._sender)):
-                task.cancel()
+            if self._task:
+                self._task.cancel()
 
     async def _work(self, door: Door[Any], call: Call, given: object) -> None:
+        block = Block(call, given)
+
         async def run_app() -> None:
-            try:
-                await self._app(self._scope, self._listen, partial(self._hold, call))
-                self._has_returned.set()
-            finally:
-                if self._sender and (self._has_returned.is_set() or self._status.done()):
-                    await self._sender
-                elif self._sender:
-                    self._sender.cancel()
+            await self._app(self._scope, self._listen, partial(self._hold, call, block))
 
         if not self._status.cancelled():
-            self._scope[_SCOPE_KEY] = {door: given}
+            self._scope[_SCOPE_KEY] = {door: block}
             self._context.run(handler.set, handler.get())
             self._task = asyncio.create_task(run_app(), context=self._context)
             either: list[asyncio.Future[Any]] = [self._task, self._status]
@@ -193,9 +184,9 @@ class _Visit:
         self._is_client_gone |= message["type"] == "http.disconnect"
         return message
 
-    async def _hold(self, call: Call, message: _Message) -> None:
+    async def _hold(self, call: Call, block: Block[Any], message: _Message) -> None:
         """The application's `send`. The last message waits until the call has ended."""
-        if self._status.done() or self._sender:
+        if self._status.done():
             raise Refused("the response is over")
         try:
             is_last = self._add(message)
@@ -204,40 +195,8 @@ class _Visit:
             raise call._doom(Vetoed(str(refusal))) from None
         if not is_last or not (head := self._head):
             return
-        # Middleware may end a body cleanly although the endpoint has failed halfway.
-        error = sys.exception()
-        if head["status"] < 400 and _is_failure(error) and error is not self._handled:
-            abort = next((it for it in leaves(error) if isinstance(it, Aborted)), None)
-            raise call._doom(abort or Vetoed(f"a response was completed after {error!r}"))
-        if head["status"] < 400 and self._senders and (name := self._senders.failed()):
-            self._failure = Vetoed(f"a response was completed after `{name}` had failed")
-        if is_known(self._scope.get("app"), self._app) or self._is_plainly_whole(head):
-            return await self._complete(call, head)
-        self._sender = asyncio.create_task(self._complete_after_return(call, head))
-
-    def _is_plainly_whole(self, head: _Message) -> bool:
-        length = len(self._tail[0].get("body", b""))
-        headers = [(name.lower(), value) for name, value in head.get("headers", ())]
-        return (length and not self._is_streamed) or (b"content-length", b"%d" % length) in headers
-
-    async def _complete_after_return(self, call: Call, head: _Message) -> None:
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._has_returned.wait(), _ERROR_WAIT_S)
-        try:
-            await self._complete(call, head)
-        except Vetoed:
-            if self._has_returned.is_set():
-                raise
-            self._status.cancel()
-
-    async def _complete(self, call: Call, head: _Message) -> None:
-        # If another task has fed the stream and failed, its error takes some turns to get here.
-        for _ in range(_ERROR_TURNS if self._is_streamed else 0):
-            await asyncio.sleep(0)
-        if self._status.done():
-            raise Refused("the response is over")
-        if self._failure:
-            raise call._doom(self._failure)
+        if head["status"] < 400:
+            block.ensure_success()
         # A gateway may pass on the headers of another response, with that one's receipt.
         others = [it for it in head.get("headers", ()) if it[0].lower() not in self._ours]
         others += self._missing_length(head)
@@ -265,15 +224,13 @@ class _Visit:
         """Returns whether the response is complete."""
         match message["type"]:
             case "http.response.start":
-                if why := misplacement_of_sender() or (self._head and "a response began twice"):
-                    raise Refused(why)
-                self._head, self._handled = message, sys.exception()
-                self._senders = Senders()
+                if self._head:
+                    raise Refused("a response began twice")
+                self._head = message
                 return False
             case "http.response.body":
                 self._body.add(message.get("body", b""))
                 if message.get("more_body"):
-                    self._is_streamed = True
                     return False
                 self._tail.append({**message, "body": bytes(self._body)})
             case "http.response.pathsend":
@@ -309,10 +266,6 @@ class _Visit:
         headers = [(b"content-type", b"text/plain; charset=utf-8"), *headers]
         await self._send({"type": "http.response.start", "status": status, "headers": headers})
         await self._send({"type": "http.response.body", "body": describe(why).encode()})
-
-
-def _is_failure(error: BaseException | None) -> TypeGuard[BaseException]:
-    return error is not None and not isinstance(error, StopIteration | StopAsyncIteration)
 
 
 async def _keep_open(door: Door[Any]) -> None:

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use amalgam::{Bytes, Caller, Error, Reason, Result, server::Visit};
 use amalgam_postgres::{Door, Postgres, Sql, serve_with};
-use amalgam_tower::{Carry, JoinLayer, cause};
+use amalgam_tower::{Carry, JoinLayer, cause, joined};
 use axum::{
     Extension, Router,
     body::{Body, to_bytes},
@@ -41,7 +41,7 @@ async fn serve_route(fleet: &mut Fleet, route: MethodRouter) -> (Door, String) {
 }
 
 async fn handle(Extension(visit): Extension<Visit<Postgres>>, lines: Bytes) -> Response {
-    match obey(Sql::from(visit), lines).await {
+    match joined(visit, |visit| obey(Sql::from(visit), lines)).await {
         Ok(reply) => reply.into_response(),
         Err(error) => (StatusCode::CONFLICT, Extension(error)).into_response(),
     }
@@ -116,7 +116,7 @@ async fn work_after_the_response_does_not_commit_in_part() {
     let mut fleet = Fleet::start(2).await;
     fleet.bypass(1).await.batch_execute("UPDATE cells SET n = 100 WHERE id = 0").await.unwrap();
     let transfer = async |Extension(visit): Extension<Visit<Postgres>>| {
-        let mut txn = Sql::from(visit);
+        let mut txn = joined(visit, async |it| Ok::<_, Error>(Sql::from(it))).await.unwrap();
         tokio::spawn(async move {
             sleep(Duration::from_millis(100)).await;
             txn.execute("UPDATE cells SET n = n - 5 WHERE id = 0", &[]).await?;
@@ -193,7 +193,7 @@ async fn a_request_that_drops_a_statement_aborts_at_once() {
 async fn a_full_queue_for_a_name_is_overload_whatever_the_handler_answers() {
     let mut fleet = Fleet::start(2).await;
     let lock = async |Extension(visit): Extension<Visit<Postgres>>| {
-        let locked = Sql::from(visit).lock("hot").await;
+        let locked = joined(visit, async |visit| Sql::from(visit).lock("hot").await).await;
         locked.map_err(|_| (StatusCode::OK, [("grpc-status", "10")])).into_response()
     };
     let (_, url) = serve_route(&mut fleet, routing::post(lock)).await;

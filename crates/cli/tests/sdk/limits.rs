@@ -14,7 +14,7 @@ use amalgam::{
     store::{self, Access, Durability},
 };
 use amalgam_lab::faults::Fault;
-use amalgam_tower::{Carry, JoinLayer};
+use amalgam_tower::{Carry, JoinLayer, joined};
 use axum::http::{Request, Response, StatusCode};
 use tokio::sync::Notify;
 use tower::{BoxError, Layer, ServiceExt, service_fn};
@@ -96,10 +96,14 @@ async fn a_good_token_that_finds_no_room_gets_503_and_not_403() {
     tokio::spawn(async move { behind.serve(socket).await });
     eventually(async || door.is_open()).await;
     let service = service_fn(async |request: Request<String>| {
-        if request.body() == "hang" {
-            request.extensions().get::<Caller>().unwrap().shared().call(0, "hung", "").await?;
-        }
-        Ok::<_, BoxError>(Response::new(String::new()))
+        let txn = request.extensions().get::<Caller>().unwrap().clone();
+        joined(txn, async |mut txn| {
+            if request.body() == "hang" {
+                txn.call(0, "hung", "").await?;
+            }
+            Ok::<_, BoxError>(Response::new(String::new()))
+        })
+        .await
     });
     let service = JoinLayer::new(&door).layer(service);
     let arrived = add_hung_store(&fleet).await;

@@ -184,6 +184,7 @@ impl Waits {
         if caller.is_late() {
             return Err(Error::veto("it asked for a lock while votes were collected"));
         }
+        caller.ensure_in_block()?;
         self.change(|Tables { locks, requests, .. }| {
             if caller.is_over() {
                 return Err(call_is_over());

@@ -252,6 +252,7 @@ impl Flow {
     /// Takes `step` again after each wait, until it is done.
     async fn run<T>(&self, mut step: impl FnMut(&mut Attempt) -> Result<T, Stop>) -> Result<T> {
         let Handler { caller, call, shared } = &*self.handler;
+        caller.ensure_in_block()?;
         loop {
             let (number, cleared) = {
                 // Asked under the mutex, so that no write can follow the redo that goes with the reply.

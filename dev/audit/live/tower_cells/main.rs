@@ -10,7 +10,7 @@ use amalgam::{
     Bytes, Door, Error, Result,
     store::{Access, Durability},
 };
-use amalgam_tower::JoinLayer;
+use amalgam_tower::{JoinLayer, joined};
 use axum::{Extension, Router, http::StatusCode, response::IntoResponse, routing};
 use serde_json::{Value, json};
 use tokio::net::UnixListener;
@@ -93,9 +93,12 @@ async fn serve_http(
     let post = move |Extension(cells), request: Bytes| async move {
         let fails = String::from_utf8_lossy(&request).contains("answers 500");
         let status = if fails { StatusCode::INTERNAL_SERVER_ERROR } else { StatusCode::OK };
-        handle(world, cells, request).await.map(|reply| (status, reply)).map_err(|error| {
-            (StatusCode::CONFLICT, Extension(error.clone()), error.to_string()).into_response()
-        })
+        joined(cells, |cells| handle(world, cells, request))
+            .await
+            .map(|reply| (status, reply))
+            .map_err(|error| {
+                (StatusCode::CONFLICT, Extension(error.clone()), error.to_string()).into_response()
+            })
     };
     let app = Router::new()
         .route("/", routing::post(post))
@@ -112,7 +115,7 @@ async fn serve_grpc(
     let method = service_fn(move |request: Request<Vec<u8>>| async move {
         let cells = request.extensions().get::<Access>().cloned();
         let cells = cells.ok_or_else(|| Status::failed_precondition("it needs a transaction"))?;
-        let reply = handle(world, cells, request.into_inner().into()).await;
+        let reply = joined(cells, |cells| handle(world, cells, request.into_inner().into())).await;
         reply.map(|reply| Response::new(reply.to_vec())).map_err(|e| Status::aborted(e.to_string()))
     });
     let service = service_fn(move |request: axum::http::Request<Body>| async move {

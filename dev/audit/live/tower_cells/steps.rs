@@ -101,12 +101,13 @@ impl Steps<'_> {
     }
 }
 
-/// A network that misbehaves.
+/// A network that misbehaves, once the handshake is over.
 async fn send(
     channel: Channel,
     request: http::Request<Body>,
     mishap: Option<String>,
 ) -> Result<http::Response<Body>, BoxError> {
+    let mishap = mishap.filter(|_| !request.uri().path().ends_with("/AmalgamHello"));
     let response = tokio::spawn(channel.oneshot(request));
     match mishap.as_deref() {
         Some("delayed") => Err("the caller gave up".into()),

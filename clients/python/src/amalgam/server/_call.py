@@ -7,6 +7,7 @@ import time
 from typing import Any
 
 from .._caller import AsyncCaller
+from .._errors import Vetoed
 from .._id import TxnId
 from .._lineage import OneByOne
 from .._link import Link
@@ -45,6 +46,13 @@ class Call(AsyncCaller):
         #: For a voter: the server was called after it was asked, so the daemon ignores this vote.
         self._is_overtaken = False
         self._digest: bytes | None = None
+        #: For a request over HTTP whose `joined` block has ended: the veto for any further work.
+        self._after_block: Vetoed | None = None
+
+    def _ensure_open(self) -> None:
+        super()._ensure_open()
+        if self._after_block:
+            raise self._doom(self._after_block)
 
     def digest_response(self, response: bytes) -> str:
         """For work behind a door, once its response is complete, be that a rejection.

@@ -7,7 +7,7 @@ use amalgam::{
     Caller, Door, Error, Reason, Result,
     store::{Access, Durability},
 };
-use amalgam_tower::{Carry, JoinLayer};
+use amalgam_tower::{Carry, JoinLayer, joined};
 use axum::http;
 use tokio::net::TcpListener;
 use tonic::{
@@ -34,14 +34,18 @@ pub async fn serve_tills(socket: PathBuf, listener: TcpListener) -> Result<(), B
     }
 }
 
-async fn ring_up(request: Request<u64>) -> Result<Response<u64>, Status> {
-    let txn = request.extensions().get::<Access>().cloned();
-    let mut txn = txn.ok_or_else(|| Status::failed_precondition("it needs a transaction"))?;
+async fn ring_up(mut request: Request<u64>) -> Result<Response<u64>, Status> {
+    let txn = request.extensions_mut().remove::<Access>();
+    let txn = txn.ok_or_else(|| Status::failed_precondition("it needs a transaction"))?;
     let aborted = |error: Error| Status::aborted(error.to_string());
-    let total = number(txn.get_for_update("till").await.map_err(aborted)?);
-    let total = total.checked_add(*request.get_ref()).ok_or(Status::out_of_range("it is full"))?;
-    txn.put("till", total.to_le_bytes()).await.map_err(aborted)?;
-    Ok(Response::new(total))
+    let amount = request.into_inner();
+    joined(txn, async |mut txn| {
+        let total = number(txn.get_for_update("till").await.map_err(aborted)?);
+        let total = total.checked_add(amount).ok_or(Status::out_of_range("it is full"))?;
+        txn.put("till", total.to_le_bytes()).await.map_err(aborted)?;
+        Ok(Response::new(total))
+    })
+    .await
 }
 
 pub async fn pay(channel: &Channel, txn: &mut Caller, amount: u64) -> Result<u64> {

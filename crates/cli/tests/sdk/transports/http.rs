@@ -31,7 +31,7 @@ pub async fn send(url: &str, token: &str) -> Result<Response<Body>, BoxError> {
     Ok(client().request(request).await?.map(Body::new))
 }
 
-/// Makes a request whose way to the server is up to `proxy`, which is given the token.
+/// Makes a request whose way to the server, after the handshake, is up to `proxy`, which is given the token.
 pub async fn through<F>(
     txn: &Caller,
     proxy: impl Fn(String) -> F + Clone + Send + 'static,
@@ -43,6 +43,7 @@ where
         |request: Request<Body>| request.headers()[TOKEN_HEADER].to_str().unwrap().to_owned();
     let proxy = service_fn(move |request| proxy(token(request)));
     Ok(Carry::new(proxy, txn.shared())
+        .unchecked()
         .oneshot(Request::new(Body::empty()))
         .await
         .map_err(failure)?

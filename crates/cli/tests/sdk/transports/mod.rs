@@ -1,7 +1,9 @@
 //! Transactions over HTTP and gRPC, with real axum, hyper and tonic.
 
+mod blocks;
 mod framing;
 mod grpc;
+mod handshake;
 mod http;
 mod responses;
 mod storm;

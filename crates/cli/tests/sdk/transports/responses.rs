@@ -104,7 +104,7 @@ async fn deposit(
         }
     });
     Ok(Body::new(
-        Carry::new(proxy, txn.shared()).oneshot(Request::new(Body::empty())).await?.into_body(),
+        Carry::new(proxy, txn.shared()).unchecked().oneshot(Request::new(Body::empty())).await?.into_body(),
     ))
 }
 
@@ -235,7 +235,7 @@ async fn a_response_with_the_receipt_for_another_request_aborts() {
     // A deposit of nothing reads the balance.
     let read = async |txn: &Caller| {
         let request = Request::post(url).body(Body::from("0")).unwrap();
-        Carry::new(cache.clone(), txn.shared()).oneshot(request).await.map_err(failure)
+        Carry::new(cache.clone(), txn.shared()).unchecked().oneshot(request).await.map_err(failure)
     };
     let txn = fleet.hosts[0].begin().await.unwrap();
     let first = read(&txn).await.unwrap();

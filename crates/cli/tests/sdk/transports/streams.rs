@@ -6,7 +6,7 @@ use amalgam::{
     Bytes, Caller, Door, Error, Reason, Result,
     store::{self, Access, Durability},
 };
-use amalgam_tower::{Carry, JoinLayer};
+use amalgam_tower::{Carry, JoinLayer, joined};
 use axum::{
     Extension, Router,
     body::{Body, to_bytes},
@@ -25,14 +25,17 @@ use super::{
 };
 use crate::fleet::Fleet;
 
-/// Debits, and leaves the credit to the body of its response.
-async fn transfer(Extension(mut txn): Extension<Access>, Path(how): Path<String>) -> Body {
-    txn.put("debit", 1u64.to_le_bytes()).await.unwrap();
+/// Debits, and leaves the credit until a part of its response has gone.
+async fn transfer(Extension(txn): Extension<Access>, Path(how): Path<String>) -> Body {
     if how == "grpc-error" {
+        joined(txn, async |mut txn| txn.put("debit", 1u64.to_le_bytes()).await).await.unwrap();
         let trailers = HeaderMap::from_iter([("grpc-status".parse().unwrap(), 13.into())]);
         return Body::new(Body::empty().with_trailers(async { Some(Ok(trailers)) }));
     }
-    let rest = async move {
+    let (say, said) = futures::channel::mpsc::unbounded();
+    let work = joined(txn, async move |mut txn| {
+        txn.put("debit", 1u64.to_le_bytes()).await?;
+        say.unbounded_send(Ok("do".to_owned())).unwrap();
         sleep(Duration::from_millis(200)).await;
         match how.as_str() {
             "fails" => Err::<_, BoxError>("a bug".into()),
@@ -41,8 +44,8 @@ async fn transfer(Extension(mut txn): Extension<Access>, Path(how): Path<String>
             "too-long" => Ok("x".repeat(100)),
             _ => Ok(txn.put("credit", 1u64.to_le_bytes()).await.map(|()| "ne".to_owned())?),
         }
-    };
-    Body::from_stream(stream::iter([Ok("do".to_owned())]).chain(stream::once(rest)))
+    });
+    Body::from_stream(stream::select(said, stream::once(work)))
 }
 
 pub async fn transfers(fleet: &Fleet) -> Site {
@@ -93,8 +96,11 @@ async fn a_streamed_request_is_complete_before_it_gets_its_token() {
         async move { caller.call(1, "accounts", "acme").await.inspect(|_| tell.notify_one()) };
     let body = Body::from_stream(stream::iter([Ok("1".into())]).chain(stream::once(rest)));
     let watched = service_fn(move |request: Request<Body>| {
-        let was_read = futures::FutureExt::now_or_never(is_read.notified());
-        assert!(was_read.is_some(), "the request has its token, and is still being written");
+        let was_read = || futures::FutureExt::now_or_never(is_read.notified()).is_some();
+        // The handshake is the first to go, and by then the token has been issued.
+        if request.method() == "OPTIONS" {
+            assert!(was_read(), "the request has its token, and is still being written");
+        }
         client().request(request)
     });
     let request = Request::post(accounts.at("copy")).body(body).unwrap();
@@ -147,7 +153,10 @@ async fn reason_after(
     body: &'static [u8],
 ) -> Option<Reason> {
     let door = Door::new();
-    let app = Router::new().fallback(async move || ([("content-type", kind)], body));
+    let handle = async move |Extension(txn): Extension<Caller>| {
+        joined(txn, async |_| Ok::<_, ()>(([("content-type", kind)], body))).await
+    };
+    let app = Router::new().fallback(handle);
     reason_through(fleet, &door, (0..layers).fold(app, |app, _| app.layer(JoinLayer::new(&door))))
         .await
 }

@@ -6,7 +6,7 @@ use amalgam::{
     Abort, Bytes, Caller, Door, Error, Reason, Result,
     store::{Access, Durability},
 };
-use amalgam_tower::{Carry, JoinLayer, cause};
+use amalgam_tower::{Carry, JoinLayer, cause, joined};
 use axum::{
     Extension, Router,
     body::{Body, to_bytes},
@@ -57,14 +57,17 @@ pub async fn serve_accounts(socket: PathBuf, listener: TcpListener) -> Result<()
 }
 
 async fn deposit(
-    Extension(mut txn): Extension<Access>,
+    Extension(txn): Extension<Access>,
     Path(account): Path<String>,
     amount: String,
 ) -> Result<String, Failed> {
     let amount: u64 = amount.parse().map_err(Error::rejected)?;
-    let total = number(txn.get_for_update(&account).await?) + amount;
-    txn.put(&account, total.to_le_bytes()).await?;
-    Ok(total.to_string())
+    joined(txn, async |mut txn| {
+        let total = number(txn.get_for_update(&account).await?) + amount;
+        txn.put(&account, total.to_le_bytes()).await?;
+        Ok(total.to_string())
+    })
+    .await
 }
 
 /// Ordinary calls reach the same store.
@@ -101,20 +104,27 @@ pub async fn serve_shop(socket: PathBuf, listener: TcpListener) -> Result<(), Bo
 
 /// Takes a crate by an ordinary call, and passes the transaction on to the account's URL.
 async fn sell(
-    Extension(mut txn): Extension<Caller>,
+    Extension(txn): Extension<Caller>,
     Extension(client): Extension<Client>,
     Path(sku): Path<String>,
     account: String,
 ) -> Result<Bytes, Failed> {
-    txn.call(3, "inventory", format!("take {sku} 1")).await?;
-    Ok(post(&client, &mut txn, &account, "1").await?)
+    joined(txn, async |mut txn| {
+        txn.call(3, "inventory", format!("take {sku} 1")).await?;
+        Ok(post(&client, &mut txn, &account, "1").await?)
+    })
+    .await
 }
 
 fn routes() -> Router {
-    let take = async |mut txn: Caller| txn.call(3, "inventory", "take tea 1").await.unwrap();
+    let take = async |txn: Caller| {
+        joined(txn, async |mut txn| txn.call(3, "inventory", "take tea 1").await).await.unwrap()
+    };
+    let nothing =
+        async |Extension(txn): Extension<Caller>| joined(txn, async |_| Ok::<_, Failed>(())).await;
     Router::new()
         .route("/sell/{sku}", routing::post(sell))
-        .route("/ready", routing::post(async || ()))
+        .route("/ready", routing::post(nothing))
         .route(
             "/fail",
             routing::post(async move |Extension(txn)| (StatusCode::BAD_GATEWAY, take(txn).await)),

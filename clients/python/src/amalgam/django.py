@@ -1,0 +1,262 @@
+"""Joins Django's requests to their callers' transactions, through `amalgam postgres`.
+
+Django takes the `COMMIT` that ends a join for the real one, although the transaction's owner has
+yet to decide. So `on_commit` hooks are held here until the outcome is known. See docs/django.md.
+"""
+
+import functools
+import hashlib
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
+from typing import Any, TypeVar, cast
+
+from asgiref.sync import iscoroutinefunction, sync_to_async
+from django.conf import settings
+from django.db import DEFAULT_DB_ALIAS, connections, transaction
+from django.db import Error as DatabaseError
+from django.http import HttpRequest, HttpResponse, HttpResponseBase, StreamingHttpResponse
+
+from ._blocking import Host
+from ._bodies import Held
+from ._errors import Disconnected, Vetoed, describe
+from ._hooks import after_commit, ensure_reachable
+from ._token import DIGEST_HEADER, HELLO_PREFIX, RECEIPT_HEADER, TOKEN_HEADER
+
+__all__ = ["Join", "join", "joined"]
+
+View = TypeVar("View", bound=Callable[..., Any])
+
+_LOGIN_OPTION = "-c amalgam.unjoined_writes=refused"
+_BAD_TOKEN = "22023"
+#: How long hooks wait for their transaction's outcome.
+_PATIENCE_S = 24 * 3600.0
+
+_logger = logging.getLogger("amalgam")
+_current: ContextVar["_Part | None"] = ContextVar("amalgam_django", default=None)
+
+
+class Join:
+    """Middleware that runs all SQL of a request with a token in its caller's transaction.
+
+    List it first in `MIDDLEWARE`. A request without a token passes untouched.
+    """
+
+    def __init__(self, get_response: Callable[[HttpRequest], HttpResponseBase]) -> None:
+        self._get_response = get_response
+
+    def __call__(self, request: HttpRequest) -> HttpResponseBase:
+        token = request.headers.get(TOKEN_HEADER)
+        if token is None:
+            return self._get_response(request)
+        if token.startswith(HELLO_PREFIX):
+            return _with_receipt(HttpResponse(status=204), token)
+        with ExitStack() as stack:
+            try:
+                part = stack.enter_context(_joining(token))
+            except DatabaseError as error:
+                _logger.warning("a request could not join: %s", error)
+                is_bad = getattr(error.__cause__, "sqlstate", None) == _BAD_TOKEN
+                return _plain(403 if is_bad else 503, "this request could not join")
+            try:
+                response = _with_whole_body(self._get_response(request))
+                response[DIGEST_HEADER] = part.end_as(response)
+            except Exception as error:
+                _logger.exception("a joined request has failed")
+                part.veto(describe(error) if isinstance(error, Vetoed) else repr(error))
+                response = _plain(500, "the handler failed")
+                # It matches no run that had a response.
+                response[DIGEST_HEADER] = "none"
+        return _with_receipt(response, token)
+
+
+def joined(view: View) -> View:
+    """Marks the view, or its method, that does all of a request's work.
+
+    A request with a token can succeed only if this returns, whatever its response says.
+    """
+
+    @functools.wraps(view)
+    def run(*args: Any, **kwargs: Any) -> Any:
+        if (part := _current.get()) is None:
+            return view(*args, **kwargs)
+        with part.block():
+            return _with_whole_body(view(*args, **kwargs))
+
+    @functools.wraps(view)
+    async def run_async(*args: Any, **kwargs: Any) -> Any:
+        if (part := _current.get()) is None:
+            return await view(*args, **kwargs)
+        with part.block():
+            return await sync_to_async(_with_whole_body)(await view(*args, **kwargs))
+
+    return cast(View, run_async if iscoroutinefunction(view) else run)
+
+
+@contextmanager
+def join(token: str) -> Iterator[None]:
+    """Like `transaction.atomic`, within the transaction of a token that came by another way.
+
+    Return the token as the receipt only if this ends without an exception.
+    """
+    with _joining(token) as part:
+        try:
+            yield
+        except Exception:
+            with suppress(DatabaseError):
+                part.reject()
+            raise
+        try:
+            part.commit()
+        except Vetoed as veto:
+            part.veto(describe(veto))
+            raise
+
+
+class _Part:
+    """One call's share of a transaction, on a connection of its own."""
+
+    def __init__(self, connection: Any, token: str) -> None:
+        self._connection = connection
+        self._txn = self._ask("SELECT amalgam_join(%s)", token)
+        self._why_no_success: str | None = "a success was sent by a view that lacks `@joined`"
+        self._has_block = False
+        self._depth = 0
+
+    @contextmanager
+    def block(self) -> Iterator[None]:
+        """One view may call another, but the work between two that run in turn would be in none."""
+        is_second = self._has_block and not self._depth
+        if not self._depth:
+            self._why_no_success = "a success was sent for a `@joined` view that had not returned"
+        self._has_block = True
+        self._depth += 1
+        try:
+            yield
+        finally:
+            self._depth -= 1
+        if is_second:
+            self._why_no_success = "two `@joined` functions ran in turn: mark only the view"
+        elif not self._depth:
+            self._why_no_success = None
+
+    def end_as(self, response: HttpResponse) -> str:
+        """Ends the call as its response says, and returns the digest of that."""
+        status = response.status_code
+        if status >= 500:
+            self.veto(f"a handler answered {status}")
+            return "none"
+        if status < 400 and self._why_no_success:
+            raise Vetoed(self._why_no_success)
+        whole = hashlib.blake2b(repr((status, [*response.items()], response.cookies)).encode())
+        whole.update(response.content)
+        digest = self._ask("SELECT amalgam_digest(%s)", whole.hexdigest())
+        if status < 400:
+            self.commit()
+        else:
+            self.reject()
+        return digest
+
+    def commit(self) -> None:
+        connection = self._connection
+        if connection.needs_rollback:
+            raise Vetoed("a success was sent for work that Django had marked for rollback")
+        if hooks := [(hook, is_robust) for _, hook, is_robust in connection.run_on_commit]:
+            host = _host(getattr(settings, "AMALGAM_SOCKET", None))
+            try:
+                ensure_reachable(host)
+            except Disconnected as error:
+                raise Vetoed(f"`on_commit` needs the daemon: set AMALGAM_SOCKET. {error}") from None
+            # A transaction that changes nothing leaves no outcome to wait for.
+            self._ask("SELECT pg_current_xact_id()")
+        with connection.wrap_database_errors:
+            connection.connection.commit()
+        if hooks:
+            names = ", ".join(getattr(it, "__qualname__", repr(it)) for it, _ in hooks)
+            after_commit(host, self._txn, names, functools.partial(_run_hooks, hooks))
+
+    def reject(self) -> None:
+        """The proxy lets the transaction go on only if it has not written here."""
+        with self._connection.wrap_database_errors:
+            self._connection.connection.rollback()
+
+    def veto(self, why: str) -> None:
+        """Any error aborts the transaction, and its owner gets the message."""
+        # In hex, the text stays text. This fails as well if the transaction has ended already.
+        text = f"convert_from(decode('{why.encode(errors='replace').hex()}', 'hex'), 'UTF8')"
+        with suppress(DatabaseError):
+            self._ask(f"DO $$ BEGIN RAISE EXCEPTION USING MESSAGE = {text}; END $$")
+
+    def _ask(self, query: str, *values: str) -> str:
+        """Past Django, which would log the token, and refuses any query after `set_rollback`."""
+        with self._connection.wrap_database_errors, self._connection.connection.cursor() as cursor:
+            cursor.execute(query, values or None)
+            return str(cursor.fetchone()[0])
+
+
+@contextmanager
+def _joining(token: str) -> Iterator[_Part]:
+    """Puts a joined connection in the place of this thread's own, within an atomic block."""
+    alias = getattr(settings, "AMALGAM_DATABASE", DEFAULT_DB_ALIAS)
+    own = connections[alias]
+    # A pool is shared by its alias, and its connections have not declared that they join.
+    options = {name: it for name, it in own.settings_dict["OPTIONS"].items() if name != "pool"}
+    options["options"] = f"{options.get('options', '')} {_LOGIN_OPTION}"
+    connection = type(own)({**own.settings_dict, "OPTIONS": options}, alias)
+    with ExitStack() as stack:
+        connections[alias] = connection
+        stack.callback(connections.__setitem__, alias, own)
+        stack.callback(connection.close)
+        stack.enter_context(transaction.atomic(alias))
+        # `_Part` ends the call. Django itself must neither commit nor run a hook.
+        stack.callback(setattr, connection, "needs_rollback", True)
+        part = _Part(connection, token)
+        stack.callback(_current.reset, _current.set(part))
+        yield part
+
+
+@functools.cache
+def _host(socket: str | None) -> Host:
+    return Host(socket, patience=_PATIENCE_S)
+
+
+def _run_hooks(hooks: list[tuple[Callable[[], object], bool]]) -> None:
+    """As in Django, a hook that fails stops the later ones, unless it is `robust`."""
+    try:
+        for hook, is_robust in hooks:
+            try:
+                hook()
+            except Exception:
+                _logger.exception("a commit hook has failed")
+                if not is_robust:
+                    return
+    finally:
+        connections.close_all()
+
+
+def _with_whole_body(response: Any) -> Any:
+    """A streamed body may run SQL or fail, so it is read while that still counts."""
+    if not isinstance(response, StreamingHttpResponse):
+        return response
+    body = Held()
+    for piece in response:
+        body.add(piece)
+    whole = HttpResponse(bytes(body), status=response.status_code, headers=dict(response.items()))
+    whole.cookies = response.cookies
+    cast(Any, whole)._resource_closers += cast(Any, response)._resource_closers
+    return whole
+
+
+def _plain(status: int, text: str) -> HttpResponse:
+    return HttpResponse(text, status=status, content_type="text/plain")
+
+
+def _with_receipt(response: HttpResponseBase, token: str) -> HttpResponseBase:
+    response[RECEIPT_HEADER] = token
+    # It may show what is not committed, and is true only within its transaction.
+    response["cache-control"] = "no-store"
+    if isinstance(response, HttpResponse) and response.content:
+        # Without one, a body that is cut short in HTTP/1.0 would pass for whole.
+        response.setdefault("content-length", str(len(response.content)))
+    return response

@@ -1,0 +1,142 @@
+# mypy: allow-untyped-defs, allow-untyped-calls, no-check-untyped-defs
+"""Django behind a real server, with PostgreSQL behind the proxy."""
+
+import sys
+from contextlib import suppress
+
+import httpx
+import postgres
+import psycopg
+import pytest
+from cluster import TESTS, eventually
+
+from amalgam import Aborted, Vetoed
+from amalgam.http import RECEIPT_HEADER, TOKEN_HEADER
+
+SCHEMA = "CREATE TABLE cells (id int PRIMARY KEY, n int); INSERT INTO cells VALUES (1, 0), (2, 0)"
+GUNICORN = ["-m", "gunicorn", "--no-control-socket", "--bind", "fd://0", "--pythonpath", TESTS]
+GUNICORN += ["django_site:wsgi"]
+UVICORN = ["-m", "uvicorn", "--fd", "0", "--app-dir", TESTS, "django_site:asgi"]
+
+BY_CARRY = """
+import contextlib
+import amalgam, amalgam.django, django_site
+
+def bill(token):
+    with amalgam.django.join(token):
+        django_site.bump()
+        django_site.announce(name)
+    return token
+
+for name in ["aborted", "committed"]:
+    with contextlib.suppress(KeyError), amalgam.Host().transaction() as tx:
+        tx.carry(bill, receipt=lambda token: token)
+        {"committed": 1}[name]
+"""
+
+
+class Site:
+    def __init__(self, cluster, host, proxy):
+        self.cluster, self.host, self.proxy = cluster, host, proxy
+
+    def start(self, server, is_atomic=True, *variables):
+        argv = ["env", f"ATOMIC={is_atomic}", *variables, sys.executable, *server]
+        self.url = self.cluster.serve_http(1, "site", *argv)
+
+    def post(self, path, commits=True):
+        with suppress(KeyError), self.host.transaction() as tx:
+            with suppress(Aborted):
+                response = tx.request(httpx.post, f"{self.url}/{path}", trust_env=False)
+            if not commits:
+                raise KeyError
+        return response
+
+    def total(self):
+        with psycopg.connect(host=self.proxy, port=6432, user="app", dbname="shop") as connection:
+            return connection.execute("SELECT n FROM cells WHERE id = 1").fetchone()[0]
+
+    def sent(self):
+        file = self.cluster.directory / "sent"
+        return file.read_text().splitlines() if file.exists() else []
+
+    def stop(self):
+        """A server that exits has first run all hooks that are due."""
+        server = self.cluster._services.pop((1, "site"))
+        server.terminate()
+        server.wait()
+
+
+@pytest.fixture
+def site(cluster, host, monkeypatch):
+    with postgres.proxy(cluster, 1, SCHEMA) as proxy:
+        monkeypatch.setenv("PROXY", str(proxy))
+        site = Site(cluster, host, proxy)
+        try:
+            yield site
+        finally:
+            if (1, "site") in cluster._services:
+                site.stop()
+
+
+@pytest.mark.parametrize(
+    ("server", "is_atomic"), [(GUNICORN, True), (GUNICORN, False), (UVICORN, True)]
+)
+def test_hooks_run_after_the_commit_and_never_after_an_abort(site, server, is_atomic):
+    site.start(server, is_atomic)
+    assert site.post("rejects").status_code == 404
+    expected = []
+    for how, total in [
+        ("writes", 1),
+        ("reads", 1),
+        ("rolls-back", 2),
+        ("streams", 5),
+        ("async/writes", 6),
+    ]:
+        assert site.post(f"{how}?name=aborted", commits=False).status_code == 200
+        assert site.post(f"{how}?name={how}").status_code == 200
+        expected.append(f"{how} {total}")
+        eventually(lambda: len(site.sent()) >= len(expected))
+        assert (site.sent(), site.total()) == (expected, total)
+    assert httpx.post(f"{site.url}/plain/writes?name=alone", trust_env=False).text == "7"
+    site.stop()
+    assert site.sent() == [*expected, "alone 7" if is_atomic else "alone 6"]
+
+
+@pytest.mark.parametrize("is_atomic", [True, False])
+def test_a_request_succeeds_only_if_its_joined_view_returns(site, is_atomic):
+    site.start(GUNICORN, is_atomic)
+    for how, why in [
+        ("fails", "had not returned"),
+        ("async/fails", "had not returned"),
+        ("plain/writes", "lacks `@joined`"),
+        ("crashes", "answered 500"),
+        ("rejects-late", None),
+    ]:
+        with pytest.raises(Vetoed, match=why):
+            site.post(how)
+    forged = httpx.post(f"{site.url}/writes", headers={TOKEN_HEADER: "forged"}, trust_env=False)
+    assert (forged.status_code, RECEIPT_HEADER in forged.headers) == (403, False)
+    site.stop()
+    assert (site.total(), site.sent()) == (0, [])
+
+
+def test_hooks_that_could_not_learn_the_outcome_veto_the_work(site):
+    site.start(GUNICORN, True, f"AMALGAM_SOCKET={site.cluster.directory}/missing")
+    with pytest.raises(Vetoed, match="AMALGAM_SOCKET"):
+        site.post("writes")
+    assert site.total() == 0
+
+
+def test_hooks_wait_through_a_restart_of_the_daemon_that_aborts_their_work(site):
+    site.start(GUNICORN)
+    with pytest.raises(Aborted), site.host.transaction() as tx:
+        tx.request(httpx.post, f"{site.url}/writes", trust_env=False)
+        site.cluster.restart_daemon(1)
+    site.stop()
+    assert (site.total(), site.sent()) == (0, [])
+
+
+def test_a_token_from_carry_joins_and_holds_hooks_until_the_process_exits(site):
+    argv = ["env", "ATOMIC=False", f"PYTHONPATH={TESTS}", sys.executable, "-c", BY_CARRY]
+    assert site.cluster.spawn(1, *argv).wait() == 0
+    assert (site.total(), site.sent()) == (1, ["committed 1"])
