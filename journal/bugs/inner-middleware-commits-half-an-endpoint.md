@@ -3,6 +3,8 @@ state: fixed
 ---
 # In Python frameworks other than Starlette, middleware inside `Join` that ends a body after an error commits half of a handler's work
 
+[Joined blocks](../joined-blocks.md) have replaced the checks for inner middleware that are described here.
+
 Found by an independent check.
 
 **Cause.** `Join` took the body's end for success, and can list only Starlette's middleware.

@@ -3,6 +3,8 @@ state: fixed
 ---
 # Half of a streamed body's work commits behind middleware that is inside `Join`
 
+[Joined blocks](../joined-blocks.md) have replaced the checks for inner middleware that are described here.
+
 New.
 
 Found by an independent tester who attacked [an earlier fix](python-stream-behind-middleware.md), on real processes.

@@ -1,0 +1,64 @@
+# Success is the end of a block, and a handshake comes before the work
+
+This replaces the rule that `Join` be the innermost middleware, and the checks behind it ([one](bugs/python-middleware-hides-an-error.md), [two](bugs/inner-middleware-commits-half-an-endpoint.md)).
+
+## The problems
+All were reproduced on real processes, with default settings.
+
+1. The middleware took a status below 400 for finished work. Whatever turns an error into such a status committed a debit without its credit: [ASGI middleware](bugs/middleware-swallows-an-error.md), [FastAPI's exception handlers](bugs/exception-handler-redirects-half-the-work.md), and [a tower layer](bugs/layer-inside-join-hides-an-error.md).
+2. The caller learned that a callee does not join only from its response. By then [the work was done](bugs/callee-without-middleware-keeps-its-work.md), and after a 500 [it was done again](bugs/callee-without-middleware-repeats-its-work.md).
+3. Django [ran its commit hooks](bugs/django-commit-hook-runs-for-an-abort.md) at the `COMMIT` that only ends a call.
+
+## Who says that the work is done
+| option | result |
+| --- | --- |
+| Detect more: refuse inner middleware, inspect frames, wait up to a second for an exception | Three rounds of this left the first problem open. An exception handler is no middleware, and its endpoint's frame never sends a thing |
+| Treat 3xx as a failure | It refuses a redirect after a POST, and misses an error page with status 200 |
+| Count only the blocks that fail | The first sketch. An endpoint that fails before its block, or a cache inside `Join`, still passes for success |
+| **One block, which must end well** | Chosen. A status can now only fail a request |
+
+The block is worth something only if all work is inside it. So work after it, or a second block, vetoes. Otherwise a dependency that returns from its block, in place of yielding, would bring the bug back.
+An abort that leaves Python's block dooms the call with its own reason, so an error page does not turn a deadlock into a veto.
+
+In Rust we first meant to hand out a new type, `Joined<Access>`. An old handler with `Option<Extension<Access>>` would then have found no transaction, and committed by itself. So the extension keeps its type, and refuses to work outside `joined`.
+In Python an old endpoint gets the block in place of its access, and any attribute of that vetoes. Both messages show the new form.
+
+What is given up: middleware that cuts a body short after the block has succeeded now goes unnoticed. The work is whole then, and any client of that service gets the same body.
+
+## The handshake
+We had written that no probe can tell a callee that joins by hand from one that does not. That held only while such a callee need not answer. Now it must, in five lines.
+
+| option | result |
+| --- | --- |
+| An envelope that only middleware can open | It passes rules for access that rest on the method or the path |
+| A well-known URL | It says nothing of the route, behind a proxy that routes by path |
+| **`OPTIONS` to the same URL** | Chosen. For gRPC it is a reserved method of the request's own service, for the same reason |
+| Remember the answer | Not built. It would save the round trip, and be wrong after a deployment |
+
+It costs one round trip to the callee, which reaches no daemon. That was not measured. It runs while the token is out, so an abort or a deadline ends it as it ends the request.
+
+An answer that says to log in or to try later is passed on as the response, as it was before. Any other vetoes, a 500 too, so that a service which acts on every method is not asked again and again.
+Such a service remains: it breaks HTTP's rule that `OPTIONS` is safe. So does a balancer whose servers differ. After a handshake, a 500 without a receipt is still retried, since that is how a callee that joins by hand reports a lost proxy.
+
+requests, aiohttp and urllib3 follow redirects by default, which would take the work to a service that nobody asked. Turning that off silently would show the program a 307 that `raise_for_status` lets pass. So it is turned off, and a redirect vetoes.
+
+## Django
+| option | result |
+| --- | --- |
+| Refuse `on_commit` in a join | Libraries use it, as Celery's `delay_on_commit` does |
+| Join in a `with` block of the view | Under `ATOMIC_REQUESTS` the login has been read by then, and SQL after the block commits by itself |
+| A second alias and a router | `atomic` and `on_commit` name the default alias, so the hooks would run at once |
+| Run the hooks as the response closes | A worker would wait for an owner that may be about to call it again |
+| **Middleware that swaps in a joined connection, and a decorator as the block** | Chosen. One alias serves migrations, ordinary requests and joins |
+
+The hooks wait in a thread, which asks the daemon. A transaction that changes nothing has no lasting outcome, so a request with hooks makes PostgreSQL assign an id, and thereby counts as a writer.
+They are lost with their process, as in Django. Keeping them would mean pickling closures.
+
+## Reproducers that needed an upgrade step
+Their checks are unchanged.
+
+| reproducer | the difference |
+| --- | --- |
+| Every one with a FastAPI endpoint | The endpoint's work is inside `with joined(..)`. Where a streamed body works, the body has the block |
+| A body lost after its head; an upload that is cut | `unchecked`, since the first has a function of its own, and the proxies of both break their first request, which must be the work |
+| Django's commit hook | `amalgam.django.join(token)` in place of `atomic` and `SELECT amalgam_join`. It waits for the hooks' thread before it counts |
