@@ -9,7 +9,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | --- | --- | --- |
 |  | [A transaction that blocks others sometimes waits a whole second for a silent host, not a quarter of one](blocker-sometimes-waits-out-the-silence.md) | open |
 |  | [Python's blocking `carry` returns only when its `send` does, even after the deadline](blocking-carry-outlasts-its-deadline.md) | open |
-|  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | open |
 |  | [Parallel calls of one transaction that pass a daemon of 0.2.0 can each read what the other then writes](calls-through-an-old-daemon-are-not-ordered.md) | open |
 |  | [A store can stay closed for seconds while a birth host that has rebooted compares its log with a third host](comparing-host-holds-up-a-fence.md) | open |
 |  | [If other programs delay every call by 25 ms, a slow service can hold back all owners of a host](crowded-machine-holds-back-owners.md) | open |
@@ -41,7 +40,6 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A stall at hot keys can turn away owners that do not retry, if its backlog lasts for over a second, or if the keys are PostgreSQL's](long-stall-turns-owners-away.md) | open |
 |  | [An owner that has lost a lock can see a later commit and miss an earlier one, before it aborts](lost-lock-hides-an-earlier-commit.md) | open |
 |  | [A record that is damaged on every replica makes their logs grow without end](lost-record-lets-logs-grow.md) | open |
-|  | [In Python frameworks other than Starlette, middleware inside `Join` that answers an endpoint's error with a success commits half of its work](middleware-swallows-an-error.md) | open |
 |  | [In a Python server with its own state, a handler's `call_later` can keep an aborted transaction's locks for up to 10 s](near-timer-keeps-an-aborts-locks.md) | open |
 |  | [A move goes ahead although the new member has just lost its disk](newcomer-without-its-copy.md) | open |
 | H3 | [A checkpoint that does not fit on the disks is never given up](no-room-for-a-checkpoint.md) | open |
@@ -148,6 +146,8 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | W12 | [A cached success was passed on as the handler's, and the stale read committed](cached-response.md) | fixed |
 |  | [A Python handler's `loop.call_later` outlives its abort, and overwrites a later commit](call-later-writes-after-its-abort.md) | fixed |
 |  | [While a fleet is half upgraded, a call that comes back to its own server is taken for a parallel one, and vetoed](callback-through-an-old-host-is-vetoed.md) | fixed |
+|  | [An HTTP service without the middleware, or behind a proxy that drops the token, keeps its work although the caller is vetoed](callee-without-middleware-keeps-its-work.md) | fixed |
+|  | [An HTTP service without the middleware that works and then answers 500 does that work on every retry](callee-without-middleware-repeats-its-work.md) | fixed |
 |  | [A veto is reported as `failure` if a confirmation is under way](cancelled-confirmation-hid-a-veto.md) | fixed |
 |  | [If middleware outside `Join` cancels a request, its `def` endpoint outlives the abort, and overwrites a later commit](cancelled-def-endpoint-writes-after-its-abort.md) | fixed |
 |  | [On Python 3.14, a transaction commits without a rejected call behind a cancelled `shield`](cancelled-shield-hides-a-rejection.md) | fixed |
@@ -221,6 +221,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A Java pool's cycle is not broken if one member waits while PostgreSQL describes its statement, as it does whenever Spring's JdbcTemplate gets a null argument.](described-statement-hides-a-cycle.md) | fixed |
 |  | [A server's force waited for room that only its own checkpoint could free](diary-waited-for-its-own-garbage.md) | fixed |
 |  | [`fleet discard --on` panicked for a host that does not exist](discard-on-an-unknown-host-panics.md) | fixed |
+|  | [Django runs its `on_commit` hooks for joined work that then aborts](django-commit-hook-runs-for-an-abort.md) | fixed |
 | H15 | [Removing the dead host that a group waited for was refused, because the group waited](documented-cure-was-refused.md) | fixed |
 |  | [Two servers that denied their waits could keep a cycle standing at an honest server of the same user and host](doubted-user-hid-its-honest-servers.md) | fixed |
 |  | [`fleet drain` of another host, or `fleet resume`, silently completes an abandoned removal, and puts later commits out of reach](drain-completes-an-abandoned-removal.md) | fixed |
@@ -248,6 +249,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [Events come out of order after a power loss or a takeover](events-out-of-order-after-a-power-loss.md) | fixed |
 |  | [Events that were published under one exclusive lock are delivered out of order if that lock is in another host's store](events-under-another-stores-lock-are-swapped.md) | fixed |
 | L16 | [In the freight example, uploading "manifest 2" replaced the file "manifest"](example-name-with-space.md) | fixed |
+|  | [A FastAPI exception handler that redirects to an error page commits half of an endpoint's work](exception-handler-redirects-half-the-work.md) | fixed |
 |  | [`restore --service` refused the service of a host that had died before an upgrade from a log format before 8](excused-hosts-service-cannot-be-restored.md) | fixed |
 |  | [Expired idempotency keys keep a store full](expired-keys-keep-a-store-full.md) | fixed |
 |  | [After an error from `accept`, waiting connections were not served until another came](failed-accept-left-connections-waiting.md) | fixed |
@@ -482,6 +484,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 |  | [A cycle through a server that took 0.8 s to answer was never broken](late-checks-counted-for-nothing.md) | fixed |
 |  | [In a rare race with no fault, a veto is reported as `failure`, and so retried](late-prepare-hides-a-veto.md) | fixed |
 |  | [In a group that had ever been reopened, a replacement could vote before all had heard of it](late-replacement-in-a-reopened-group.md) | fixed |
+|  | [A tower layer inside `JoinLayer` that turns an error into a success commits half of a handler's work](layer-inside-join-hides-an-error.md) | fixed |
 |  | [Followers completed a handover on the strength of a copy that its leader had lost](leaving-leader-was-counted.md) | fixed |
 | H12 | [A bulk transfer on a slow link made cycles late](letters-behind-bulk.md) | fixed |
 |  | [A limit of 0 was accepted, and stopped all work](limit-of-zero-stops-the-host.md) | fixed |
@@ -510,6 +513,7 @@ Those that are open are also [known issues](../../docs/known-issues.md). A *boun
 | S6 | [A local user who could write the map's files could become the cluster's authority](map-open-to-others.md) | fixed |
 |  | [Any local user could take a daemon's marker away, and a run without one left an earlier marker standing](marker-directory-taken.md) | fixed |
 |  | [Three restored disks lost a commit on machines that had stayed up, if those had run on empty disks in between](marker-forgot-the-lost-log.md) | fixed |
+|  | [Middleware inside Python's `Join` that answers an endpoint's error with a success commits half of its work](middleware-swallows-an-error.md) | fixed |
 |  | [While any migration is open in the PostgreSQL proxy, a new asyncpg connection cannot read an unrelated table that has an enum.](migration-blocks-asyncpg-on-other-tables.md) | fixed |
 |  | [A paste that starts with a mistyped `begin` runs each call alone](mistyped-begin-commits-half-a-paste.md) | fixed |
 | W10 | [An owner was shown a mix after a server that had offered its vote lost a lock and quit](mix-after-quit.md) | fixed |

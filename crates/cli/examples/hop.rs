@@ -42,10 +42,12 @@ async fn handle(
     Extension(txn): Extension<Caller>,
     body: String,
 ) -> Response {
-    joined(txn, async |mut txn| pass_on(&mut txn, &next, body).await).await.unwrap_or_else(|error| {
-        let error = cause(&*error).unwrap_or_else(|| Error::veto(error));
-        (StatusCode::CONFLICT, Extension(error)).into_response()
-    })
+    joined(txn, async |mut txn| pass_on(&mut txn, &next, body).await).await.unwrap_or_else(
+        |error| {
+            let error = cause(&*error).unwrap_or_else(|| Error::veto(error));
+            (StatusCode::CONFLICT, Extension(error)).into_response()
+        },
+    )
 }
 
 async fn pass_on(txn: &mut Caller, url: &str, body: String) -> Result<Response, BoxError> {

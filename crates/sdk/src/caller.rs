@@ -20,8 +20,8 @@ use tokio::{
 
 use crate::{
     Error, Result,
-    flows::Handle,
     block::Block,
+    flows::Handle,
     link::{Link, lock, unexpected},
     owner::Deadline,
     store::escape,

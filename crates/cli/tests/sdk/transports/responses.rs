@@ -104,7 +104,11 @@ async fn deposit(
         }
     });
     Ok(Body::new(
-        Carry::new(proxy, txn.shared()).unchecked().oneshot(Request::new(Body::empty())).await?.into_body(),
+        Carry::new(proxy, txn.shared())
+            .unchecked()
+            .oneshot(Request::new(Body::empty()))
+            .await?
+            .into_body(),
     ))
 }
 
